@@ -1,0 +1,30 @@
+package dev.reprise.api;
+
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * A stream of records, which any number of steps may consume. Stateless steps run inside the
+ * operator before them, and keep each record's event time.
+ */
+public interface Flow<T> {
+  <R> Flow<R> map(Class<R> type, Function<? super T, ? extends R> function);
+
+  Flow<T> filter(Predicate<? super T> keep);
+
+  <R> Flow<R> flatMap(Class<R> type, BiConsumer<? super T, Emitter<R>> function);
+
+  /** Keeps one case of a sealed type, which is how an operator has several outputs. */
+  <S extends T> Flow<S> only(Class<S> type);
+
+  /** Sends records with the same key to the same task. Keys are equal if their bytes are. */
+  <K> KeyedFlow<K, T> keyBy(Class<K> keyType, Function<? super T, ? extends K> key);
+
+  default KeyedFlow<String, T> keyBy(Function<? super T, String> key) {
+    return keyBy(String.class, key);
+  }
+
+  /** Writes each record, exactly once, as a line of JSON to the output called {@code output}. */
+  void writeTo(String output);
+}

@@ -1,0 +1,40 @@
+package dev.reprise.api;
+
+/** A stream divided by key. Operators are named because snapshots and bundles refer to them. */
+public interface KeyedFlow<K, T> {
+  /** Handles one record. Its results take the record's event time. */
+  @FunctionalInterface
+  interface OnRecord<T, S, R> {
+    void handle(T record, KeyState<S> state, Emitter<R> out);
+  }
+
+  /** Handles the timer of one key. Its results take the timer's time. */
+  @FunctionalInterface
+  interface OnTimer<K, S, R> {
+    void handle(K key, KeyState<S> state, Emitter<R> out);
+  }
+
+  /** Adds an operator that keeps state and an event-time timer for each key. */
+  <S, R> Flow<R> process(
+      String name,
+      Class<S> stateType,
+      Class<R> resultType,
+      OnRecord<T, S, R> onRecord,
+      OnTimer<K, S, R> onTimer);
+
+  /** Adds an operator that keeps state for each key, and sets no timers. */
+  default <S, R> Flow<R> process(
+      String name, Class<S> stateType, Class<R> resultType, OnRecord<T, S, R> onRecord) {
+    return process(
+        name,
+        stateType,
+        resultType,
+        onRecord,
+        (key, state, out) -> {
+          throw new IllegalStateException(
+              name + " called wakeAt, but has no timer function: pass one to process");
+        });
+  }
+
+  WindowedFlow<K, T> window(Windows windows);
+}

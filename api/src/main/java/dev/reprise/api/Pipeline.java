@@ -1,0 +1,13 @@
+package dev.reprise.api;
+
+/** Where a dataflow starts. Deployment binds the names of its inputs and outputs to folders. */
+public interface Pipeline {
+  /** Adds a source operator called {@code name}, which reads the input of that name. */
+  <T> Input<T> read(String name, Class<T> type);
+
+  /** The value given with {@code --set key=value}. Submitting without it fails. */
+  String parameter(String key);
+
+  /** The value given with {@code --set key=value}, or {@code fallback}. */
+  String parameter(String key, String fallback);
+}

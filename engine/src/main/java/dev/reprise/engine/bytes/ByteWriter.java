@@ -1,0 +1,90 @@
+package dev.reprise.engine.bytes;
+
+import java.util.Arrays;
+
+/** A growing array that is written at its end. */
+public final class ByteWriter {
+  private byte[] array;
+  private int size;
+
+  public ByteWriter() {
+    this(64);
+  }
+
+  public ByteWriter(int capacity) {
+    array = new byte[capacity];
+  }
+
+  /** The backing array, valid until the next write. */
+  public byte[] array() {
+    return array;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** Moves the end, back to drop bytes or forward over bytes written into {@link #reserve}. */
+  public void size(int newSize) {
+    size = newSize;
+  }
+
+  public void clear() {
+    size = 0;
+  }
+
+  /** Makes room for {@code bytes} more, and returns the backing array. */
+  public byte[] reserve(int bytes) {
+    if (bytes > array.length - size) {
+      grow(bytes);
+    }
+    return array;
+  }
+
+  private void grow(int bytes) {
+    array = Arrays.copyOf(array, Math.max(Math.addExact(size, bytes), array.length * 2));
+  }
+
+  public void writeByte(int value) {
+    reserve(1)[size++] = (byte) value;
+  }
+
+  public void writeFixedInt(int value) {
+    LittleEndian.putInt(reserve(4), size, value);
+    size += 4;
+  }
+
+  public void writeFixedLong(long value) {
+    LittleEndian.putLong(reserve(8), size, value);
+    size += 8;
+  }
+
+  /** Writes an unsigned number, seven bits a byte, lowest first. */
+  public void writeVarint(long value) {
+    byte[] to = reserve(10);
+    int at = size;
+    for (; (value & ~0x7FL) != 0; value >>>= 7) {
+      to[at++] = (byte) (value | 0x80);
+    }
+    to[at] = (byte) value;
+    size = at + 1;
+  }
+
+  /** Writes a signed number as Avro does. */
+  public void writeZigzag(long value) {
+    writeVarint((value << 1) ^ (value >> 63));
+  }
+
+  public void write(byte[] bytes, int offset, int length) {
+    System.arraycopy(bytes, offset, reserve(length), size, length);
+    size += length;
+  }
+
+  public void write(byte[] bytes) {
+    write(bytes, 0, bytes.length);
+  }
+
+  public byte[] toArray() {
+    return Arrays.copyOf(array, size);
+  }
+}

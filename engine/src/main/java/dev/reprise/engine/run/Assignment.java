@@ -1,0 +1,24 @@
+package dev.reprise.engine.run;
+
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * One node's share of an attempt.
+ *
+ * @param firstEpoch one more than the last committed epoch; a pipeline's first is 1
+ * @param restore the last committed epoch's snapshots at any parallelism, or none
+ * @param tasks the ids of the tasks to run here
+ * @param capture the operators to record in the first epoch
+ */
+public record Assignment(
+    Submission submission,
+    Plan plan,
+    long attempt,
+    long firstEpoch,
+    List<TaskSnapshot> restore,
+    Set<Integer> tasks,
+    Set<String> capture) {}

@@ -1,0 +1,20 @@
+package dev.reprise.engine.run;
+
+import dev.reprise.engine.exchange.Barrier;
+import dev.reprise.engine.exchange.Peer;
+
+/** A node's running share of an attempt. No method blocks. */
+public interface Deployment extends Peer, AutoCloseable {
+  /** Starts the tasks. Every node of the attempt must be ready to take batches by now. */
+  void start();
+
+  /** Has the sources here end an epoch. The epoch before it must have committed. */
+  void inject(Barrier barrier);
+
+  /** The records and timers that the tasks here have handled so far. */
+  long events();
+
+  /** Stops the tasks and their uploads. Their memory is freed once they have stopped. */
+  @Override
+  void close();
+}

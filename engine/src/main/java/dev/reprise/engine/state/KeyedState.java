@@ -1,0 +1,55 @@
+package dev.reprise.engine.state;
+
+import dev.reprise.engine.bytes.ByteReader;
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.store.manifest.Run;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One task's state: for each key, an optional value and an optional wake time. What it returns
+ * depends on the data alone. Only the task's thread calls it; a call may block on a cold read.
+ */
+public interface KeyedState extends AutoCloseable {
+  long NO_WAKE = Long.MAX_VALUE;
+
+  /**
+   * Says which keys are about to be selected, so that their slots are touched and their cold
+   * entries read together. Key {@code i} is at {@code keyOffsets[i]} of {@code keys}.
+   */
+  void prefetch(byte[] keys, int[] keyOffsets, int[] keyLengths, long[] hashes, int count);
+
+  /** Makes a key current. The caller leaves its bytes alone until it selects another. */
+  void select(byte[] key, int offset, int length, long hash);
+
+  /** Points {@code value} at the current key's value, until the next call; false if it has none. */
+  boolean read(ByteReader value);
+
+  void write(byte[] value, int offset, int length);
+
+  void remove();
+
+  /** The current key's wake time, or {@link #NO_WAKE}. */
+  long wake();
+
+  void wake(long time);
+
+  /**
+   * Finds the first key to wake, in order of time, unsigned key hash and unsigned key bytes. It
+   * stays first until its wake time is changed. No key is current afterwards.
+   *
+   * @param key is cleared and given the key
+   * @return its wake time, or {@link #NO_WAKE} if none is at or before {@code upTo}
+   */
+  long firstDue(long upTo, ByteWriter key);
+
+  /**
+   * Ends an epoch. The task carries on at once, while the epoch's changes upload.
+   *
+   * @return the runs, newest first, that hold the state as of this call, once all are durable
+   */
+  CompletableFuture<List<Run>> snapshot(long epoch);
+
+  @Override
+  void close();
+}

@@ -1,0 +1,22 @@
+package dev.reprise.engine.upload;
+
+import dev.reprise.store.StoredObject;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+
+/** A node's queue of writes to the store. */
+public interface Uploads {
+  /** Earlier priorities go first, and later ones back off when earlier ones slow down. */
+  enum Priority {
+    /** State and staged output, which an epoch can't commit without. */
+    CHECKPOINT,
+    COMPACTION,
+    CAPTURE
+  }
+
+  /**
+   * Queues a write, without blocking, and retries it until it lands or this queue is closed. The
+   * buffers are in use until the result completes.
+   */
+  CompletableFuture<StoredObject> put(Priority priority, String name, ByteBuffer... content);
+}

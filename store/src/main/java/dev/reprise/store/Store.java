@@ -1,0 +1,55 @@
+package dev.reprise.store;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+
+/**
+ * Named objects that appear whole or not at all, and are durable once a write returns.
+ *
+ * <p>Names are paths divided by {@code /}. Calls block and are thread-safe. A write that throws may
+ * have landed, or may land later. Writes leave their buffers' positions alone.
+ */
+public interface Store extends AutoCloseable {
+  record Listed(String name, long length) {}
+
+  /** Where the store is, without credentials. */
+  String url();
+
+  /** Writes the object, replacing any other of that name. */
+  void put(String name, ByteBuffer... content) throws IOException;
+
+  /**
+   * Writes the object unless the name is taken.
+   *
+   * @return whether the name now holds this content, so that a retry which meets its own first try
+   *     is true; rivals must therefore write different content
+   */
+  boolean create(String name, byte[] content) throws IOException;
+
+  /** Reads a whole object, or throws {@link NoSuchFileException}. */
+  byte[] read(String name) throws IOException;
+
+  /**
+   * Fills {@code into} from {@code offset} on, or throws {@link NoSuchFileException}.
+   *
+   * @return the bytes read, which are fewer than asked for only at the object's end
+   */
+  int read(String name, long offset, ByteBuffer into) throws IOException;
+
+  /** The objects whose names start with {@code prefix} and sort after {@code startAfter}. */
+  List<Listed> list(String prefix, String startAfter) throws IOException;
+
+  /** The names, without the slash, of the folders directly under {@code folder}, in order. */
+  List<String> folders(String folder) throws IOException;
+
+  /** Removes the object if it exists. */
+  void delete(String name) throws IOException;
+
+  /** Makes {@code name} a copy of an immutable object of {@code source}. It may be repeated. */
+  void copy(Store source, StoredObject original, String name) throws IOException;
+
+  @Override
+  void close();
+}

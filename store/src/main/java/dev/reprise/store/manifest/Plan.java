@@ -1,0 +1,137 @@
+package dev.reprise.store.manifest;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A pipeline's graph and schemas, which make its stored data readable without its classes.
+ *
+ * <p>Tasks are numbered from 0, operator by operator. A task writes to <em>routes</em>, numbered
+ * from 0, port by port: one for a sink, and one for each task of a consuming operator. A task reads
+ * from <em>channels</em>, numbered from 0 in the order of {@link #channels}.
+ *
+ * @param operators each comes after those that feed it
+ */
+public record Plan(int keyGroups, List<Operator> operators) {
+  public enum Kind {
+    SOURCE,
+    PROCESS,
+    WINDOW
+  }
+
+  /**
+   * A named stage. Schemas are Avro's, as JSON; a source has no key or state.
+   *
+   * @param partitions a source's input; partition {@code p} belongs to task {@code p % parallelism}
+   */
+  public record Operator(
+      String name,
+      Kind kind,
+      int parallelism,
+      String inputSchema,
+      @Nullable String keySchema,
+      @Nullable String stateSchema,
+      List<Port> ports,
+      List<Partition> partitions) {}
+
+  /** Where records leave an operator: for the output {@code target}, or the operator of that name. */
+  public record Port(boolean sink, String target) {}
+
+  /** One file of a source, and its length when the pipeline was submitted. */
+  public record Partition(String name, long length) {}
+
+  /** One parallel instance of an operator. */
+  public record Task(int id, Operator operator, int index) {
+    @Override
+    public String toString() {
+      return operator.name() + "[" + index + "]";
+    }
+  }
+
+  /** One way out of a task; {@code consumer} is null for a sink. */
+  public record Route(int port, String target, @Nullable Task consumer, int channel) {}
+
+  /** One way into a task, and the route that its producer knows it by. */
+  public record Channel(Task producer, int route) {}
+
+  public Operator operator(String name) {
+    return operators.stream()
+        .filter(operator -> operator.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "no operator is called '%s'; the pipeline has %s"
+                        .formatted(name, operators.stream().map(Operator::name).toList())));
+  }
+
+  /** Every task, in order of id. */
+  public List<Task> tasks() {
+    return operators.stream().flatMap(operator -> tasks(operator.name()).stream()).toList();
+  }
+
+  public List<Task> tasks(String name) {
+    Operator operator = operator(name);
+    int first =
+        operators.stream()
+            .takeWhile(other -> !other.name().equals(name))
+            .mapToInt(Operator::parallelism)
+            .sum();
+    return IntStream.range(0, operator.parallelism())
+        .mapToObj(index -> new Task(first + index, operator, index))
+        .toList();
+  }
+
+  public List<Route> routes(Task producer) {
+    List<Route> routes = new ArrayList<>();
+    List<Port> ports = producer.operator().ports();
+    for (int port = 0; port < ports.size(); port++) {
+      String target = ports.get(port).target();
+      if (ports.get(port).sink()) {
+        routes.add(new Route(port, target, null, 0));
+        continue;
+      }
+      int channel = firstChannel(producer.operator(), port) + producer.index();
+      for (Task consumer : tasks(target)) {
+        routes.add(new Route(port, target, consumer, channel));
+      }
+    }
+    return routes;
+  }
+
+  public List<Channel> channels(Task consumer) {
+    List<Channel> channels = new ArrayList<>();
+    for (Operator operator : operators) {
+      int firstRoute = 0;
+      for (Port port : operator.ports()) {
+        if (feeds(port, consumer.operator().name())) {
+          for (Task producer : tasks(operator.name())) {
+            channels.add(new Channel(producer, firstRoute + consumer.index()));
+          }
+        }
+        firstRoute += port.sink() ? 1 : operator(port.target()).parallelism();
+      }
+    }
+    return channels;
+  }
+
+  private int firstChannel(Operator producer, int producerPort) {
+    String consumer = producer.ports().get(producerPort).target();
+    int channel = 0;
+    for (Operator operator : operators) {
+      for (int port = 0; port < operator.ports().size(); port++) {
+        if (port == producerPort && operator.name().equals(producer.name())) {
+          return channel;
+        }
+        channel += feeds(operator.ports().get(port), consumer) ? operator.parallelism() : 0;
+      }
+    }
+    throw new IllegalArgumentException(producer.name() + " is not in this plan");
+  }
+
+  private static boolean feeds(Port port, String operator) {
+    return !port.sink() && port.target().equals(operator);
+  }
+}

@@ -1,0 +1,25 @@
+package dev.reprise.store.manifest;
+
+import java.util.List;
+
+/**
+ * One task at the end of an epoch.
+ *
+ * @param watermark the watermark of its input
+ * @param positions how far a source has read
+ * @param runs a keyed operator's state, newest first
+ * @param staged its output in this epoch, in order
+ * @param events the records and timers that it handled in this epoch
+ * @param late the records that missed a window in this epoch
+ * @param drained whether its input has ended and its timers have fired
+ */
+public record TaskSnapshot(
+    String operator,
+    int index,
+    long watermark,
+    List<Position> positions,
+    List<Run> runs,
+    List<StagedPart> staged,
+    long events,
+    long late,
+    boolean drained) {}
