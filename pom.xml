@@ -17,6 +17,7 @@
     <module>junit</module>
     <module>s3</module>
     <module>cluster</module>
+    <module>examples/parcel-eta</module>
     <module>cli</module>
   </modules>
 
