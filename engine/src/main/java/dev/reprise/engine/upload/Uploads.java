@@ -17,6 +17,9 @@ public interface Uploads {
   /**
    * Queues a write, without blocking, and retries it until it lands or this queue is closed. The
    * buffers are in use until the result completes.
+   *
+   * <p>Cancelling the result withdraws the write. One that is under way completes only when its
+   * present try ends, so that completion always means that the buffers are free.
    */
   CompletableFuture<StoredObject> put(Priority priority, String name, ByteBuffer... content);
 }

@@ -1,0 +1,87 @@
+package dev.reprise.store;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/** Reads that return exactly the bytes that were written, or throw {@link Damaged}. */
+public final class Checked {
+  /** A longer extent is allocated only once the store has shown that it holds that much. */
+  private static final int TRUSTED_LENGTH = 16 << 20;
+
+  private Checked() {}
+
+  public static byte[] read(Store store, StoredObject object) throws IOException {
+    byte[] bytes = store.read(object.name());
+    checkLength(object, bytes.length);
+    checkSum(object.name(), object.crc32c(), bytes);
+    return bytes;
+  }
+
+  public static byte[] read(Store store, Extent extent) throws IOException {
+    String name = extent.object();
+    long end = extent.offset() + extent.length();
+    String what = name + " from byte " + extent.offset() + " to " + end;
+    if (extent.offset() < 0 || extent.length() < 0 || end < 0) {
+      throw new Damaged(what + " is not a possible range");
+    }
+    if (extent.length() > TRUSTED_LENGTH && store.read(name, end - 1, ByteBuffer.allocate(1)) < 1) {
+      throw new Damaged(what + " is cut short");
+    }
+    byte[] bytes = new byte[extent.length()];
+    if (store.read(name, extent.offset(), ByteBuffer.wrap(bytes)) < bytes.length) {
+      throw new Damaged(what + " is cut short");
+    }
+    checkSum(what, extent.crc32c(), bytes);
+    return bytes;
+  }
+
+  /** What it takes to check an object with this content. The buffers' positions stay. */
+  public static StoredObject describe(String name, ByteBuffer... content) {
+    return new StoredObject(name, length(content), crc32c(content));
+  }
+
+  public static long length(ByteBuffer... content) {
+    long length = 0;
+    for (ByteBuffer buffer : content) {
+      length += buffer.remaining();
+    }
+    return length;
+  }
+
+  public static int crc32c(byte[] bytes) {
+    return crc32c(bytes, 0, bytes.length);
+  }
+
+  public static int crc32c(byte[] bytes, int offset, int length) {
+    var crc = new CRC32C();
+    crc.update(bytes, offset, length);
+    return (int) crc.getValue();
+  }
+
+  /** The checksum of the buffers' remaining bytes. Their positions stay. */
+  public static int crc32c(ByteBuffer... content) {
+    var crc = new CRC32C();
+    for (ByteBuffer buffer : content) {
+      crc.update(buffer.duplicate());
+    }
+    return (int) crc.getValue();
+  }
+
+  public static void checkLength(StoredObject object, long actual) throws Damaged {
+    if (actual != object.length()) {
+      throw new Damaged(
+          "%s is damaged: it has %d bytes, and %d were written"
+              .formatted(object.name(), actual, object.length()));
+    }
+  }
+
+  private static void checkSum(String what, int expected, byte[] bytes) throws Damaged {
+    int actual = crc32c(bytes);
+    if (actual != expected) {
+      throw new Damaged(
+          "%s is damaged: its checksum is %08x, and %08x was written"
+              .formatted(what, actual, expected));
+    }
+  }
+}

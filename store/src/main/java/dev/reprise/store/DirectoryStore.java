@@ -1,0 +1,373 @@
+package dev.reprise.store;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+
+/**
+ * A store in a directory of a POSIX file system, one file an object.
+ *
+ * <pre>
+ * 1. write a hidden draft in the root, fsync it
+ * 2. link the object's name to the draft      visible, two links
+ * 3. fsync the directories above the name     durable
+ * 4. unlink the draft                         settled, one link
+ * </pre>
+ *
+ * <p>A writer may die between 2 and 3, and a power cut would then take back an object that others
+ * have acted on. So whoever lists or wholly reads a file that has a second link does step 3 first.
+ * Ranged reads need not: they follow a reference, which was made after the write returned.
+ */
+public final class DirectoryStore implements Store {
+  private static final String DRAFT = ".reprise-draft-";
+
+  /** A live writer that loses its draft only fails, and by now the kernel has done its step 3. */
+  private static final Duration DRAFT_LIFE = Duration.ofMinutes(10);
+
+  private static final Duration SWEEP_PERIOD = Duration.ofMinutes(1);
+
+  /** Forces a directory's entries to disk. */
+  interface DirectorySync {
+    void force(Path directory) throws IOException;
+  }
+
+  private interface FileAction {
+    void run() throws IOException;
+  }
+
+  private record Stat(boolean directory, long length, boolean settled) {
+    static Stat of(Path file) throws IOException {
+      Map<String, Object> stat = Files.readAttributes(file, "unix:isDirectory,size,nlink");
+      return new Stat(
+          Boolean.TRUE.equals(stat.get("isDirectory")),
+          (Long) stat.getOrDefault("size", 0L),
+          stat.getOrDefault("nlink", 0).equals(1));
+    }
+  }
+
+  private final Path root;
+  private final DirectorySync sync;
+  private volatile boolean rootIsDurable;
+  private volatile Instant nextSweep = Instant.MIN;
+
+  public DirectoryStore(Path root) {
+    this(root, DirectoryStore::fsync);
+  }
+
+  DirectoryStore(Path root, DirectorySync sync) {
+    this.root = root.toAbsolutePath().normalize();
+    this.sync = sync;
+  }
+
+  @Override
+  public String url() {
+    return root.toString();
+  }
+
+  @Override
+  public void put(String name, ByteBuffer... content) throws IOException {
+    Path file = path(name);
+    Path draft = draft(content);
+    // Only a rename replaces a file, and renaming the draft itself would give up the second link.
+    Path twin = newDraftName();
+    try {
+      Files.createLink(twin, draft);
+      inFolderOf(file, () -> Files.move(twin, file, ATOMIC_MOVE));
+    } catch (IOException e) {
+      Files.deleteIfExists(twin);
+      Files.deleteIfExists(draft);
+      throw e;
+    }
+    makeDurable(folderOf(file));
+    Files.deleteIfExists(draft);
+  }
+
+  @Override
+  public boolean create(String name, byte[] content) throws IOException {
+    Path file = path(name);
+    Path draft = draft(ByteBuffer.wrap(content));
+    try {
+      inFolderOf(file, () -> Files.createLink(file, draft));
+    } catch (FileAlreadyExistsException _) {
+      Files.deleteIfExists(draft);
+      return Arrays.equals(read(name), content);
+    } catch (IOException e) {
+      Files.deleteIfExists(draft);
+      throw e;
+    }
+    makeDurable(folderOf(file));
+    Files.deleteIfExists(draft);
+    return true;
+  }
+
+  @Override
+  public byte[] read(String name) throws IOException {
+    Path file = path(name);
+    byte[] bytes;
+    try (var channel = FileChannel.open(file)) {
+      long length = channel.size();
+      if (length > Integer.MAX_VALUE - 8) {
+        throw new IOException(file + " is too long to read whole: " + length + " bytes");
+      }
+      bytes = new byte[(int) length];
+      if (FileContent.read(channel, 0, ByteBuffer.wrap(bytes)) < length) {
+        throw new IOException(file + " shrank while it was being read");
+      }
+    }
+    if (!Stat.of(file).settled()) {
+      makeDurable(folderOf(file));
+    }
+    return bytes;
+  }
+
+  @Override
+  public int read(String name, long offset, ByteBuffer into) throws IOException {
+    try (var channel = FileChannel.open(path(name))) {
+      return FileContent.read(channel, offset, into);
+    }
+  }
+
+  @Override
+  public List<Listed> list(String prefix, String startAfter) throws IOException {
+    List<Listed> found = new ArrayList<>();
+    collect(Names.folderOf(prefix), prefix, startAfter, found);
+    found.sort(Comparator.comparing(Listed::name));
+    return found;
+  }
+
+  @Override
+  public List<String> folders(String folder) throws IOException {
+    List<String> found = new ArrayList<>();
+    for (Path child : children(root.resolve(Names.inside(folder)))) {
+      if (Files.isDirectory(child) && holdsAFile(child)) {
+        found.add(child.getFileName().toString());
+      }
+    }
+    found.sort(null);
+    return found;
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    Path file = path(name);
+    Files.deleteIfExists(file);
+    Path folder = file.getParent();
+    // This is rmdir, which refuses a directory that holds anything.
+    while (folder != null && !folder.equals(root) && Files.isDirectory(folder, NOFOLLOW_LINKS)) {
+      if (!folder.toFile().delete()) {
+        break;
+      }
+      folder = folder.getParent();
+    }
+  }
+
+  @Override
+  public void copy(Store source, StoredObject original, String name) throws IOException {
+    if (!(source instanceof DirectoryStore other && link(other, original, path(name)))) {
+      put(name, ByteBuffer.wrap(Checked.read(source, original)));
+    }
+  }
+
+  @Override
+  public void close() {}
+
+  /** Gives the original a second name, unless it is on another file system or the name is taken. */
+  private boolean link(DirectoryStore source, StoredObject original, Path file) throws IOException {
+    Path existing = source.path(original.name());
+    Checked.checkLength(original, Files.size(existing));
+    try {
+      // An edit under either name would change both.
+      Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(existing);
+      permissions.removeIf(permission -> permission.name().endsWith("_WRITE"));
+      Files.setPosixFilePermissions(existing, permissions);
+      inFolderOf(file, () -> Files.createLink(file, existing));
+    } catch (FileSystemException _) {
+      if (!Files.exists(file) || !Files.isSameFile(file, existing)) {
+        return false;
+      }
+    }
+    makeDurable(folderOf(file));
+    return true;
+  }
+
+  private Path path(String name) {
+    if (name.startsWith(DRAFT)) {
+      throw new IllegalArgumentException("names that start with " + DRAFT + " are reserved");
+    }
+    return root.resolve(Names.check(name));
+  }
+
+  private static Path folderOf(Path file) {
+    return requireNonNull(file.getParent());
+  }
+
+  private Path newDraftName() {
+    return root.resolve(DRAFT + UUID.randomUUID());
+  }
+
+  private Path draft(ByteBuffer... content) throws IOException {
+    sweepDrafts();
+    Path draft = newDraftName();
+    try {
+      inFolderOf(draft, () -> FileContent.write(draft, content));
+    } catch (IOException | RuntimeException e) {
+      Files.deleteIfExists(draft);
+      throw e;
+    }
+    return draft;
+  }
+
+  /** Removes what crashed writers left. */
+  private void sweepDrafts() throws IOException {
+    Instant now = Instant.now();
+    if (now.isBefore(nextSweep)) {
+      return;
+    }
+    nextSweep = now.plus(SWEEP_PERIOD);
+    long oldest = now.minus(DRAFT_LIFE).toEpochMilli();
+    for (Path child : children(root)) {
+      if (child.getFileName().toString().startsWith(DRAFT)
+          && child.toFile().lastModified() < oldest) {
+        Files.deleteIfExists(child);
+      }
+    }
+  }
+
+  /** Runs an action that needs the file's folder, which a delete may prune at any moment. */
+  private static void inFolderOf(Path file, FileAction action) throws IOException {
+    for (int tries = 0; ; tries++) {
+      try {
+        if (tries > 0) {
+          makeFolder(folderOf(file));
+        }
+        action.run();
+        return;
+      } catch (NoSuchFileException e) {
+        if (tries == 100) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static void makeFolder(Path folder) throws IOException {
+    try {
+      Files.createDirectories(folder);
+    } catch (FileAlreadyExistsException e) {
+      // It was made and pruned again under us, or is no directory. The next link tells which.
+      throw new NoSuchFileException(e.getFile());
+    }
+  }
+
+  /** Forces a folder's entries, and the path to it: its maker may have died before doing so. */
+  private void makeDurable(Path folder) throws IOException {
+    sync.force(folder);
+    if (folder.equals(root) ? rootIsDurable : holdsASettledFile(folder)) {
+      return;
+    }
+    for (Path above = folder.getParent(); above != null; above = above.getParent()) {
+      if (!above.startsWith(root) && (rootIsDurable || !Files.isWritable(above))) {
+        break;
+      }
+      sync.force(above);
+    }
+    rootIsDurable = true;
+  }
+
+  /** A settled file proves that the path to its folder is durable. A few entries are enough. */
+  private static boolean holdsASettledFile(Path folder) throws IOException {
+    try (var entries = Files.newDirectoryStream(folder)) {
+      var files = entries.iterator();
+      for (int seen = 0; seen < 16 && files.hasNext(); seen++) {
+        Stat stat = Stat.of(files.next());
+        if (!stat.directory() && stat.settled()) {
+          return true;
+        }
+      }
+      return false;
+    } catch (NoSuchFileException | DirectoryIteratorException _) {
+      return false;
+    }
+  }
+
+  private static void fsync(Path directory) throws IOException {
+    try (var channel = FileChannel.open(directory)) {
+      channel.force(true);
+    } catch (NoSuchFileException _) {
+      // Its objects have been deleted already.
+    }
+  }
+
+  private void collect(String folder, String prefix, String startAfter, List<Listed> found)
+      throws IOException {
+    Path directory = root.resolve(folder);
+    boolean settled = true;
+    for (Path child : children(directory)) {
+      String name = folder + child.getFileName();
+      boolean allBefore = (name + "0").compareTo(startAfter) <= 0; // '0' follows '/'.
+      if (allBefore || !name.startsWith(prefix) || name.startsWith(DRAFT)) {
+        continue;
+      }
+      Stat stat;
+      try {
+        stat = Stat.of(child);
+      } catch (NoSuchFileException _) {
+        if (Files.isSymbolicLink(child)) {
+          throw new IOException(child + " is a symbolic link to nothing; repair or remove it");
+        }
+        continue;
+      }
+      if (stat.directory()) {
+        collect(name + "/", prefix, startAfter, found);
+      } else if (name.compareTo(startAfter) > 0) {
+        found.add(new Listed(name, stat.length()));
+        settled &= stat.settled();
+      }
+    }
+    if (!settled) {
+      makeDurable(directory);
+    }
+  }
+
+  private static boolean holdsAFile(Path directory) throws IOException {
+    for (Path child : children(directory)) {
+      if (!Files.isDirectory(child) || holdsAFile(child)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static List<Path> children(Path directory) throws IOException {
+    List<Path> children = new ArrayList<>();
+    try (var entries = Files.newDirectoryStream(directory)) {
+      entries.forEach(children::add);
+    } catch (NoSuchFileException | NotDirectoryException _) {
+      return List.of();
+    } catch (DirectoryIteratorException e) {
+      throw new IOException("can't list " + directory, e);
+    }
+    return children;
+  }
+}

@@ -1,0 +1,90 @@
+package dev.reprise.store;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.sun.nio.file.ExtendedOpenOption;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Moves bytes between buffers and files with as little CPU as the buffers allow. */
+final class FileContent {
+  private static final int PAGE = 4096;
+
+  /** Below this, a second open costs more than bypassing the page cache saves. */
+  private static final int LEAST_DIRECT_BYTES = 256 << 10;
+
+  /** The JDK passes a heap buffer through a native one of its size, and keeps that for ever. */
+  private static final int MOST_HEAP_BYTES = 256 << 10;
+
+  private FileContent() {}
+
+  /** Creates {@code file} with this content, and forces it to disk. */
+  static void write(Path file, ByteBuffer... content) throws IOException {
+    try (var channel = FileChannel.open(file, CREATE_NEW, WRITE)) {
+      long written = writeDirectly(file, wholePages(content));
+      long start = 0;
+      for (ByteBuffer buffer : content) {
+        long end = start + buffer.remaining();
+        while (written < end) {
+          int length = (int) Math.min(end - written, MOST_HEAP_BYTES);
+          int from = buffer.position() + (int) (written - start);
+          written += channel.write(buffer.slice(from, length), written);
+        }
+        start = end;
+      }
+      channel.force(true);
+    }
+  }
+
+  /** Fills {@code into} from {@code offset} on, or reads to the end, and returns the count. */
+  static int read(FileChannel channel, long offset, ByteBuffer into) throws IOException {
+    int total = 0;
+    while (into.hasRemaining()) {
+      ByteBuffer piece = into.slice(into.position(), Math.min(into.remaining(), MOST_HEAP_BYTES));
+      int count = channel.read(piece, offset + total);
+      if (count < 0) {
+        break;
+      }
+      into.position(into.position() + count);
+      total += count;
+    }
+    return total;
+  }
+
+  /** The longest start of the content that lies in whole pages of native memory. */
+  static ByteBuffer[] wholePages(ByteBuffer... content) {
+    List<ByteBuffer> pages = new ArrayList<>();
+    for (ByteBuffer buffer : content) {
+      if (!buffer.isDirect() || buffer.alignmentOffset(buffer.position(), PAGE) != 0) {
+        break;
+      }
+      pages.add(buffer.slice(buffer.position(), buffer.remaining() & -PAGE));
+      if (buffer.remaining() % PAGE != 0) {
+        break;
+      }
+    }
+    return pages.toArray(ByteBuffer[]::new);
+  }
+
+  /** Gathers pages straight to the device, and returns how many bytes went that way. */
+  private static long writeDirectly(Path file, ByteBuffer[] pages) {
+    long length = Checked.length(pages);
+    if (length < LEAST_DIRECT_BYTES) {
+      return 0;
+    }
+    try (var channel = FileChannel.open(file, WRITE, ExtendedOpenOption.DIRECT)) {
+      for (long written = 0; written < length; ) {
+        written += channel.write(pages);
+      }
+      return length;
+    } catch (IOException | UnsupportedOperationException _) {
+      // Not every file system takes O_DIRECT. A real fault recurs in the ordinary write.
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.reprise.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ServiceLoader;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Opens stores by URL. */
+public final class Stores {
+  /** A kind of store in another module, found by {@link ServiceLoader}. */
+  public interface Provider {
+    String scheme();
+
+    Store open(String url);
+  }
+
+  private static final Pattern SCHEME = Pattern.compile("([a-zA-Z][a-zA-Z0-9+.-]*)://");
+
+  private Stores() {}
+
+  /**
+   * Opens a path, a {@code file:} URL or a provider's URL. This reads and writes nothing.
+   *
+   * @throws IllegalArgumentException if the URL is malformed or of an unknown kind
+   */
+  public static Store open(String url) {
+    if (url.isBlank()) {
+      throw new IllegalArgumentException("the URL is empty; give a path or s3://BUCKET/PREFIX");
+    }
+    if (url.startsWith("file:")) {
+      return new DirectoryStore(fileUrl(url));
+    }
+    Matcher scheme = SCHEME.matcher(url);
+    if (!scheme.lookingAt()) {
+      return new DirectoryStore(Path.of(url));
+    }
+    for (Provider provider : ServiceLoader.load(Provider.class, Stores.class.getClassLoader())) {
+      if (provider.scheme().equals(scheme.group(1))) {
+        return provider.open(url);
+      }
+    }
+    throw new IllegalArgumentException(
+        "can't open %s URLs; give a path or s3://BUCKET/PREFIX".formatted(scheme.group()));
+  }
+
+  /** Checks that the store takes writes and honours create-if-absent, which fencing rests on. */
+  public static void probe(Store store) throws IOException {
+    String name = "probes/" + UUID.randomUUID();
+    boolean honoured =
+        store.create(name, "first".getBytes(UTF_8))
+            && !store.create(name, "second".getBytes(UTF_8))
+            && new String(store.read(name), UTF_8).equals("first");
+    store.delete(name);
+    if (!honoured) {
+      throw new IOException(
+          store.url()
+              + " ignores create-if-absent, so two leaders could both commit an epoch;"
+              + " use a store that honours If-None-Match, or a directory");
+    }
+  }
+
+  private static Path fileUrl(String url) {
+    try {
+      return Path.of(URI.create(url));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "'%s' is not a file URL (%s); give a plain path".formatted(url, e.getMessage()), e);
+    }
+  }
+}
