@@ -18,6 +18,7 @@
     <module>s3</module>
     <module>cluster</module>
     <module>examples/parcel-eta</module>
+    <module>bench/referee</module>
     <module>cli</module>
   </modules>
 
@@ -181,6 +182,13 @@
           </plugin>
         </plugins>
       </build>
+    </profile>
+    <!-- Flink and Jet are large, so they are built only when they are to be timed. -->
+    <profile>
+      <id>peers</id>
+      <modules>
+        <module>bench/peers</module>
+      </modules>
     </profile>
   </profiles>
 </project>

@@ -1,0 +1,95 @@
+package dev.reprise.bench.peer;
+
+import com.fasterxml.jackson.core.io.NumberOutput;
+import dev.reprise.bench.peer.Model.Estimate;
+import dev.reprise.bench.peer.Model.LaneWindow;
+import dev.reprise.bench.peer.Model.Stalled;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** Prints output lines without allocating. A line may be up to 64 KiB long. */
+public final class JsonBuffer {
+  private static final int FULL = 192 << 10;
+  private static final byte[][] ESTIMATE =
+      template("{'scan_id':?,'parcel':'?','since':?,'n':?,'depot':'?','k':?,'eta':?}");
+  private static final byte[][] STALLED =
+      template("{'parcel':'?','since':?,'n':?,'last_ts':?,'depot':'?'}");
+  private static final byte[][] LANE =
+      template("{'depot':'?','dest':'?','window_end':?,'scans':?,'weight_g':?}");
+
+  private final ByteBuffer bytes =
+      ByteBuffer.allocate(FULL + (64 << 10)).order(ByteOrder.LITTLE_ENDIAN);
+
+  public JsonBuffer estimate(Estimate e) {
+    byte[][] t = ESTIMATE;
+    return put(t[0], e.scanId())
+        .put(t[1], e.parcel())
+        .put(t[2], e.since())
+        .put(t[3], e.n())
+        .put(t[4], e.depot())
+        .put(t[5], e.k())
+        .put(t[6], e.eta())
+        .end(t[7]);
+  }
+
+  public JsonBuffer stalled(Stalled s) {
+    byte[][] t = STALLED;
+    return put(t[0], s.parcel())
+        .put(t[1], s.since())
+        .put(t[2], s.n())
+        .put(t[3], s.lastTs())
+        .put(t[4], s.depot())
+        .end(t[5]);
+  }
+
+  public JsonBuffer lane(LaneWindow w) {
+    byte[][] t = LANE;
+    return put(t[0], w.lane().depot())
+        .put(t[1], w.lane().dest())
+        .put(t[2], w.end())
+        .put(t[3], w.scans())
+        .put(t[4], w.weight())
+        .end(t[5]);
+  }
+
+  public boolean isFull() {
+    return bytes.position() >= FULL;
+  }
+
+  public void drainTo(OutputStream out) throws IOException {
+    out.write(bytes.array(), 0, bytes.position());
+    bytes.clear();
+  }
+
+  /** Removes the only line held, and returns it without its newline. */
+  public String takeLine() {
+    String line = new String(bytes.array(), 0, bytes.position() - 1, StandardCharsets.UTF_8);
+    bytes.clear();
+    return line;
+  }
+
+  private JsonBuffer put(byte[] before, long number) {
+    bytes.put(before).position(NumberOutput.outputLong(number, bytes.array(), bytes.position()));
+    return this;
+  }
+
+  private JsonBuffer put(byte[] before, Text text) {
+    text.print(bytes.put(before));
+    return this;
+  }
+
+  private JsonBuffer end(byte[] rest) {
+    bytes.put(rest);
+    return this;
+  }
+
+  private static byte[][] template(String line) {
+    return Arrays.stream((line.replace('\'', '"') + "\n").split("\\?"))
+        .map(part -> part.getBytes(StandardCharsets.UTF_8))
+        .toArray(byte[][]::new);
+  }
+}
