@@ -1,0 +1,86 @@
+# Sourced by the commands of this repository. Sets $root and $java, and builds what is out of date.
+
+root=$(dirname "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")")
+
+# Exits with the code that the reprise command gives when it could not do its work.
+fail() {
+  echo "reprise: $*" >&2
+  exit 4
+}
+
+# Prints the home of the first JDK of version 25 or later, looking in the usual places.
+find_jdk() {
+  local home version
+  for home in "${JAVA_HOME:-}" "$(dirname "$(dirname "$(readlink -f "$(command -v java)")")")" \
+    /usr/lib/jvm/* /usr/java/* /opt/java/* /opt/*jdk* ~/.sdkman/candidates/java/* ~/.jdks/*; do
+    [[ -x $home/bin/javac && -f $home/release ]] || continue
+    version=$(<"$home/release")
+    if [[ $version =~ JAVA_VERSION=\"([0-9]+) ]] && ((BASH_REMATCH[1] >= 25)); then
+      echo "$home"
+      return
+    fi
+  done
+  fail "found no JDK 25. Install one, and set JAVA_HOME if it is not under /usr/lib/jvm."
+}
+
+JAVA_HOME=$(find_jdk)
+export JAVA_HOME
+java=$JAVA_HOME/bin/java
+
+# Changes when the JDK does, or when a source file is added, removed or edited.
+fingerprint() {
+  cd "$root"
+  find . "$JAVA_HOME/release" \( -name target -o -name '.?*' -o -path '*/src/test' \) -prune -o \
+    -type f \( -name pom.xml -o -name release -o -path '*/src/main/*' -o -path './scripts/*' \) \
+    -printf '%p %s %T@\n' | cksum
+}
+
+# is_built NAME FILE...
+is_built() {
+  local stamp=$root/.build/$1.stamp file
+  for file in "$stamp" "${@:2}"; do
+    [[ -f $file ]] || return 1
+  done
+  [[ $(<"$stamp") == "$(fingerprint)" ]]
+}
+
+# ensure_built NAME FILE...: calls build_NAME unless its files exist and are up to date.
+# Callers that come together take turns, and only the first builds.
+ensure_built() {
+  is_built "$@" && return
+  mkdir -p "$root/.build"
+  (
+    flock 9
+    is_built "$@" && exit
+    local sources
+    sources=$(fingerprint)
+    rm -f "$root/.build/$1.stamp"
+    echo "reprise: building; the first time, this downloads libraries..." >&2
+    "build_$1" 9>&- </dev/null >&2
+    echo "$sources" >"$root/.build/$1.stamp"
+  ) 9>"$root/.build/lock"
+}
+
+# package MAVEN_OPTION...
+package() {
+  local log=$root/.build/maven.log
+  command -v mvn >/dev/null || fail "building needs Maven. Install it, so that mvn is on the PATH."
+  mvn -B -q -f "$root/pom.xml" -T1C -Dquick -DskipTests -am "$@" package >"$log" 2>&1 && return
+  grep -m 20 ERROR "$log" || true
+  fail "the build failed. All of Maven's output is in $log."
+}
+
+build_reprise() {
+  package -pl cli,examples/parcel-eta,bench/referee
+  # Programs run from a copy that is replaced, never rewritten, so a build leaves running nodes alone.
+  cp "$root/cli/target/reprise.jar" "$root/.build/reprise.jar.new"
+  mv "$root/.build/reprise.jar.new" "$root/.build/reprise.jar"
+}
+
+# Sets REPRISE_JAR, building the command and the examples unless it is set already.
+ensure_reprise() {
+  [[ -z ${REPRISE_JAR:-} ]] || return 0
+  export REPRISE_JAR=$root/.build/reprise.jar
+  ensure_built reprise "$REPRISE_JAR" "$root/examples/parcel-eta/target/parcel-eta.jar" \
+    "$root/bench/referee/target/reprise-referee.jar"
+}
