@@ -20,6 +20,7 @@
     <module>examples/parcel-eta</module>
     <module>bench/referee</module>
     <module>cli</module>
+    <module>faults</module>
   </modules>
 
   <properties>
