@@ -1,0 +1,27 @@
+package dev.reprise.replay;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+
+/** Something that a check needs is missing, damaged or unchecked. The message is for the user. */
+public final class CannotVerify extends Exception {
+  private static final long serialVersionUID = 1;
+
+  public CannotVerify(String message) {
+    super(message);
+  }
+
+  /** Explains a failure to read recorded data. */
+  CannotVerify(Exception cause) {
+    super(explain(cause), cause);
+  }
+
+  private static String explain(Exception cause) {
+    return switch (cause) {
+      case NoSuchFileException missing -> missing.getFile() + " is missing";
+      case java.io.UncheckedIOException wrapper -> explain(wrapper.getCause());
+      case IOException failure when failure.getMessage() != null -> failure.getMessage();
+      default -> "the recording can't be read: " + cause;
+    };
+  }
+}

@@ -1,0 +1,34 @@
+package dev.reprise.replay;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Names one output for ever, as in {@code estimate.3.a1.e7.r0.18204}: operator, task, attempt,
+ * epoch, route, and how many outputs the task had sent on that route earlier in the epoch.
+ */
+public record OutputId(String operator, int task, long attempt, long epoch, int route, long line) {
+  private static final Pattern FORM =
+      Pattern.compile("(.+)\\.(\\d{1,9})\\.a(\\d{1,18})\\.e(\\d{1,18})\\.r(\\d{1,9})\\.(\\d{1,18})");
+
+  public static OutputId parse(String text) {
+    Matcher parts = FORM.matcher(text.strip());
+    if (!parts.matches()) {
+      throw new IllegalArgumentException(
+          "'%s' is not an output id; `reprise find` gives ids such as estimate.3.a1.e7.r0.18204"
+              .formatted(text));
+    }
+    return new OutputId(
+        parts.group(1),
+        Integer.parseInt(parts.group(2)),
+        Long.parseLong(parts.group(3)),
+        Long.parseLong(parts.group(4)),
+        Integer.parseInt(parts.group(5)),
+        Long.parseLong(parts.group(6)));
+  }
+
+  @Override
+  public String toString() {
+    return operator + "." + task + ".a" + attempt + ".e" + epoch + ".r" + route + "." + line;
+  }
+}

@@ -1,0 +1,65 @@
+package dev.reprise.replay;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a replay showed.
+ *
+ * @param scope the events that were replayed
+ * @param events how many of them matched production
+ * @param outputs how many outputs those gave
+ * @param detail what was compared if identical, or the cause if it cannot verify
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record Verdict(
+    Outcome verdict,
+    String scope,
+    long events,
+    long outputs,
+    @Nullable String detail,
+    @Nullable Divergence divergence) {
+
+  public enum Outcome {
+    IDENTICAL(0),
+    DIVERGED(1),
+    CANNOT_VERIFY(3);
+
+    private final int exitCode;
+
+    Outcome(int exitCode) {
+      this.exitCode = exitCode;
+    }
+
+    public int exitCode() {
+      return exitCode;
+    }
+
+    @JsonValue
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    }
+  }
+
+  static Verdict cannotVerify(String scope, CannotVerify cause) {
+    return new Verdict(Outcome.CANNOT_VERIFY, scope, 0, 0, cause.getMessage(), null);
+  }
+
+  public int exitCode() {
+    return verdict.exitCode();
+  }
+
+  @Override
+  public String toString() {
+    String counts = String.format(Locale.ROOT, " (%,d events, %,d outputs)", events, outputs);
+    return "%s: %s%s\n  %s"
+        .formatted(
+            verdict,
+            scope,
+            verdict == Outcome.IDENTICAL ? counts : "",
+            String.valueOf(divergence == null ? detail : divergence).replace("\n", "\n  "));
+  }
+}
