@@ -1,6 +1,7 @@
 package dev.reprise.replay;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 
 /** Something that a check needs is missing, damaged or unchecked. The message is for the user. */
@@ -19,7 +20,8 @@ public final class CannotVerify extends Exception {
   private static String explain(Exception cause) {
     return switch (cause) {
       case NoSuchFileException missing -> missing.getFile() + " is missing";
-      case java.io.UncheckedIOException wrapper -> explain(wrapper.getCause());
+      case UncheckedIOException wrapper when wrapper.getCause() instanceof IOException inner ->
+          explain(inner);
       case IOException failure when failure.getMessage() != null -> failure.getMessage();
       default -> "the recording can't be read: " + cause;
     };

@@ -32,7 +32,9 @@ public final class Moments {
     Matcher ago = AGO.matcher(text);
     if (ago.matches()) {
       String unit = ago.group(2);
-      return clock.instant().minus(Duration.parse((unit.equals("d") ? "P" : "PT") + ago.group(1) + unit));
+      return clock
+          .instant()
+          .minus(Duration.parse((unit.equals("d") ? "P" : "PT") + ago.group(1) + unit));
     }
     Matcher parts = CLOCK.matcher(text);
     if (!parts.matches()) {

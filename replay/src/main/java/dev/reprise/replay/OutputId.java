@@ -9,7 +9,8 @@ import java.util.regex.Pattern;
  */
 public record OutputId(String operator, int task, long attempt, long epoch, int route, long line) {
   private static final Pattern FORM =
-      Pattern.compile("(.+)\\.(\\d{1,9})\\.a(\\d{1,18})\\.e(\\d{1,18})\\.r(\\d{1,9})\\.(\\d{1,18})");
+      Pattern.compile(
+          "(.+)\\.(\\d{1,9})\\.a(\\d{1,18})\\.e(\\d{1,18})\\.r(\\d{1,9})\\.(\\d{1,18})");
 
   public static OutputId parse(String text) {
     Matcher parts = FORM.matcher(text.strip());
