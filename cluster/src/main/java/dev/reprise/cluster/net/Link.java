@@ -1,0 +1,298 @@
+package dev.reprise.cluster.net;
+
+import dev.reprise.engine.exchange.Batch;
+import dev.reprise.engine.exchange.Peer;
+import io.netty.channel.Channel;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this process sends to one other, from the first call until a connection between them ends. A
+ * link writes to one socket only and never reconnects: when it closes, each of its streams is told,
+ * and later traffic takes a new link. So a batch can't arrive after an earlier one was lost.
+ *
+ * <p>Messages go first, and streams take turns. Batches wait here until the socket has room, so a
+ * message queues behind at most the socket's buffers.
+ *
+ * <p>A quiet link sends at once. A busy one is flushed by its event loop's own timer, or when a
+ * packet is full, so that tasks seldom pay for waking the loop, and small batches and grants share
+ * system calls.
+ */
+final class Link {
+  private static final long LINGER_MICROS = 1_000;
+
+  private final Transport transport;
+  private final String remoteId;
+
+  /** Only the socket's event loop uses it. */
+  private final PacketWriter packet = new PacketWriter();
+
+  // The rest is guarded by this.
+  private final Queue<byte[]> messages = new ArrayDeque<>();
+  private final Set<Stream> streams = new HashSet<>();
+  private final Queue<Stream> waiting = new ArrayDeque<>();
+
+  /** The first is written to. There is a second only if both ends called at the same moment. */
+  private final List<Channel> sockets = new ArrayList<>();
+
+  private long queuedBytes;
+  private boolean called;
+  private boolean answered;
+  private boolean flushQueued;
+  private boolean timerRunning;
+  private @Nullable String closeReason;
+
+  Link(Transport transport, String remoteId) {
+    this.transport = transport;
+    this.remoteId = remoteId;
+  }
+
+  String remoteId() {
+    return remoteId;
+  }
+
+  /** Starts to connect, unless that is done or under way. */
+  synchronized void call(Endpoint remote) {
+    if (!called && sockets.isEmpty() && closeReason == null) {
+      called = true;
+      transport.call(this, remote);
+    }
+  }
+
+  /** Whether the other end may be calling for this link. It calls once for each of its own. */
+  synchronized boolean answerOnce() {
+    boolean first = !answered;
+    answered = true;
+    return first;
+  }
+
+  synchronized void attach(Channel socket) {
+    if (closeReason != null) {
+      var unused = socket.close();
+      return;
+    }
+    sockets.add(socket);
+    flushSoon();
+  }
+
+  synchronized void send(byte[] message) {
+    if (closeReason == null) {
+      messages.add(message);
+      flushSoon();
+    }
+  }
+
+  /** Opens a stream, whose loss is reported to {@code onLoss} with the reason. */
+  Stream open(String attempt, Endpoint remote, Consumer<String> onLoss) {
+    Stream stream = new Stream(attempt, remote, onLoss);
+    String reason;
+    synchronized (this) {
+      reason = closeReason;
+      if (reason == null) {
+        streams.add(stream);
+        return stream;
+      }
+    }
+    stream.lose(reason);
+    return stream;
+  }
+
+  void close(String reason) {
+    List<Stream> lost;
+    List<Channel> open;
+    transport.forget(this);
+    synchronized (this) {
+      if (closeReason != null) {
+        return;
+      }
+      closeReason = reason;
+      lost = List.copyOf(streams);
+      open = List.copyOf(sockets);
+      messages.clear();
+    }
+    open.forEach(Channel::close);
+    lost.forEach(stream -> stream.lose(reason));
+    transport.listener().disconnected(remoteId, reason);
+  }
+
+  synchronized void flushSoon() {
+    if (flushQueued || sockets.isEmpty()) {
+      return;
+    }
+    flushQueued = true;
+    Channel socket = sockets.getFirst();
+    try {
+      socket.eventLoop().execute(() -> flush(socket, false));
+    } catch (RejectedExecutionException e) {
+      // The transport is closing, and this link with it.
+    }
+  }
+
+  private void flush(Channel socket, boolean onTimer) {
+    try {
+      writePacket(socket, onTimer);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      close("a packet could not be sent: " + e);
+    }
+  }
+
+  private void writePacket(Channel socket, boolean onTimer) {
+    boolean startTimer;
+    synchronized (this) {
+      if (onTimer) {
+        timerRunning = false;
+      } else {
+        flushQueued = false;
+      }
+      while (!messages.isEmpty() && !packet.isFull()) {
+        packet.message(messages.remove());
+      }
+      boolean hasData = socket.isWritable() && takeFromStreams();
+      startTimer = hasData && !timerRunning;
+      timerRunning |= startTimer;
+      if (packet.isFull()) {
+        flushSoon();
+      }
+    }
+    if (!packet.isEmpty()) {
+      Connection.write(socket, packet.finish(socket.alloc()));
+    }
+    if (startTimer) {
+      var unused =
+          socket
+              .eventLoop()
+              .schedule(() -> flush(socket, true), LINGER_MICROS, TimeUnit.MICROSECONDS);
+    }
+  }
+
+  private boolean takeFromStreams() {
+    boolean any = !waiting.isEmpty();
+    while (!waiting.isEmpty() && !packet.isFull()) {
+      Stream stream = waiting.remove();
+      packet.attempt(stream.attempt);
+      do {
+        Frame frame = stream.frames.remove();
+        queuedBytes -= frame.bytes();
+        frame.writeTo(packet);
+      } while (!stream.frames.isEmpty() && !packet.isFull());
+      if (!stream.frames.isEmpty()) {
+        waiting.add(stream);
+      }
+    }
+    return any;
+  }
+
+  private sealed interface Frame {
+    int bytes();
+
+    void writeTo(Peer packet);
+  }
+
+  private record Delivery(int task, int channel, Batch batch) implements Frame {
+    @Override
+    public int bytes() {
+      return batch.records().length;
+    }
+
+    @Override
+    public void writeTo(Peer packet) {
+      packet.deliver(task, channel, batch);
+    }
+  }
+
+  private record Grant(int task, int route, int credit, long watermark) implements Frame {
+    @Override
+    public int bytes() {
+      return 0;
+    }
+
+    @Override
+    public void writeTo(Peer packet) {
+      packet.grant(task, route, credit, watermark);
+    }
+  }
+
+  /** One attempt's traffic on this link. Once closed or lost, it drops what it is given. */
+  final class Stream implements Peer {
+    private final String attempt;
+    private final Endpoint remote;
+    private final Consumer<String> onLoss;
+    private final Queue<Frame> frames = new ArrayDeque<>();
+    private boolean closed;
+
+    private Stream(String attempt, Endpoint remote, Consumer<String> onLoss) {
+      this.attempt = attempt;
+      this.remote = remote;
+      this.onLoss = onLoss;
+    }
+
+    @Override
+    public void deliver(int task, int channel, Batch batch) {
+      if (batch.records().length > Wire.MAX_PAYLOAD_BYTES) {
+        lose(
+            "a batch has %d bytes, but the limit is %d"
+                .formatted(batch.records().length, Wire.MAX_PAYLOAD_BYTES));
+      } else {
+        add(new Delivery(task, channel, batch));
+      }
+    }
+
+    @Override
+    public void grant(int task, int route, int bytes, long consumerWatermark) {
+      add(new Grant(task, route, bytes, consumerWatermark));
+    }
+
+    private void add(Frame frame) {
+      synchronized (Link.this) {
+        if (closed) {
+          return;
+        }
+        if (frames.isEmpty()) {
+          waiting.add(this);
+        }
+        frames.add(frame);
+        queuedBytes += frame.bytes();
+        if (sockets.isEmpty()) {
+          call(remote);
+        } else if ((!timerRunning || queuedBytes >= PacketWriter.FULL_BYTES)
+            && sockets.getFirst().isWritable()) {
+          flushSoon();
+        }
+      }
+    }
+
+    private void lose(String reason) {
+      if (close()) {
+        onLoss.accept("lost the connection to node " + remote + ": " + reason);
+      }
+    }
+
+    /** Returns whether it was open. */
+    boolean close() {
+      boolean unneeded;
+      synchronized (Link.this) {
+        if (closed) {
+          return false;
+        }
+        closed = true;
+        frames.forEach(frame -> queuedBytes -= frame.bytes());
+        frames.clear();
+        waiting.remove(this);
+        streams.remove(this);
+        unneeded = streams.isEmpty() && sockets.isEmpty() && !called && !answered;
+      }
+      if (unneeded) {
+        transport.forget(Link.this);
+      }
+      return true;
+    }
+  }
+}

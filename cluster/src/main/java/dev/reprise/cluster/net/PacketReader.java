@@ -1,0 +1,163 @@
+package dev.reprise.cluster.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.engine.bytes.ByteReader;
+import dev.reprise.engine.bytes.Malformed;
+import dev.reprise.engine.exchange.Barrier;
+import dev.reprise.engine.exchange.Batch;
+import dev.reprise.engine.exchange.Peer;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Takes apart the packets that {@link Wire} draws. After a malformed one it passes nothing on. */
+final class PacketReader extends ByteToMessageDecoder {
+  /** Where frames go. */
+  interface Frames {
+    void hello(String id);
+
+    void message(byte[] message);
+
+    /** Returns the attempt's tasks here. */
+    Peer attempt(String name);
+  }
+
+  /** A frame whose payload is still arriving. */
+  private static final class Unfinished {
+    final byte[] payload;
+    final Consumer<byte[]> destination;
+    int filled;
+
+    Unfinished(int length, Consumer<byte[]> destination) {
+      this.payload = new byte[length];
+      this.destination = destination;
+    }
+  }
+
+  private final Frames frames;
+  private final ByteReader headers = new ByteReader();
+  private @Nullable Peer attempt;
+  private long watermark;
+  private @Nullable Unfinished unfinished;
+  private boolean failed;
+
+  PacketReader(Frames frames) {
+    this.frames = frames;
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+    if (failed) {
+      in.skipBytes(in.readableBytes());
+      return;
+    }
+    try {
+      while (finishPayload(in) && (headers.remaining() > 0 || startPacket(in))) {
+        if (headers.remaining() > 0) {
+          readFrame();
+        }
+      }
+    } catch (RuntimeException | OutOfMemoryError e) {
+      failed = true;
+      throw e;
+    }
+  }
+
+  private boolean finishPayload(ByteBuf in) {
+    Unfinished frame = unfinished;
+    if (frame == null) {
+      return true;
+    }
+    int count = Math.min(in.readableBytes(), frame.payload.length - frame.filled);
+    in.readBytes(frame.payload, frame.filled, count);
+    frame.filled += count;
+    if (frame.filled < frame.payload.length) {
+      return false;
+    }
+    unfinished = null;
+    frame.destination.accept(frame.payload);
+    return true;
+  }
+
+  private boolean startPacket(ByteBuf in) {
+    if (in.readableBytes() < Integer.BYTES) {
+      return false;
+    }
+    int length = bounded(in.getUnsignedInt(in.readerIndex()), Wire.MAX_HEADERS_BYTES);
+    if (in.readableBytes() < Integer.BYTES + length) {
+      return false;
+    }
+    byte[] bytes = new byte[length];
+    in.skipBytes(Integer.BYTES).readBytes(bytes);
+    headers.reset(bytes, 0, length);
+    attempt = null;
+    watermark = 0;
+    return true;
+  }
+
+  private void readFrame() {
+    int type = headers.readByte();
+    switch (type) {
+      case Wire.HELLO -> frames.hello(readText());
+      case Wire.MESSAGE -> unfinished = new Unfinished(readPayloadLength(), frames::message);
+      case Wire.ATTEMPT -> attempt = frames.attempt(readText());
+      case Wire.BATCH, Wire.BARRIER, Wire.GRANT -> readForTask(type);
+      default -> throw new Malformed("unknown frame type " + type);
+    }
+  }
+
+  private void readForTask(int type) {
+    Peer tasks = attempt;
+    if (tasks == null) {
+      throw new Malformed("a frame belongs to no attempt");
+    }
+    int task = readInt();
+    int channelOrRoute = readInt();
+    watermark += headers.readZigzag();
+    if (type == Wire.GRANT) {
+      tasks.grant(task, channelOrRoute, readInt(), watermark);
+      return;
+    }
+    int length = readPayloadLength();
+    Barrier barrier = type == Wire.BARRIER ? readBarrier() : null;
+    unfinished =
+        new Unfinished(
+            length,
+            records -> tasks.deliver(task, channelOrRoute, new Batch(records, watermark, barrier)));
+  }
+
+  private Barrier readBarrier() {
+    long epoch = headers.readVarint();
+    Set<String> captureNext = new HashSet<>();
+    for (int left = readInt(); left > 0; left--) {
+      captureNext.add(readText());
+    }
+    return new Barrier(epoch, captureNext);
+  }
+
+  private String readText() {
+    int length = readInt();
+    return new String(headers.array(), headers.skip(length), length, UTF_8);
+  }
+
+  private int readPayloadLength() {
+    return bounded(headers.readVarint(), Wire.MAX_PAYLOAD_BYTES);
+  }
+
+  private int readInt() {
+    return bounded(headers.readVarint(), Integer.MAX_VALUE);
+  }
+
+  private static int bounded(long value, int limit) {
+    if (value < 0 || value > limit) {
+      throw new Malformed("a frame holds the number " + value + ", but the limit is " + limit);
+    }
+    return (int) value;
+  }
+}

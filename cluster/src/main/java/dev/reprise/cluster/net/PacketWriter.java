@@ -1,0 +1,101 @@
+package dev.reprise.cluster.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.exchange.Barrier;
+import dev.reprise.engine.exchange.Batch;
+import dev.reprise.engine.exchange.Peer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Gathers frames into a packet, as {@link Wire} draws it. */
+final class PacketWriter implements Peer {
+  /** Large enough to make a system call cheap, and small enough to stay in the core's cache. */
+  static final int FULL_BYTES = 256 << 10;
+
+  private final ByteWriter headers = new ByteWriter();
+  private final List<byte[]> payloads = new ArrayList<>();
+  private int payloadBytes;
+  private long watermark;
+
+  PacketWriter hello(String id) {
+    headers.writeByte(Wire.HELLO);
+    writeText(id);
+    return this;
+  }
+
+  PacketWriter message(byte[] message) {
+    headers.writeByte(Wire.MESSAGE);
+    writePayload(message);
+    return this;
+  }
+
+  PacketWriter attempt(String name) {
+    headers.writeByte(Wire.ATTEMPT);
+    writeText(name);
+    return this;
+  }
+
+  @Override
+  public void deliver(int task, int channel, Batch batch) {
+    Barrier barrier = batch.barrier();
+    writeStart(barrier == null ? Wire.BATCH : Wire.BARRIER, task, channel, batch.watermark());
+    writePayload(batch.records());
+    if (barrier != null) {
+      headers.writeVarint(barrier.epoch());
+      headers.writeVarint(barrier.captureNext().size());
+      barrier.captureNext().forEach(this::writeText);
+    }
+  }
+
+  @Override
+  public void grant(int task, int route, int bytes, long consumerWatermark) {
+    writeStart(Wire.GRANT, task, route, consumerWatermark);
+    headers.writeVarint(bytes);
+  }
+
+  boolean isEmpty() {
+    return headers.size() == 0;
+  }
+
+  boolean isFull() {
+    return headers.size() + payloadBytes >= FULL_BYTES;
+  }
+
+  /** Returns the packet, and starts the next. */
+  ByteBuf finish(ByteBufAllocator allocator) {
+    ByteBuf packet = allocator.ioBuffer(Integer.BYTES + headers.size() + payloadBytes);
+    packet.writeInt(headers.size()).writeBytes(headers.array(), 0, headers.size());
+    for (byte[] payload : payloads) {
+      packet.writeBytes(payload);
+    }
+    headers.clear();
+    payloads.clear();
+    payloadBytes = 0;
+    watermark = 0;
+    return packet;
+  }
+
+  private void writeStart(int type, int task, int channelOrRoute, long newWatermark) {
+    headers.writeByte(type);
+    headers.writeVarint(task);
+    headers.writeVarint(channelOrRoute);
+    headers.writeZigzag(newWatermark - watermark);
+    watermark = newWatermark;
+  }
+
+  private void writePayload(byte[] payload) {
+    headers.writeVarint(payload.length);
+    payloads.add(payload);
+    payloadBytes += payload.length;
+  }
+
+  private void writeText(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    headers.writeVarint(bytes.length);
+    headers.write(bytes);
+  }
+}

@@ -1,0 +1,178 @@
+package dev.reprise.cluster.net;
+
+import dev.reprise.engine.exchange.Peer;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * A process's authenticated connections to the others, made when first needed. They carry the
+ * control plane's messages, which may be lost, and attempts' batches, whose loss is reported.
+ */
+public final class Transport implements AutoCloseable {
+  /** Called on the network's threads, so it must not block. */
+  public interface Listener {
+    /** If this throws, the connection is closed. */
+    void received(String fromId, byte[] message);
+
+    /** A connection ended or could not be made, so messages either way may have been lost. */
+    void disconnected(String id, String reason);
+  }
+
+  private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
+
+  private final String id = HexFormat.of().formatHex(Secret.randomBytes(8));
+  private final Secret secret;
+  private final Listener listener;
+  private final EventLoopGroup loops;
+  private final Map<String, Link> links = new ConcurrentHashMap<>();
+  private final Map<String, Peer> attempts = new ConcurrentHashMap<>();
+
+  public Transport(Secret secret, int threads, Listener listener) {
+    this.secret = secret;
+    this.listener = listener;
+    this.loops =
+        new MultiThreadIoEventLoopGroup(
+            threads, new DefaultThreadFactory("reprise-net", true), NioIoHandler.newFactory());
+  }
+
+  /** Random, so that a restarted process is a stranger to those that knew its predecessor. */
+  public String id() {
+    return id;
+  }
+
+  /** Starts to take calls, and returns the address with its port. */
+  public InetSocketAddress listen(InetSocketAddress address) throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(NioServerSocketChannel.class)
+            .childHandler(onNewSocket(socket -> Connection.answer(this, socket)))
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen on %s:%d: %s"
+              .formatted(address.getHostString(), address.getPort(), bound.cause()),
+          bound.cause());
+    }
+    return (InetSocketAddress) bound.channel().localAddress();
+  }
+
+  /** Sends a message without blocking. One for a client is dropped unless it is connected. */
+  public void send(Endpoint to, byte[] message) {
+    if (message.length > Wire.MAX_PAYLOAD_BYTES) {
+      throw new IllegalArgumentException(
+          "a message has %d bytes, but the limit is %d"
+              .formatted(message.length, Wire.MAX_PAYLOAD_BYTES));
+    }
+    Link link = to.port() == 0 ? links.get(to.id()) : link(to.id());
+    if (link != null) {
+      link.send(message);
+      link.call(to);
+    }
+  }
+
+  /**
+   * Opens this node's end of an attempt's traffic.
+   *
+   * @param attempt a name that no other attempt of any pipeline has
+   * @param onLoss is told, on any thread, that batches may have been lost, and must fail the
+   *     attempt
+   */
+  public Exchange exchange(String attempt, Consumer<String> onLoss) {
+    return new Exchange(this, attempt, onLoss);
+  }
+
+  /** Sends the messages that are queued for open connections, and closes them. */
+  @Override
+  public void close() {
+    loops.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
+    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  Secret secret() {
+    return secret;
+  }
+
+  Listener listener() {
+    return listener;
+  }
+
+  Link link(String remoteId) {
+    return links.computeIfAbsent(remoteId, _ -> new Link(this, remoteId));
+  }
+
+  Link linkOfCaller(String remoteId) {
+    Link link = link(remoteId);
+    if (link.answerOnce()) {
+      return link;
+    }
+    link.close("it gave the connection up, and called again");
+    return linkOfCaller(remoteId);
+  }
+
+  void forget(Link link) {
+    links.remove(link.remoteId(), link);
+  }
+
+  void register(String attempt, Peer tasks) {
+    attempts.put(attempt, tasks);
+  }
+
+  void unregister(String attempt) {
+    attempts.remove(attempt);
+  }
+
+  Peer tasksOf(String attempt) {
+    return attempts.getOrDefault(attempt, Exchange.NOWHERE);
+  }
+
+  /** Connects on a thread of its own, because looking a host's name up blocks. */
+  void call(Link link, Endpoint remote) {
+    Thread.startVirtualThread(() -> {
+      ChannelFuture connected =
+          new Bootstrap()
+              .group(loops)
+              .channel(NioSocketChannel.class)
+              .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+              .disableResolver()
+              .handler(onNewSocket(socket -> Connection.call(this, socket, link)))
+              .connect(new InetSocketAddress(remote.host(), remote.port()))
+              .awaitUninterruptibly();
+      if (!connected.isSuccess()) {
+        link.close(String.valueOf(connected.cause().getMessage()));
+      }
+    });
+  }
+
+  private static ChannelInitializer<Channel> onNewSocket(Consumer<Channel> action) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel socket) {
+        socket
+            .config()
+            .setRecvByteBufAllocator(
+                new AdaptiveRecvByteBufAllocator(1 << 10, 4 << 10, 2 * PacketWriter.FULL_BYTES));
+        action.accept(socket);
+      }
+    };
+  }
+}

@@ -1,0 +1,144 @@
+package dev.reprise.cluster.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.reprise.engine.bytes.Malformed;
+import dev.reprise.engine.exchange.Barrier;
+import dev.reprise.engine.exchange.Batch;
+import dev.reprise.engine.exchange.Peer;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class PacketTest {
+  private static final String SAMPLE =
+      "0000001f" // length of the headers
+          + "010161" // HELLO a
+          + "0202" // MESSAGE of 2 bytes
+          + "0303702f31" // ATTEMPT p/1
+          + "040102d00f03" // BATCH for task 1, channel 2, at 1000, of 3 bytes
+          + "0501020200070101" // BARRIER at 1001, of no bytes, ending epoch 7, naming one operator
+          + "73" // s
+          + "060304038004" // GRANT for task 3, route 4, at 999, of 512 bytes
+          + "0809"
+          + "010203";
+
+  private final List<String> frames = new ArrayList<>();
+
+  @Test
+  void theFormatIsAsDrawn() {
+    PacketWriter packet = new PacketWriter().hello("a").message(new byte[] {8, 9}).attempt("p/1");
+    packet.deliver(1, 2, new Batch(new byte[] {1, 2, 3}, 1000, null));
+    packet.deliver(1, 2, new Batch(new byte[0], 1001, new Barrier(7, Set.of("s"))));
+    packet.grant(3, 4, 512, 999);
+
+    assertThat(ByteBufUtil.hexDump(packet.finish(UnpooledByteBufAllocator.DEFAULT)))
+        .isEqualTo(SAMPLE);
+  }
+
+  @Test
+  void aPacketMayArriveAByteAtATime() {
+    EmbeddedChannel channel = reader();
+    for (byte next : HexFormat.of().parseHex("00000000" + SAMPLE)) {
+      channel.writeInbound(Unpooled.wrappedBuffer(new byte[] {next}));
+    }
+
+    assertThat(frames)
+        .containsExactly(
+            "hello a",
+            "message [8, 9]",
+            "attempt p/1",
+            "batch 1 2 [1, 2, 3] 1000 null",
+            "batch 1 2 [] 1001 Barrier[epoch=7, captureNext=[s]]",
+            "grant 3 4 512 999");
+  }
+
+  @Test
+  void aMalformedPacketIsRefusedAndNothingAfterItIsRead() {
+    for (String bad :
+        List.of(
+            "7fffffff", // headers past the limit
+            "ffffffff",
+            "0000000602ffffffff07", // a payload past the limit
+            "000000050401020000", // a batch of no attempt
+            "00000003017f61", // text longer than the headers
+            "0000000100")) {
+      EmbeddedChannel channel = reader();
+      assertThatThrownBy(() -> feed(channel, HexFormat.of().parseHex(bad + SAMPLE)))
+          .as(bad)
+          .hasCauseInstanceOf(Malformed.class);
+      feed(channel, HexFormat.of().parseHex(SAMPLE));
+      assertThat(frames).isEmpty();
+    }
+  }
+
+  @Test
+  void randomDamageIsReadOrRefusedButNeverCrashesTheReader() {
+    Random random = new Random(1);
+    int refused = 0;
+    for (int i = 0; i < 5_000; i++) {
+      byte[] damaged = HexFormat.of().parseHex(SAMPLE + SAMPLE);
+      damaged[random.nextInt(damaged.length)] = (byte) random.nextInt();
+      try {
+        feed(reader(), damaged);
+      } catch (DecoderException e) {
+        assertThat(e).hasCauseInstanceOf(Malformed.class);
+        refused++;
+      }
+    }
+    assertThat(refused).isPositive();
+  }
+
+  private static void feed(EmbeddedChannel channel, byte[] bytes) {
+    channel.writeInbound(Unpooled.wrappedBuffer(bytes));
+  }
+
+  private EmbeddedChannel reader() {
+    return new EmbeddedChannel(new PacketReader(new Transcript()));
+  }
+
+  private final class Transcript implements PacketReader.Frames, Peer {
+    @Override
+    public void hello(String id) {
+      frames.add("hello " + id);
+    }
+
+    @Override
+    public void message(byte[] message) {
+      frames.add("message " + Arrays.toString(message));
+    }
+
+    @Override
+    public Peer attempt(String name) {
+      frames.add("attempt " + name);
+      return this;
+    }
+
+    @Override
+    public void deliver(int task, int channel, Batch batch) {
+      frames.add(
+          "batch %d %d %s %d %s"
+              .formatted(
+                  task,
+                  channel,
+                  Arrays.toString(batch.records()),
+                  batch.watermark(),
+                  batch.barrier()));
+    }
+
+    @Override
+    public void grant(int task, int route, int bytes, long consumerWatermark) {
+      frames.add("grant %d %d %d %d".formatted(task, route, bytes, consumerWatermark));
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package dev.reprise.cluster.net;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.engine.exchange.Barrier;
+import dev.reprise.engine.exchange.Batch;
+import dev.reprise.engine.exchange.Peer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/** A listening transport that keeps whatever it is told. */
+final class Party implements Transport.Listener, Peer, AutoCloseable {
+  record Delivered(int task, int channel, ByteBuffer records, long watermark, Barrier barrier) {}
+
+  record Granted(int task, int route, int bytes, long watermark) {}
+
+  /** Messages as strings, and frames, in order of arrival. */
+  final BlockingQueue<Object> received = new LinkedBlockingQueue<>();
+
+  final BlockingQueue<String> disconnections = new LinkedBlockingQueue<>();
+  final BlockingQueue<String> losses = new LinkedBlockingQueue<>();
+  final Transport transport;
+  final Endpoint endpoint;
+
+  Party(Secret secret) throws IOException {
+    transport = new Transport(secret, 1, this);
+    var address = transport.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    endpoint = new Endpoint(transport.id(), address.getHostString(), address.getPort());
+  }
+
+  static <T> T next(BlockingQueue<T> queue) throws InterruptedException {
+    T next = queue.poll(30, TimeUnit.SECONDS);
+    assertThat(next).as("something should have arrived").isNotNull();
+    return next;
+  }
+
+  Exchange join(String attempt) {
+    Exchange exchange = transport.exchange(attempt, losses::add);
+    exchange.receiveInto(this);
+    return exchange;
+  }
+
+  void say(Endpoint to, String message) {
+    transport.send(to, message.getBytes(UTF_8));
+  }
+
+  @Override
+  public void received(String fromId, byte[] message) {
+    received.add(new String(message, UTF_8));
+  }
+
+  @Override
+  public void disconnected(String id, String reason) {
+    disconnections.add(reason);
+  }
+
+  @Override
+  public void deliver(int task, int channel, Batch batch) {
+    received.add(
+        new Delivered(
+            task, channel, ByteBuffer.wrap(batch.records()), batch.watermark(), batch.barrier()));
+  }
+
+  @Override
+  public void grant(int task, int route, int bytes, long consumerWatermark) {
+    received.add(new Granted(task, route, bytes, consumerWatermark));
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+  }
+}

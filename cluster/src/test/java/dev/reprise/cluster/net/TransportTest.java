@@ -1,0 +1,172 @@
+package dev.reprise.cluster.net;
+
+import static dev.reprise.cluster.net.Party.next;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.cluster.net.Party.Delivered;
+import dev.reprise.cluster.net.Party.Granted;
+import dev.reprise.engine.exchange.Barrier;
+import dev.reprise.engine.exchange.Batch;
+import dev.reprise.engine.exchange.Peer;
+import dev.reprise.store.MemoryStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TransportTest {
+  private Party a;
+  private Party b;
+
+  @BeforeEach
+  void start() throws IOException {
+    Secret secret = Secret.readOrCreate(new MemoryStore());
+    a = new Party(secret);
+    b = new Party(secret);
+  }
+
+  @AfterEach
+  void stop() {
+    a.close();
+    b.close();
+  }
+
+  @Test
+  void framesOfAnySizeArriveWholeAndInOrderBothWays() throws Exception {
+    Exchange fromA = a.join("p/1");
+    Exchange fromB = b.join("p/1");
+    List<Object> sentByA = sendRandomFrames(fromA.peer(b.endpoint), new Random(1));
+    List<Object> sentByB = sendRandomFrames(fromB.peer(a.endpoint), new Random(2));
+
+    for (int i = 0; i < sentByA.size(); i++) {
+      assertThat(next(b.received)).isEqualTo(sentByA.get(i));
+      assertThat(next(a.received)).isEqualTo(sentByB.get(i));
+    }
+    assertThat(a.losses).isEmpty();
+    assertThat(b.losses).isEmpty();
+  }
+
+  private static List<Object> sendRandomFrames(Peer peer, Random random) {
+    List<Object> sent = new ArrayList<>();
+    long[] watermarks = {Long.MIN_VALUE, 0, 1_798_761_600_123L, Long.MAX_VALUE};
+    for (int i = 0; i < 5_000; i++) {
+      int task = random.nextInt(1_000);
+      int channel = random.nextInt(1_000);
+      long watermark = watermarks[random.nextInt(watermarks.length)];
+      if (random.nextInt(4) == 0) {
+        peer.grant(task, channel, i, watermark);
+        sent.add(new Granted(task, channel, i, watermark));
+        continue;
+      }
+      byte[] records = new byte[random.nextInt(i % 500 == 0 ? 3 << 20 : 1 << random.nextInt(14))];
+      random.nextBytes(records);
+      Barrier barrier = i % 100 == 0 ? new Barrier(i, Set.of("scans", "größe")) : null;
+      peer.deliver(task, channel, new Batch(records, watermark, barrier));
+      sent.add(new Delivered(task, channel, ByteBuffer.wrap(records), watermark, barrier));
+    }
+    return sent;
+  }
+
+  @Test
+  void framesForAnAttemptThatIsOverAreDropped() throws Exception {
+    b.join("p/1").close();
+    b.join("p/2");
+
+    a.join("p/1").peer(b.endpoint).deliver(1, 0, new Batch(new byte[100], 0, null));
+    a.join("p/2").peer(b.endpoint).grant(2, 0, 7, 0);
+
+    assertThat(next(b.received)).isEqualTo(new Granted(2, 0, 7, 0));
+  }
+
+  @Test
+  void aCutFailsTheAttemptAtBothEndsAndNothingOfItCrossesTheNextConnection() throws Exception {
+    try (Relay relay = new Relay(b.endpoint)) {
+      Exchange atB = b.join("p/1");
+      Peer old = a.join("p/1").peer(relay.endpoint());
+      old.grant(1, 0, 1, 0);
+      next(b.received);
+      atB.peer(a.endpoint);
+
+      relay.cut();
+      assertThat(next(a.losses)).contains(b.endpoint.id());
+      assertThat(next(b.losses)).contains(a.endpoint.id());
+
+      b.join("p/2");
+      Peer fresh = a.join("p/2").peer(relay.endpoint());
+      old.grant(1, 0, 2, 0);
+      fresh.grant(2, 0, 3, 0);
+      assertThat(next(b.received)).isEqualTo(new Granted(2, 0, 3, 0));
+    }
+  }
+
+  @Test
+  void aSilentConnectionFailsTheAttemptWhileAQuietOneLivesOn() throws Exception {
+    try (Relay relay = new Relay(b.endpoint)) {
+      a.say(a.endpoint, "to itself, and then nothing");
+      next(a.received);
+      b.join("p/1");
+      a.join("p/1").peer(relay.endpoint()).grant(1, 0, 1, 0);
+      next(b.received);
+
+      relay.stall();
+
+      assertThat(next(a.losses)).contains("nothing was heard");
+      next(a.disconnections);
+      assertThat(a.disconnections).isEmpty();
+    }
+  }
+
+  @Test
+  void aNodeThatIsGoneFailsTheAttempt() throws Exception {
+    Endpoint gone = new Endpoint("gone", b.endpoint.host(), b.endpoint.port());
+
+    a.join("p/1").peer(gone).grant(1, 0, 1, 0);
+
+    assertThat(next(a.losses)).contains("node gone");
+  }
+
+  @Test
+  void messagesAndOtherAttemptsOvertakeABacklog() throws Exception {
+    try (Relay relay = new Relay(b.endpoint)) {
+      b.join("flood/1");
+      b.join("trickle/1");
+      a.say(relay.endpoint(), "connected");
+      next(b.received);
+      relay.stall();
+      Peer flood = a.join("flood/1").peer(relay.endpoint());
+      Batch batch = new Batch(new byte[1 << 20], 0, null);
+      int backlog = 400;
+      for (int i = 0; i < backlog; i++) {
+        flood.deliver(0, 0, batch);
+      }
+      a.say(relay.endpoint(), "heartbeat");
+      a.join("trickle/1").peer(relay.endpoint()).grant(1, 0, 1, 0);
+      relay.resume();
+
+      int batchesAhead = 0;
+      for (int others = 0; others < 2; ) {
+        if (next(b.received) instanceof Delivered) {
+          batchesAhead++;
+        } else {
+          others++;
+        }
+      }
+      assertThat(batchesAhead).isLessThan(backlog / 4);
+    }
+  }
+
+  @Test
+  void aClientIsAnsweredOnItsOwnConnection() throws Exception {
+    a.say(b.endpoint, "request");
+    next(b.received);
+
+    b.say(new Endpoint(a.endpoint.id(), "", 0), "reply");
+
+    assertThat(next(a.received)).isEqualTo("reply");
+  }
+}
