@@ -18,6 +18,7 @@
     <module>s3</module>
     <module>cluster</module>
     <module>examples/parcel-eta</module>
+    <module>examples/parcel-eta-bug</module>
     <module>bench/referee</module>
     <module>cli</module>
     <module>faults</module>
