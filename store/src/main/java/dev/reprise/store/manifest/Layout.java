@@ -1,6 +1,8 @@
 package dev.reprise.store.manifest;
 
-import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The names of a pipeline's objects. A data object's name holds its attempt and its epoch. */
 public final class Layout {
@@ -11,10 +13,19 @@ public final class Layout {
     CRASH
   }
 
+  /** What the name of a data object says. */
+  public record Data(String name, long attempt, long epoch, Kind kind) {}
+
+  static final String PIPELINES = "pipelines/";
+  static final int DIGITS = 10;
+
+  private static final Pattern DATA =
+      Pattern.compile("/data/(\\d{10})/(\\d{10})/(STATE|OUTPUT|LOG|CRASH)-");
+
   private Layout() {}
 
   public static String pipeline(String name) {
-    return "pipelines/" + name + "/";
+    return PIPELINES + name + "/";
   }
 
   public static String code(String pipeline, String sha256) {
@@ -27,7 +38,42 @@ public final class Layout {
 
   /** {@code unique} must differ between any two objects of one attempt, epoch and kind. */
   public static String data(String pipeline, long attempt, long epoch, Kind kind, String unique) {
-    return String.format(
-        Locale.ROOT, "%s%010d/%010d/%s-%s", data(pipeline), attempt, epoch, kind, unique);
+    return data(pipeline) + number(attempt) + "/" + number(epoch) + "/" + kind + "-" + unique;
+  }
+
+  /** Empty if the name is not a data object's. */
+  public static Optional<Data> parseData(String name) {
+    Matcher match = DATA.matcher(name);
+    return match.find()
+        ? Optional.of(
+            new Data(
+                name,
+                Long.parseLong(match.group(1)),
+                Long.parseLong(match.group(2)),
+                Kind.valueOf(match.group(3))))
+        : Optional.empty();
+  }
+
+  /**
+   * The file in its output folder that a staged part becomes. A folder's names sort by epoch.
+   *
+   * @param part the part's place in {@code snapshot.staged()}
+   */
+  public static String published(String pipeline, Epoch epoch, TaskSnapshot snapshot, int part) {
+    return String.join(
+            "-",
+            pipeline,
+            "e" + number(epoch.number()),
+            "a" + epoch.attempt(),
+            snapshot.operator(),
+            "t" + snapshot.index(),
+            "p" + number(part).substring(DIGITS - 6))
+        + ".jsonl";
+  }
+
+  /** A number that sorts as text. */
+  public static String number(long number) {
+    String digits = Long.toString(number);
+    return "0".repeat(DIGITS - digits.length()) + digits;
   }
 }

@@ -19,4 +19,18 @@ public record Submission(
     Map<String, String> inputs,
     Map<String, String> outputs,
     long epochMillis,
-    List<String> capture) {}
+    List<String> capture,
+    Retention retention) {
+
+  /** A submission with the default retention. */
+  public Submission(
+      String name,
+      StoredObject code,
+      Map<String, String> parameters,
+      Map<String, String> inputs,
+      Map<String, String> outputs,
+      long epochMillis,
+      List<String> capture) {
+    this(name, code, parameters, inputs, outputs, epochMillis, capture, Retention.DEFAULT);
+  }
+}

@@ -1,6 +1,9 @@
 package dev.reprise.store.manifest;
 
+import dev.reprise.store.StoredObject;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * One task at the end of an epoch.
@@ -22,4 +25,12 @@ public record TaskSnapshot(
     List<StagedPart> staged,
     long events,
     long late,
-    boolean drained) {}
+    boolean drained) {
+
+  /** The objects that hold these snapshots' state. After a rescale, tasks share some. */
+  public static Set<StoredObject> runs(List<TaskSnapshot> snapshots) {
+    Set<StoredObject> objects = new LinkedHashSet<>();
+    snapshots.forEach(snapshot -> snapshot.runs().forEach(run -> objects.add(run.object())));
+    return objects;
+  }
+}

@@ -1,0 +1,107 @@
+package dev.reprise.cluster.control;
+
+import dev.reprise.cluster.control.Environment.Pressure;
+import dev.reprise.engine.exchange.Barrier;
+import dev.reprise.engine.run.Assignment;
+import dev.reprise.engine.run.Report;
+import dev.reprise.store.manifest.Fence;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What nodes and clients say to each other. Any message may be lost, so each one either repeats the
+ * sender's whole intent or is counted by one that does.
+ */
+public sealed interface Message {
+  /** From a client; the {@link Answer} has the same id. */
+  record Ask(long id, Request request) implements Message {}
+
+  record Answer(long id, Reply reply) implements Message {}
+
+  /**
+   * From a node to the controller.
+   *
+   * @param roster the version of the roster that the node has
+   * @param leading the pipelines that it leads
+   * @param deposed those for which it found a later leader than itself
+   */
+  record Heartbeat(
+      long term,
+      long roster,
+      Map<String, Fence> leading,
+      Map<String, Fence> deposed,
+      boolean storeFull,
+      long storeSilentMillis)
+      implements Message {}
+
+  /**
+   * From the controller to a node.
+   *
+   * @param roster null if the node has the newest
+   * @param lead the pipelines to start leading
+   * @param drop the pipelines that have a later leader, and its fence
+   */
+  record Orders(
+      long term,
+      @Nullable Roster roster,
+      Map<String, Fence> lead,
+      Map<String, Fence> drop,
+      boolean storeFull)
+      implements Message {}
+
+  /** The live nodes, oldest first. */
+  record Roster(long term, long version, List<Member> members) {}
+
+  /** Asks whether the receiver has lost the controller of {@code term} too. */
+  record Canvass(long term) implements Message {}
+
+  record Canvassed(long term, boolean lost) implements Message {}
+
+  /** Between the nodes of one attempt, to show that the link works. */
+  record Ping() implements Message {}
+
+  /** From a leader to a node of its attempt. */
+  sealed interface ToWorker extends Message {
+    String pipeline();
+
+    long attempt();
+  }
+
+  /** {@code nodes} is as in {@link PipelineStatus}. */
+  record Deploy(String pipeline, long attempt, Assignment assignment, List<Member> nodes)
+      implements ToWorker {}
+
+  /** Whether the tasks should be running, and the newest barrier. Answered by {@link Progress}. */
+  record Steer(String pipeline, long attempt, boolean start, @Nullable Barrier barrier)
+      implements ToWorker {}
+
+  record Stop(String pipeline, long attempt) implements ToWorker {}
+
+  /** From a node of an attempt to its leader. */
+  sealed interface ToLeader extends Message {
+    String pipeline();
+
+    long attempt();
+  }
+
+  /**
+   * @param ready whether the node can take batches
+   * @param reports how many {@link Reported} messages it has sent
+   */
+  record Progress(
+      String pipeline,
+      long attempt,
+      boolean ready,
+      int reports,
+      long events,
+      Pressure pressure,
+      long storeSilentMillis)
+      implements ToLeader {}
+
+  record Reported(String pipeline, long attempt, Report report) implements ToLeader {}
+
+  /** The node can't go on with the attempt, perhaps because it can't reach another. */
+  record Abandoned(String pipeline, long attempt, String why, @Nullable Member unreachable)
+      implements ToLeader {}
+}

@@ -1,0 +1,52 @@
+package dev.reprise.cluster.control;
+
+import dev.reprise.store.manifest.Crash;
+import dev.reprise.store.manifest.Hold;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A pipeline as its leader sees it.
+ *
+ * @param nodes task {@code i} of each operator runs on the node at {@code i % nodes.size()}
+ * @param epoch the last committed epoch
+ * @param published the last epoch whose output is published
+ * @param events the records and timers that this attempt has handled, at most a second ago
+ * @param sourceRecords the lines of input in committed epochs
+ * @param listed the retained epochs that have a capture
+ * @param gaps the retained epochs that have none
+ * @param shed the operators that are not being recorded because of storage pressure
+ * @param captureBytes what captures alone keep in the store
+ * @param problem what is holding the pipeline up
+ * @param crash the last failure of a task
+ */
+public record PipelineStatus(
+    String name,
+    State state,
+    String leader,
+    List<String> nodes,
+    int parallelism,
+    long attempt,
+    long epoch,
+    long published,
+    long events,
+    long sourceRecords,
+    long listed,
+    long gaps,
+    List<String> shed,
+    long captureBytes,
+    List<Hold> holds,
+    @Nullable String problem,
+    @Nullable Crash crash) {
+
+  public enum State {
+    STARTING,
+    RUNNING,
+    /** Waiting to run again after a task failed. */
+    RESTARTING,
+    /** Settling captures and publishing, after the end of input or a cancellation. */
+    ENDING,
+    FINISHED,
+    CANCELLED
+  }
+}

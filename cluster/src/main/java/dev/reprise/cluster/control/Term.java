@@ -1,0 +1,57 @@
+package dev.reprise.cluster.control;
+
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Envelope;
+import dev.reprise.store.manifest.Layout;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One node's time as controller, stored as {@code cluster/terms/NUMBER}. Whoever creates the
+ * highest number is the controller, and rewrites the object every second to show that it lives.
+ *
+ * @param pulseMillis the controller's time of day at the last write
+ */
+public record Term(long number, Member controller, long pulseMillis) {
+  private static final String FOLDER = "cluster/terms/";
+  private static final int KEPT = 8;
+
+  /** The newest term, if any node has ever started. Its controller may have died since. */
+  public static Optional<Term> current(Store store) throws IOException {
+    while (true) {
+      List<Store.Listed> terms = store.list(FOLDER, "");
+      if (terms.isEmpty()) {
+        return Optional.empty();
+      }
+      String name = terms.getLast().name();
+      try {
+        return Optional.of(Envelope.open(name, store.read(name), Term.class));
+      } catch (NoSuchFileException superseded) {
+        continue;
+      }
+    }
+  }
+
+  /** Tries to create this term, and returns the newest, which may be a rival's or a later one. */
+  Term claim(Store store) throws IOException {
+    store.create(name(), Envelope.seal(this));
+    return current(store).orElseThrow();
+  }
+
+  /** Writes this term's pulse and returns the newest term. */
+  Term pulse(Store store) throws IOException {
+    store.put(name(), ByteBuffer.wrap(Envelope.seal(this)));
+    List<Store.Listed> terms = store.list(FOLDER, "");
+    if (terms.size() > KEPT) {
+      store.delete(terms.getFirst().name());
+    }
+    return terms.getLast().name().equals(name()) ? this : current(store).orElseThrow();
+  }
+
+  private String name() {
+    return FOLDER + Layout.number(number);
+  }
+}

@@ -1,0 +1,20 @@
+package dev.reprise.store.manifest;
+
+import dev.reprise.store.StoredObject;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A task's failure, in an epoch that its attempt never committed.
+ *
+ * @param event the record or timer being handled, if the pipeline's code or input is at fault
+ * @param evidence replays to the exception
+ */
+public record Crash(
+    long attempt,
+    long epoch,
+    long timeMillis,
+    String operator,
+    int task,
+    String exception,
+    @Nullable String event,
+    @Nullable StoredObject evidence) {}

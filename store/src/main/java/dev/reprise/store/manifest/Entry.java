@@ -1,0 +1,91 @@
+package dev.reprise.store.manifest;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.reprise.store.StoredObject;
+import java.util.List;
+import java.util.Map;
+
+/** One fact in a pipeline's manifest. {@link History} is what they add up to. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+@JsonSubTypes({
+  @Type(Entry.Submitted.class),
+  @Type(Entry.AttemptStarted.class),
+  @Type(Entry.EpochCommitted.class),
+  @Type(Entry.CaptureListed.class),
+  @Type(Entry.Gap.class),
+  @Type(Entry.Published.class),
+  @Type(Entry.Crashed.class),
+  @Type(Entry.Finished.class),
+  @Type(Entry.Cancelled.class),
+  @Type(Entry.Held.class),
+  @Type(Entry.Expired.class),
+  @Type(Entry.Purged.class),
+  @Type(Entry.Collected.class)
+})
+public sealed interface Entry {
+  /** The code, graph and schemas that later attempts run. */
+  record Submitted(String request, Submission submission, Plan plan) implements Entry {}
+
+  /**
+   * Ends every earlier attempt. The new one starts from the last committed epoch.
+   *
+   * @param nodes task {@code i} of each operator runs on the node at {@code i % nodes.size()}
+   * @param reason why the attempt before it ended
+   */
+  record AttemptStarted(long attempt, List<String> nodes, String reason) implements Entry {}
+
+  /**
+   * Every task's runs and staged output are durable.
+   *
+   * @param startMillis when the epoch began
+   */
+  record EpochCommitted(long attempt, long epoch, long startMillis, List<TaskSnapshot> snapshots)
+      implements Entry {}
+
+  /**
+   * The epoch can be replayed for {@code operators}.
+   *
+   * @param gaps why each of the other operators can't be
+   * @param logs every task's log of each operator whose logs are all durable. That takes in the
+   *     recorded consumers of {@code operators}, even those that are not listed themselves
+   * @param objects the objects that hold the logs
+   */
+  record CaptureListed(
+      long attempt,
+      long epoch,
+      List<String> operators,
+      Map<String, String> gaps,
+      List<TaskLog> logs,
+      List<StoredObject> objects)
+      implements Entry {}
+
+  /** The epoch has no capture, with the reason for each operator. */
+  record Gap(long epoch, Map<String, String> reasons) implements Entry {}
+
+  /** The output of every epoch up to this one is in its folder. */
+  record Published(long epoch) implements Entry {}
+
+  record Crashed(Crash crash) implements Entry {}
+
+  /** The input has ended, and every epoch is settled and published. */
+  record Finished() implements Entry {}
+
+  /** No further epoch commits. Those that did are still settled and published. */
+  record Cancelled() implements Entry {}
+
+  /** Replaces any hold on the same range. */
+  record Held(Hold hold) implements Entry {}
+
+  /**
+   * Gives up these epochs. Their objects stay until {@code deleteAtMillis}, for running fetches.
+   */
+  record Expired(long firstEpoch, long lastEpoch, long deleteAtMillis) implements Entry {}
+
+  /** Gives up the epochs and crashes that overlap a time range, at once. */
+  record Purged(long fromMillis, long toMillis) implements Entry {}
+
+  /** The runs that only these epochs' snapshots used have been deleted. */
+  record Collected(List<Long> epochs) implements Entry {}
+}

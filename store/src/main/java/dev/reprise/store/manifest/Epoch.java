@@ -1,0 +1,105 @@
+package dev.reprise.store.manifest;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A committed epoch in brief. {@link Manifest} reads its snapshots and logs.
+ *
+ * @param operators those whose capture is listed
+ * @param gaps why each of the others has none
+ * @param commitChange the number of the change that holds its snapshots, or 0 once collected
+ * @param listChange the number of the change that listed it, or 0
+ * @param deleteAtMillis for an expired epoch, when its objects may go
+ */
+public record Epoch(
+    long number,
+    long attempt,
+    long startMillis,
+    long commitMillis,
+    Status status,
+    List<String> operators,
+    Map<String, String> gaps,
+    Sizes sizes,
+    long commitChange,
+    long listChange,
+    long deleteAtMillis) {
+
+  public enum Status {
+    PENDING,
+    LISTED,
+    GAP,
+    EXPIRED
+  }
+
+  /**
+   * @param events the records and timers that all tasks handled
+   * @param stateBytes the runs of its closing snapshot
+   * @param supersededBytes the runs that its starting snapshot has and its closing one has not
+   */
+  public record Sizes(
+      long events, long logBytes, long outputBytes, long stateBytes, long supersededBytes) {}
+
+  public boolean overlaps(long fromMillis, long toMillis) {
+    return startMillis <= toMillis && fromMillis <= commitMillis;
+  }
+
+  Epoch listed(Entry.CaptureListed listed, long change) {
+    long logBytes = listed.objects().stream().mapToLong(object -> object.length()).sum();
+    var withLogs =
+        new Sizes(
+            sizes.events, logBytes, sizes.outputBytes, sizes.stateBytes, sizes.supersededBytes);
+    return settled(Status.LISTED, listed.operators(), listed.gaps(), withLogs, change, 0);
+  }
+
+  Epoch gap(Map<String, String> reasons) {
+    return settled(Status.GAP, List.of(), reasons, sizes, 0, 0);
+  }
+
+  /** A gap has nothing to fetch, so nothing of it waits for {@code deleteAt}. */
+  Epoch expired(long deleteAt) {
+    long at =
+        switch (status) {
+          case LISTED -> deleteAt;
+          case EXPIRED -> Math.min(deleteAt, deleteAtMillis);
+          case PENDING, GAP -> 0;
+        };
+    return settled(Status.EXPIRED, List.of(), Map.of(), sizes, listChange, at);
+  }
+
+  Epoch collected() {
+    return new Epoch(
+        number,
+        attempt,
+        startMillis,
+        commitMillis,
+        status,
+        operators,
+        gaps,
+        sizes,
+        0,
+        listChange,
+        deleteAtMillis);
+  }
+
+  private Epoch settled(
+      Status as,
+      List<String> listed,
+      Map<String, String> reasons,
+      Sizes size,
+      long change,
+      long at) {
+    return new Epoch(
+        number,
+        attempt,
+        startMillis,
+        commitMillis,
+        as,
+        listed,
+        reasons,
+        size,
+        commitChange,
+        change,
+        at);
+  }
+}

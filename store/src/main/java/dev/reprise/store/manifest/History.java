@@ -1,0 +1,118 @@
+package dev.reprise.store.manifest;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What a manifest's changes add up to. It is immutable, and stored whole as a summary.
+ *
+ * @param change the number of the last change in it; 0 if nothing was ever submitted
+ * @param fence that change's fence
+ * @param versions those that {@code epochs} ran and the newest, oldest first
+ * @param attempt the newest attempt, or 0
+ * @param nodes where that attempt runs, as in {@link Entry.AttemptStarted}
+ * @param lastEpoch the last committed epoch, or 0
+ * @param snapshots that epoch's snapshots
+ * @param published the last epoch whose output is known to be published; later ones may be too
+ * @param epochs in order. One that is missing has expired and been collected
+ * @param crashes the most recent few, oldest first
+ * @param endMillis when the pipeline finished or was cancelled, or 0
+ */
+public record History(
+    long change,
+    Fence fence,
+    State state,
+    List<Version> versions,
+    long attempt,
+    List<String> nodes,
+    long lastEpoch,
+    List<TaskSnapshot> snapshots,
+    long published,
+    List<Epoch> epochs,
+    List<Hold> holds,
+    List<Crash> crashes,
+    long endMillis) {
+
+  public enum State {
+    /** Nothing was submitted under this name. */
+    ABSENT,
+    ACTIVE,
+    FINISHED,
+    CANCELLED
+  }
+
+  public static final History EMPTY =
+      new History(
+          0,
+          Fence.NONE,
+          State.ABSENT,
+          List.of(),
+          0,
+          List.of(),
+          0,
+          List.of(),
+          0,
+          List.of(),
+          List.of(),
+          List.of(),
+          0);
+
+  /**
+   * This history with the next change.
+   *
+   * @throws IllegalStateException if the change breaks the commit protocol
+   */
+  public History after(Change next) {
+    return new Fold(this).apply(next).history();
+  }
+
+  /** The newest version. The pipeline must not be {@link State#ABSENT}. */
+  public Version version() {
+    return versions.getLast();
+  }
+
+  /** The version that an epoch's or a crash's attempt ran. */
+  public Version version(long ofAttempt) {
+    return versions.reversed().stream()
+        .filter(version -> version.firstAttempt() <= ofAttempt)
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("attempt " + ofAttempt + " has expired"));
+  }
+
+  /** Empty if the epoch is beyond {@link #lastEpoch}, or has expired and been collected. */
+  public Optional<Epoch> epoch(long number) {
+    int index = indexOf(epochs, number);
+    return index < 0 ? Optional.empty() : Optional.of(epochs.get(index));
+  }
+
+  /** Whether the last committed epoch took in the end of the input. */
+  public boolean drained() {
+    return !snapshots.isEmpty() && snapshots.stream().allMatch(TaskSnapshot::drained);
+  }
+
+  public boolean ended() {
+    return state == State.FINISHED || state == State.CANCELLED;
+  }
+
+  /** The epochs that are committed, and neither listed nor a gap yet. */
+  public List<Epoch> pending() {
+    return epochs.stream().filter(epoch -> epoch.status() == Epoch.Status.PENDING).toList();
+  }
+
+  static int indexOf(List<Epoch> epochs, long number) {
+    int low = 0;
+    int high = epochs.size() - 1;
+    while (low <= high) {
+      int middle = (low + high) >>> 1;
+      long found = epochs.get(middle).number();
+      if (found == number) {
+        return middle;
+      } else if (found < number) {
+        low = middle + 1;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return -1;
+  }
+}

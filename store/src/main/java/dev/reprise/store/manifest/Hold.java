@@ -1,0 +1,8 @@
+package dev.reprise.store.manifest;
+
+/** Keeps the epochs that overlap a time range from expiring, until {@code untilMillis}. */
+public record Hold(long fromMillis, long toMillis, long untilMillis) {
+  public boolean covers(Epoch epoch, long nowMillis) {
+    return nowMillis < untilMillis && epoch.overlaps(fromMillis, toMillis);
+  }
+}

@@ -1,0 +1,248 @@
+package dev.reprise.store.manifest;
+
+import dev.reprise.store.Damaged;
+import dev.reprise.store.Parallel;
+import dev.reprise.store.Store;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.stream.LongStream;
+
+/**
+ * A pipeline's log of numbered, immutable changes. Calls block, and it holds no state of its own.
+ *
+ * <pre>
+ * manifest/changes/N         a {@link Change}, written with create-if-absent
+ * manifest/marks/summary-N   the {@link History} up to change N
+ * manifest/marks/boundary-N  empty: changes up to N may have been deleted
+ * </pre>
+ *
+ * <p>Deleting a change frees its number, so a stalled leader could create it again and believe that
+ * it had committed. The boundary is therefore raised before anything is deleted, and is checked
+ * after each change is created or read.
+ */
+public final class Manifest {
+  /** The history after an append, which holds the entries only if they were {@code written}. */
+  public record Appended(History history, boolean written) {}
+
+  /** The newest summary and boundary, or 0. */
+  private record Marks(long summary, long boundary, List<String> names) {}
+
+  private static final String SUMMARY = "summary-";
+  private static final String BOUNDARY = "boundary-";
+
+  private final Store store;
+  private final String pipeline;
+  private final Executor executor;
+  private final String changes;
+  private final String marks;
+
+  public Manifest(Store store, String pipeline) {
+    this(store, pipeline, Thread::startVirtualThread);
+  }
+
+  /** {@code executor} runs the reads and deletes that can overlap. */
+  public Manifest(Store store, String pipeline, Executor executor) {
+    this.store = store;
+    this.pipeline = pipeline;
+    this.executor = executor;
+    changes = Layout.pipeline(pipeline) + "manifest/changes/";
+    marks = Layout.pipeline(pipeline) + "manifest/marks/";
+  }
+
+  /** The names in use, in order. One whose submission was never completed reads as absent. */
+  public static List<String> pipelines(Store store) throws IOException {
+    return store.folders(Layout.PIPELINES);
+  }
+
+  /** Reads the newest summary and the changes since. */
+  public History read() throws IOException {
+    return refresh(History.EMPTY);
+  }
+
+  /** Reads only what has been added since {@code known}. */
+  public History refresh(History known) throws IOException {
+    Marks before = marks();
+    while (true) {
+      boolean summarised =
+          known.change() < before.boundary() || (known.change() == 0 && before.summary() > 0);
+      long from = summarised ? before.summary() : known.change();
+      try {
+        History base =
+            summarised ? read(marks + SUMMARY + Layout.number(from), History.class) : known;
+        List<Change> tail = changesAfter(from);
+        before = marks();
+        if (before.boundary() <= from) {
+          return fold(base, tail);
+        }
+      } catch (NoSuchFileException e) {
+        before = marks();
+        if (before.boundary() <= from) {
+          throw new Damaged("the manifest of " + pipeline + " has lost " + e.getFile(), e);
+        }
+      }
+    }
+  }
+
+  /**
+   * An epoch's closing snapshots, which are the next epoch's starting ones.
+   *
+   * @throws NoSuchFileException if they have been collected
+   */
+  public List<TaskSnapshot> snapshots(Epoch epoch) throws IOException {
+    for (Entry entry : entries(epoch.commitChange(), epoch)) {
+      if (entry instanceof Entry.EpochCommitted committed
+          && committed.epoch() == epoch.number()
+          && committed.attempt() == epoch.attempt()) {
+        return committed.snapshots();
+      }
+    }
+    throw gone(epoch);
+  }
+
+  /**
+   * The snapshots that an epoch started from, perhaps at another parallelism; none for the first.
+   *
+   * @throws NoSuchFileException if they have been collected
+   */
+  public List<TaskSnapshot> startingSnapshots(History history, Epoch epoch) throws IOException {
+    return epoch.number() == 1
+        ? List.of()
+        : snapshots(history.epoch(epoch.number() - 1).orElseThrow(() -> gone(epoch)));
+  }
+
+  /**
+   * A listed epoch's logs.
+   *
+   * @throws NoSuchFileException if it is not listed, or has been collected since
+   */
+  public Entry.CaptureListed capture(Epoch epoch) throws IOException {
+    for (Entry entry : entries(epoch.listChange(), epoch)) {
+      if (entry instanceof Entry.CaptureListed listed
+          && listed.epoch() == epoch.number()
+          && listed.attempt() == epoch.attempt()) {
+        return listed;
+      }
+    }
+    throw gone(epoch);
+  }
+
+  /**
+   * Adds a change right after {@code base}, unless another has got there first. If this throws, the
+   * change may still land: append after the same base again, and the result will show it.
+   *
+   * @throws IllegalStateException if {@code base} shows that the fence or the entries are stale
+   */
+  public Appended append(History base, Fence fence, long nowMillis, List<Entry> entries)
+      throws IOException {
+    var change = new Change(base.change() + 1, fence, nowMillis, entries);
+    History next = base.after(change);
+    if (store.create(changeName(change.number()), Envelope.seal(change))
+        && marks().boundary() < change.number()) {
+      return new Appended(next, true);
+    }
+    return new Appended(refresh(base), false);
+  }
+
+  /** Stores {@code history}, so that readers need only the changes after it. */
+  public void summarise(History history) throws IOException {
+    store.put(
+        marks + SUMMARY + Layout.number(history.change()), ByteBuffer.wrap(Envelope.seal(history)));
+  }
+
+  /**
+   * Deletes the summaries before {@code summary}, which must be stored, and the changes up to it
+   * that {@code latest} does not refer to.
+   */
+  public void trim(long summary, History latest) throws IOException {
+    store.put(marks + BOUNDARY + Layout.number(summary));
+    List<String> unused = new ArrayList<>();
+    marks().names().stream().filter(name -> numberOf(name) < summary).forEach(unused::add);
+    Set<Long> used = new HashSet<>();
+    for (Epoch epoch : latest.epochs()) {
+      used.add(epoch.commitChange());
+      used.add(epoch.listChange());
+    }
+    for (Store.Listed change : store.list(changes, "")) {
+      long number = numberOf(change.name());
+      if (number <= summary && !used.contains(number)) {
+        unused.add(change.name());
+      }
+    }
+    Parallel.forEach(executor, unused, store::delete);
+  }
+
+  /** The number of the last change that a stored summary holds, or 0. */
+  public long summarised() throws IOException {
+    return marks().summary();
+  }
+
+  private List<Change> changesAfter(long number) throws IOException {
+    // A listing may miss an object that is being created, so only its last name is used.
+    long last =
+        store.list(changes, changeName(number)).stream()
+            .mapToLong(change -> numberOf(change.name()))
+            .max()
+            .orElse(number);
+    return Parallel.map(
+        executor,
+        LongStream.rangeClosed(number + 1, last).boxed().toList(),
+        each -> read(changeName(each), Change.class));
+  }
+
+  private History fold(History base, List<Change> tail) throws Damaged {
+    try {
+      var fold = new Fold(base);
+      tail.forEach(fold::apply);
+      return tail.isEmpty() ? base : fold.history();
+    } catch (IllegalStateException e) {
+      throw new Damaged("the manifest of " + pipeline + " is damaged: " + e.getMessage(), e);
+    }
+  }
+
+  private Marks marks() throws IOException {
+    List<String> names = store.list(marks, "").stream().map(Store.Listed::name).toList();
+    return new Marks(newest(names, SUMMARY), newest(names, BOUNDARY), names);
+  }
+
+  private long newest(List<String> names, String kind) {
+    return names.stream()
+        .filter(name -> name.startsWith(marks + kind))
+        .mapToLong(Manifest::numberOf)
+        .max()
+        .orElse(0);
+  }
+
+  private List<Entry> entries(long change, Epoch epoch) throws IOException {
+    if (change == 0) {
+      throw gone(epoch);
+    }
+    return read(changeName(change), Change.class).entries();
+  }
+
+  private <T> T read(String name, Class<T> type) throws IOException {
+    return Envelope.open(name, store.read(name), type);
+  }
+
+  private NoSuchFileException gone(Epoch epoch) {
+    return new NoSuchFileException(pipeline, null, "epoch " + epoch.number() + " is not retained");
+  }
+
+  private String changeName(long number) {
+    return changes + Layout.number(number);
+  }
+
+  /** The number that ends a name, or 0 if somebody else put the object there. */
+  private static long numberOf(String name) {
+    return Optional.of(name.substring(name.length() - Layout.DIGITS))
+        .filter(digits -> digits.chars().allMatch(c -> c >= '0' && c <= '9'))
+        .map(Long::parseLong)
+        .orElse(0L);
+  }
+}
