@@ -11,6 +11,7 @@
   <!-- Each module depends only on those before it. -->
   <modules>
     <module>api</module>
+    <module>fixtures</module>
     <module>store</module>
     <module>engine</module>
     <module>replay</module>
@@ -111,6 +112,7 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <environmentVariables>
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
+            <LC_ALL>C.UTF-8</LC_ALL>
           </environmentVariables>
         </configuration>
       </plugin>

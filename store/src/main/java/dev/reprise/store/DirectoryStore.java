@@ -88,7 +88,7 @@ public final class DirectoryStore implements Store {
   @Override
   public void put(String name, ByteBuffer... content) throws IOException {
     Path file = path(name);
-    Path draft = draft(content);
+    Path draft = draft(name, content);
     // Only a rename replaces a file, and renaming the draft itself would give up the second link.
     Path twin = newDraftName();
     try {
@@ -106,7 +106,7 @@ public final class DirectoryStore implements Store {
   @Override
   public boolean create(String name, byte[] content) throws IOException {
     Path file = path(name);
-    Path draft = draft(ByteBuffer.wrap(content));
+    Path draft = draft(name, ByteBuffer.wrap(content));
     try {
       inFolderOf(file, () -> Files.createLink(file, draft));
     } catch (FileAlreadyExistsException _) {
@@ -226,11 +226,11 @@ public final class DirectoryStore implements Store {
     return root.resolve(DRAFT + UUID.randomUUID());
   }
 
-  private Path draft(ByteBuffer... content) throws IOException {
+  private Path draft(String name, ByteBuffer... content) throws IOException {
     sweepDrafts();
     Path draft = newDraftName();
     try {
-      inFolderOf(draft, () -> FileContent.write(draft, content));
+      inFolderOf(draft, () -> FileContent.write(draft, name.startsWith(PRIVATE), content));
     } catch (IOException | RuntimeException e) {
       Files.deleteIfExists(draft);
       throw e;

@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Moves bytes between buffers and files with as little CPU as the buffers allow. */
 final class FileContent {
@@ -24,8 +26,11 @@ final class FileContent {
   private FileContent() {}
 
   /** Creates {@code file} with this content, and forces it to disk. */
-  static void write(Path file, ByteBuffer... content) throws IOException {
-    try (var channel = FileChannel.open(file, CREATE_NEW, WRITE)) {
+  static void write(Path file, boolean secret, ByteBuffer... content) throws IOException {
+    var mode = PosixFilePermissions.fromString(secret ? "rw-------" : "rw-rw-rw-");
+    try (var channel =
+        FileChannel.open(
+            file, Set.of(CREATE_NEW, WRITE), PosixFilePermissions.asFileAttribute(mode))) {
       long written = writeDirectly(file, wholePages(content));
       long start = 0;
       for (ByteBuffer buffer : content) {

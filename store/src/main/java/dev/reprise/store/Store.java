@@ -12,6 +12,9 @@ import java.util.List;
  * have landed, or may land later. Writes leave their buffers' positions alone.
  */
 public interface Store extends AutoCloseable {
+  /** The folder for secrets. A directory store lets only their owner read them. */
+  String PRIVATE = "private/";
+
   record Listed(String name, long length) {}
 
   /** Where the store is, without credentials. */
@@ -38,13 +41,15 @@ public interface Store extends AutoCloseable {
    */
   int read(String name, long offset, ByteBuffer into) throws IOException;
 
-  /** The objects whose names start with {@code prefix} and sort after {@code startAfter}. */
+  /**
+   * The objects whose names start with {@code prefix} and sort after {@code startAfter}, in order.
+   */
   List<Listed> list(String prefix, String startAfter) throws IOException;
 
   /** The names, without the slash, of the folders directly under {@code folder}, in order. */
   List<String> folders(String folder) throws IOException;
 
-  /** Removes the object if it exists. */
+  /** Removes the object if it exists. A power cut may bring it back. */
   void delete(String name) throws IOException;
 
   /** Makes {@code name} a copy of an immutable object of {@code source}. It may be repeated. */

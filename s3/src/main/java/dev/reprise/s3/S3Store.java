@@ -1,0 +1,308 @@
+package dev.reprise.s3;
+
+import dev.reprise.store.Checked;
+import dev.reprise.store.Damaged;
+import dev.reprise.store.Names;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import software.amazon.awssdk.core.SdkSystemSetting;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ChecksumMode;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/** A store under a prefix of an S3 bucket. The server checks every write against its CRC32C. */
+final class S3Store implements Store {
+  /** How long the server may stay silent before a try fails. */
+  static final Duration PATIENCE = Duration.ofSeconds(20);
+
+  private static final int CREATE_TRIES = 10;
+  private static final int CONFLICT = 409;
+  private static final int PRECONDITION_FAILED = 412;
+  private static final int RANGE_NOT_SATISFIABLE = 416;
+
+  private interface BodyReader<T> {
+    T read(GetObjectResponse response, InputStream body) throws IOException;
+  }
+
+  private final S3Url url;
+  private final Duration patience;
+  private final S3Client client;
+
+  S3Store(S3Url url, Duration patience) {
+    this.url = url;
+    this.patience = patience;
+    var builder =
+        S3Client.builder()
+            .httpClientBuilder(
+                Apache5HttpClient.builder()
+                    .maxConnections(256)
+                    .connectionTimeout(patience.dividedBy(4))
+                    .socketTimeout(patience)
+                    .expectContinueEnabled(false))
+            .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
+    if (url.endpoint() != null) {
+      String region = SdkSystemSetting.AWS_REGION.getStringValue().orElse("us-east-1");
+      builder.endpointOverride(url.endpoint()).forcePathStyle(true).region(Region.of(region));
+    }
+    if (url.region() != null) {
+      builder.region(Region.of(url.region()));
+    }
+    try {
+      client = builder.build();
+    } catch (SdkException e) {
+      throw new IllegalArgumentException(
+          "can't open %s; set AWS_REGION or add ?region=NAME (%s)".formatted(url, e.getMessage()),
+          e);
+    }
+  }
+
+  @Override
+  public String url() {
+    return url.toString();
+  }
+
+  @Override
+  public void put(String name, ByteBuffer... content) throws IOException {
+    call(name, () -> client.putObject(putRequest(name, content).build(), body(content)));
+  }
+
+  @Override
+  public boolean create(String name, byte[] content) throws IOException {
+    var bytes = ByteBuffer.wrap(content);
+    PutObjectRequest request = putRequest(name, bytes).ifNoneMatch("*").build();
+    for (int tries = 1; ; tries++) {
+      try {
+        client.putObject(request, body(bytes));
+        return true;
+      } catch (SdkException e) {
+        if (status(e) == PRECONDITION_FAILED) {
+          // The object may be our own, if the SDK retried after a lost reply.
+          return Arrays.equals(read(name), content);
+        }
+        // A conflict means that a rival write was under way, which may yet have failed.
+        if (status(e) != CONFLICT || tries == CREATE_TRIES) {
+          throw failure(name, e);
+        }
+      }
+      try {
+        Thread.sleep(ThreadLocalRandom.current().nextLong(20L * tries));
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("interrupted while creating " + name);
+      }
+    }
+  }
+
+  @Override
+  public byte[] read(String name) throws IOException {
+    return call(name, () -> get(getRequest(name).build(), (_, body) -> body.readAllBytes()));
+  }
+
+  @Override
+  public int read(String name, long offset, ByteBuffer into) throws IOException {
+    long last = offset + Math.max(into.remaining(), 1) - 1;
+    GetObjectRequest request = getRequest(name).range("bytes=" + offset + "-" + last).build();
+    try {
+      int count = get(request, (response, body) -> fill(into.slice(), offset, response, body));
+      into.position(into.position() + count);
+      return count;
+    } catch (SdkException e) {
+      if (status(e) == RANGE_NOT_SATISFIABLE) {
+        return 0;
+      }
+      throw failure(name, e);
+    }
+  }
+
+  @Override
+  public List<Listed> list(String prefix, String startAfter) throws IOException {
+    var request = listRequest(prefix);
+    // Not every server takes a start that lies outside the prefix.
+    if (!startAfter.isEmpty() && startAfter.startsWith(prefix)) {
+      request.startAfter(url.prefix() + startAfter);
+    }
+    List<S3Object> objects =
+        call(
+            prefix,
+            () -> client.listObjectsV2Paginator(request.build()).contents().stream().toList());
+    List<Listed> found = new ArrayList<>();
+    for (S3Object object : objects) {
+      String name = object.key().substring(url.prefix().length());
+      // Consoles mark a folder with an empty object whose key ends in a slash.
+      if (!object.key().endsWith("/") && name.compareTo(startAfter) > 0) {
+        found.add(new Listed(name, object.size()));
+      }
+    }
+    found.sort(Comparator.comparing(Listed::name));
+    return found;
+  }
+
+  @Override
+  public List<String> folders(String folder) throws IOException {
+    ListObjectsV2Request request = listRequest(Names.inside(folder)).delimiter("/").build();
+    int start = request.prefix().length();
+    return call(
+        folder,
+        () ->
+            client.listObjectsV2Paginator(request).commonPrefixes().stream()
+                .map(common -> common.prefix().substring(start, common.prefix().length() - 1))
+                .sorted()
+                .toList());
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    call(name, () -> client.deleteObject(request -> request.bucket(url.bucket()).key(key(name))));
+  }
+
+  @Override
+  public void copy(Store source, StoredObject original, String name) throws IOException {
+    if (source instanceof S3Store other && Objects.equals(other.url.endpoint(), url.endpoint())) {
+      other.check(original);
+      call(
+          name,
+          () ->
+              client.copyObject(request ->
+                  request
+                      .sourceBucket(other.url.bucket())
+                      .sourceKey(other.key(original.name()))
+                      .destinationBucket(url.bucket())
+                      .destinationKey(key(name))));
+    } else {
+      put(name, ByteBuffer.wrap(Checked.read(source, original)));
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  /** Checks an object against the length and checksum that the server holds for it. */
+  private void check(StoredObject object) throws IOException {
+    String name = object.name();
+    HeadObjectResponse head =
+        call(
+            name,
+            () ->
+                client.headObject(
+                    r -> r.bucket(url.bucket()).key(key(name)).checksumMode(ChecksumMode.ENABLED)));
+    Checked.checkLength(object, head.contentLength());
+    if (head.checksumCRC32C() != null && !head.checksumCRC32C().equals(base64(object.crc32c()))) {
+      throw new Damaged(name + " is damaged: its checksum is not the one that was written");
+    }
+  }
+
+  private String key(String name) {
+    return url.prefix() + Names.check(name);
+  }
+
+  private PutObjectRequest.Builder putRequest(String name, ByteBuffer... content) {
+    // A socket's timeout doesn't cover writes, so each try gets time for 100 bytes a millisecond.
+    Duration limit = patience.plusMillis(Checked.length(content) / 100);
+    return PutObjectRequest.builder()
+        .bucket(url.bucket())
+        .key(key(name))
+        .checksumCRC32C(base64(Checked.crc32c(content)))
+        .overrideConfiguration(call -> call.apiCallAttemptTimeout(limit));
+  }
+
+  private GetObjectRequest.Builder getRequest(String name) {
+    return GetObjectRequest.builder().bucket(url.bucket()).key(key(name));
+  }
+
+  private ListObjectsV2Request.Builder listRequest(String prefix) {
+    return ListObjectsV2Request.builder()
+        .bucket(url.bucket())
+        .prefix(url.prefix() + prefix)
+        .encodingType("url");
+  }
+
+  private <T> T get(GetObjectRequest request, BodyReader<T> reader) {
+    return client.getObject(
+        request,
+        (response, body) -> {
+          try {
+            return reader.read(response, body);
+          } catch (IOException e) {
+            throw RetryableException.create(e.toString(), e);
+          }
+        });
+  }
+
+  private static int fill(ByteBuffer into, long offset, GetObjectResponse reply, InputStream body)
+      throws IOException {
+    if (offset > 0 && !String.valueOf(reply.contentRange()).startsWith("bytes " + offset + "-")) {
+      throw new IOException("the server ignored the range that was asked for");
+    }
+    var channel = Channels.newChannel(body);
+    for (int count = 0; count >= 0 && into.hasRemaining(); ) {
+      count = channel.read(into);
+    }
+    return into.position();
+  }
+
+  private static RequestBody body(ByteBuffer... content) {
+    return RequestBody.fromContentProvider(
+        () -> new BufferStream(content), Checked.length(content), "application/octet-stream");
+  }
+
+  private static String base64(int crc32c) {
+    byte[] bytes = new byte[Integer.BYTES];
+    ByteBuffer.wrap(bytes).putInt(crc32c);
+    return Base64.getEncoder().encodeToString(bytes);
+  }
+
+  private <T> T call(String name, Supplier<T> request) throws IOException {
+    try {
+      return request.get();
+    } catch (SdkException e) {
+      throw failure(name, e);
+    }
+  }
+
+  private static int status(SdkException e) {
+    return e instanceof S3Exception reply ? reply.statusCode() : 0;
+  }
+
+  private IOException failure(String name, SdkException e) {
+    return switch (e) {
+      case NoSuchKeyException _ -> new NoSuchFileException(name + " in " + url);
+      case NoSuchBucketException _ ->
+          new IOException("the bucket of " + url + " does not exist; create it first", e);
+      default -> new IOException("'" + name + "' in " + url + ": " + e.getMessage(), e);
+    };
+  }
+}

@@ -1,0 +1,163 @@
+package dev.reprise.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Replies that a healthy MinIO never gives, from a scripted server. */
+@Timeout(60)
+class S3FaultsTest {
+  private static final byte[] MINE = "mine".getBytes(UTF_8);
+  private static final HttpHandler SILENCE = _ -> {};
+  private static final HttpHandler HANG_UP =
+      exchange -> {
+        exchange.getRequestBody().readAllBytes();
+        exchange.close();
+      };
+
+  private final Queue<HttpHandler> script = new ConcurrentLinkedQueue<>();
+  private HttpServer server;
+  private Store store;
+
+  @BeforeEach
+  void start() throws IOException {
+    System.setProperty("aws.accessKeyId", "test");
+    System.setProperty("aws.secretAccessKey", "test");
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", exchange -> script.remove().handle(exchange));
+    server.start();
+    store = open(S3Store.PATIENCE);
+  }
+
+  @AfterEach
+  void stop() {
+    store.close();
+    server.stop(0);
+  }
+
+  @Test
+  void aCreateThatMeetsItsOwnLostTryHasWon() throws IOException {
+    replies(HANG_UP, error(412, "PreconditionFailed"), reply(200, "mine"));
+    assertThat(store.create("entry", MINE)).isTrue();
+    assertThat(script).isEmpty();
+  }
+
+  @Test
+  void aCreateThatMeetsARivalAfterALostTryHasLost() throws IOException {
+    replies(HANG_UP, error(412, "PreconditionFailed"), reply(200, "rival"));
+    assertThat(store.create("entry", MINE)).isFalse();
+  }
+
+  @Test
+  void aConflictIsNotAnAnswer() throws IOException {
+    HttpHandler conflict = error(409, "ConditionalRequestConflict");
+    replies(conflict, conflict, reply(200, ""));
+    assertThat(store.create("entry", MINE)).isTrue();
+    script.addAll(Collections.nCopies(100, conflict));
+    assertThatThrownBy(() -> store.create("entry", MINE)).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void aBodyThatBreaksOffIsReadAgain() throws IOException {
+    HttpHandler broken =
+        exchange -> {
+          exchange.sendResponseHeaders(200, 6);
+          exchange.getResponseBody().write(MINE);
+          exchange.getResponseBody().flush();
+          throw new IOException("breaking off");
+        };
+    replies(broken, reply(200, "whole!"), broken, reply(200, "whole!"));
+    assertThat(store.read("object")).asString(UTF_8).isEqualTo("whole!");
+    byte[] range = new byte[6];
+    assertThat(store.read("object", 0, ByteBuffer.wrap(range))).isEqualTo(6);
+    assertThat(range).asString(UTF_8).isEqualTo("whole!");
+  }
+
+  @Test
+  void anIgnoredRangeIsAnError() {
+    script.addAll(Collections.nCopies(10, reply(200, "from the start")));
+    assertThatThrownBy(() -> store.read("object", 5, ByteBuffer.allocate(3)))
+        .hasMessageContaining("ignored the range");
+  }
+
+  @Test
+  void aSilentServerTimesOut() {
+    script.addAll(Collections.nCopies(20, SILENCE));
+    try (Store impatient = open(Duration.ofMillis(200))) {
+      assertThatThrownBy(() -> impatient.read("object")).isInstanceOf(IOException.class);
+      assertThatThrownBy(() -> impatient.create("entry", MINE)).isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void aMissingBucketIsNotAMissingObject() {
+    replies(error(404, "NoSuchBucket"));
+    assertThatThrownBy(() -> store.read("object"))
+        .isNotInstanceOf(NoSuchFileException.class)
+        .hasMessageContaining("create it first");
+  }
+
+  @Test
+  void theProbeRefusesAServerThatIgnoresTheCondition() {
+    replies(reply(200, ""), reply(200, ""), reply(204, ""));
+    assertThatThrownBy(() -> Stores.probe(store)).hasMessageContaining("ignores create-if-absent");
+  }
+
+  @Test
+  void urlsWithCredentialsAreRefusedWithoutRepeatingThem() {
+    for (String url :
+        List.of(
+            "s3://key:hunter2@bucket/prefix",
+            "s3://bucket/prefix?secret=hunter2",
+            "s3://bucket?endpoint=http://key:hunter2@127.0.0.1",
+            "s3://bucket?endpoint=http://127.0.0.1/%3Fhunter2")) {
+      assertThatThrownBy(() -> S3Url.parse(url))
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageNotContaining("hunter2");
+    }
+    String url = "s3://bucket/a b/c?endpoint=http://127.0.0.1:9000&region=eu-west-2";
+    assertThat(S3Url.parse(url)).hasToString(url);
+  }
+
+  private Store open(Duration patience) {
+    String url = "s3://bucket?endpoint=http://127.0.0.1:" + server.getAddress().getPort();
+    return new S3Store(S3Url.parse(url), patience);
+  }
+
+  private void replies(HttpHandler... replies) {
+    script.addAll(List.of(replies));
+  }
+
+  private static HttpHandler error(int status, String code) {
+    return reply(status, "<Error><Code>" + code + "</Code></Error>");
+  }
+
+  private static HttpHandler reply(int status, String body) {
+    return exchange -> {
+      try (exchange) {
+        exchange.getRequestBody().readAllBytes();
+        exchange.sendResponseHeaders(status, body.isEmpty() ? -1 : body.length());
+        exchange.getResponseBody().write(body.getBytes(UTF_8));
+      }
+    };
+  }
+}
