@@ -1,5 +1,6 @@
 package dev.reprise.cluster.net;
 
+import dev.reprise.cluster.control.Member;
 import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.exchange.Peer;
 import io.netty.buffer.ByteBuf;
@@ -39,11 +40,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements PacketRea
   }
 
   static void call(Transport transport, Channel channel, Link link) {
-    new Connection(transport, channel, link).install(Handshake.Role.CALLER, link.remoteId());
+    new Connection(transport, channel, link).install(Handshake.Role.CALLER, link.remote().id());
   }
 
   static void answer(Transport transport, Channel channel) {
-    new Connection(transport, channel, null).install(Handshake.Role.LISTENER, transport.id());
+    new Connection(transport, channel, null)
+        .install(Handshake.Role.LISTENER, transport.self().id());
   }
 
   /** A write that fails closes the connection, so nothing is ever sent after something lost. */
@@ -65,23 +67,23 @@ final class Connection extends ChannelInboundHandlerAdapter implements PacketRea
         .addAfter("handshake", null, new PacketReader(this))
         .addAfter("handshake", null, new IdleStateHandler(SILENCE_SECONDS, KEEP_ALIVE_SECONDS, 0));
     if (link != null) {
-      write(channel, new PacketWriter().hello(transport.id()).finish(channel.alloc()));
+      write(channel, new PacketWriter().hello(transport.self()).finish(channel.alloc()));
       link.attach(channel);
     }
   }
 
   @Override
-  public void hello(String id) {
+  public void hello(Member caller) {
     if (link != null) {
       throw new Malformed("a second greeting");
     }
-    link = transport.linkOfCaller(id);
+    link = transport.linkOfCaller(caller);
     link.attach(channel);
   }
 
   @Override
   public void message(byte[] message) {
-    transport.listener().received(greeted().remoteId(), message);
+    transport.listener().received(greeted().remote(), message);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.net;
 
+import dev.reprise.cluster.control.Member;
 import dev.reprise.engine.exchange.Batch;
 import dev.reprise.engine.exchange.Peer;
 import java.util.HashMap;
@@ -31,17 +32,17 @@ public final class Exchange implements AutoCloseable {
   }
 
   /** The attempt's tasks on another node. */
-  public synchronized Peer peer(Endpoint node) {
+  public synchronized Peer peer(Member node) {
     return closed ? NOWHERE : streams.computeIfAbsent(node.id(), _ -> open(node));
   }
 
-  private Link.Stream open(Endpoint node) {
-    Link link = transport.link(node.id());
-    Link.Stream stream = link.open(attempt, node, onLoss);
+  private Link.Stream open(Member node) {
+    Link link = transport.link(node);
+    Link.Stream stream = link.open(attempt, onLoss);
     // Both nodes get here at about the same time. One calls now, and the other only if it has
     // something to send before that call arrives, so that they end up with one connection.
-    if (transport.id().compareTo(node.id()) < 0) {
-      link.call(node);
+    if (transport.self().id().compareTo(node.id()) < 0) {
+      link.call();
     }
     return stream;
   }

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.net;
 
+import dev.reprise.cluster.control.Member;
 import dev.reprise.engine.exchange.Batch;
 import dev.reprise.engine.exchange.Peer;
 import io.netty.channel.Channel;
@@ -30,7 +31,7 @@ final class Link {
   private static final long LINGER_MICROS = 1_000;
 
   private final Transport transport;
-  private final String remoteId;
+  private final Member remote;
 
   /** Only the socket's event loop uses it. */
   private final PacketWriter packet = new PacketWriter();
@@ -50,20 +51,20 @@ final class Link {
   private boolean timerRunning;
   private @Nullable String closeReason;
 
-  Link(Transport transport, String remoteId) {
+  Link(Transport transport, Member remote) {
     this.transport = transport;
-    this.remoteId = remoteId;
+    this.remote = remote;
   }
 
-  String remoteId() {
-    return remoteId;
+  Member remote() {
+    return remote;
   }
 
   /** Starts to connect, unless that is done or under way. */
-  synchronized void call(Endpoint remote) {
+  synchronized void call() {
     if (!called && sockets.isEmpty() && closeReason == null) {
       called = true;
-      transport.call(this, remote);
+      transport.call(this);
     }
   }
 
@@ -91,8 +92,8 @@ final class Link {
   }
 
   /** Opens a stream, whose loss is reported to {@code onLoss} with the reason. */
-  Stream open(String attempt, Endpoint remote, Consumer<String> onLoss) {
-    Stream stream = new Stream(attempt, remote, onLoss);
+  Stream open(String attempt, Consumer<String> onLoss) {
+    Stream stream = new Stream(attempt, onLoss);
     String reason;
     synchronized (this) {
       reason = closeReason;
@@ -119,8 +120,8 @@ final class Link {
       messages.clear();
     }
     open.forEach(Channel::close);
+    transport.listener().disconnected(remote, reason);
     lost.forEach(stream -> stream.lose(reason));
-    transport.listener().disconnected(remoteId, reason);
   }
 
   synchronized void flushSoon() {
@@ -223,14 +224,12 @@ final class Link {
   /** One attempt's traffic on this link. Once closed or lost, it drops what it is given. */
   final class Stream implements Peer {
     private final String attempt;
-    private final Endpoint remote;
     private final Consumer<String> onLoss;
     private final Queue<Frame> frames = new ArrayDeque<>();
     private boolean closed;
 
-    private Stream(String attempt, Endpoint remote, Consumer<String> onLoss) {
+    private Stream(String attempt, Consumer<String> onLoss) {
       this.attempt = attempt;
-      this.remote = remote;
       this.onLoss = onLoss;
     }
 
@@ -261,7 +260,7 @@ final class Link {
         frames.add(frame);
         queuedBytes += frame.bytes();
         if (sockets.isEmpty()) {
-          call(remote);
+          call();
         } else if ((!timerRunning || queuedBytes >= PacketWriter.FULL_BYTES)
             && sockets.getFirst().isWritable()) {
           flushSoon();

@@ -2,6 +2,7 @@ package dev.reprise.cluster.net;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.cluster.control.Member;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.exchange.Barrier;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class PacketReader extends ByteToMessageDecoder {
   /** Where frames go. */
   interface Frames {
-    void hello(String id);
+    void hello(Member caller);
 
     void message(byte[] message);
 
@@ -104,7 +105,7 @@ final class PacketReader extends ByteToMessageDecoder {
   private void readFrame() {
     int type = headers.readByte();
     switch (type) {
-      case Wire.HELLO -> frames.hello(readText());
+      case Wire.HELLO -> frames.hello(new Member(readText(), readText(), readInt(), readInt()));
       case Wire.MESSAGE -> unfinished = new Unfinished(readPayloadLength(), frames::message);
       case Wire.ATTEMPT -> attempt = frames.attempt(readText());
       case Wire.BATCH, Wire.BARRIER, Wire.GRANT -> readForTask(type);

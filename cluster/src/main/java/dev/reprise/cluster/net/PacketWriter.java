@@ -2,6 +2,7 @@ package dev.reprise.cluster.net;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.cluster.control.Member;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.exchange.Barrier;
 import dev.reprise.engine.exchange.Batch;
@@ -21,9 +22,12 @@ final class PacketWriter implements Peer {
   private int payloadBytes;
   private long watermark;
 
-  PacketWriter hello(String id) {
+  PacketWriter hello(Member caller) {
     headers.writeByte(Wire.HELLO);
-    writeText(id);
+    writeText(caller.id());
+    writeText(caller.host());
+    headers.writeVarint(caller.port());
+    headers.writeVarint(caller.cores());
     return this;
   }
 

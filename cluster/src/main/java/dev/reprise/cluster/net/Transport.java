@@ -1,5 +1,6 @@
 package dev.reprise.cluster.net;
 
+import dev.reprise.cluster.control.Member;
 import dev.reprise.engine.exchange.Peer;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -30,20 +31,23 @@ public final class Transport implements AutoCloseable {
   /** Called on the network's threads, so it must not block. */
   public interface Listener {
     /** If this throws, the connection is closed. */
-    void received(String fromId, byte[] message);
+    void received(Member from, byte[] message);
 
     /** A connection ended or could not be made, so messages either way may have been lost. */
-    void disconnected(String id, String reason);
+    void disconnected(Member peer, String reason);
   }
 
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
 
-  private final String id = HexFormat.of().formatHex(Secret.randomBytes(8));
   private final Secret secret;
   private final Listener listener;
   private final EventLoopGroup loops;
   private final Map<String, Link> links = new ConcurrentHashMap<>();
   private final Map<String, Peer> attempts = new ConcurrentHashMap<>();
+
+  /** The id is random, so a restarted process is a stranger to those that knew its predecessor. */
+  private volatile Member self =
+      new Member(HexFormat.of().formatHex(Secret.randomBytes(8)), "client", 0, 0);
 
   public Transport(Secret secret, int threads, Listener listener) {
     this.secret = secret;
@@ -53,13 +57,13 @@ public final class Transport implements AutoCloseable {
             threads, new DefaultThreadFactory("reprise-net", true), NioIoHandler.newFactory());
   }
 
-  /** Random, so that a restarted process is a stranger to those that knew its predecessor. */
-  public String id() {
-    return id;
+  /** This process, which counts as a client until it listens. */
+  public Member self() {
+    return self;
   }
 
-  /** Starts to take calls, and returns the address with its port. */
-  public InetSocketAddress listen(InetSocketAddress address) throws IOException {
+  /** Starts to take calls, which others are to make to {@code advertisedHost}. */
+  public Member listen(InetSocketAddress address, String advertisedHost) throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)
@@ -73,20 +77,24 @@ public final class Transport implements AutoCloseable {
               .formatted(address.getHostString(), address.getPort(), bound.cause()),
           bound.cause());
     }
-    return (InetSocketAddress) bound.channel().localAddress();
+    int port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
+    Member node =
+        new Member(self.id(), advertisedHost, port, Runtime.getRuntime().availableProcessors());
+    self = node;
+    return node;
   }
 
   /** Sends a message without blocking. One for a client is dropped unless it is connected. */
-  public void send(Endpoint to, byte[] message) {
+  public void send(Member to, byte[] message) {
     if (message.length > Wire.MAX_PAYLOAD_BYTES) {
       throw new IllegalArgumentException(
           "a message has %d bytes, but the limit is %d"
               .formatted(message.length, Wire.MAX_PAYLOAD_BYTES));
     }
-    Link link = to.port() == 0 ? links.get(to.id()) : link(to.id());
+    Link link = to.port() == 0 ? links.get(to.id()) : link(to);
     if (link != null) {
       link.send(message);
-      link.call(to);
+      link.call();
     }
   }
 
@@ -116,21 +124,21 @@ public final class Transport implements AutoCloseable {
     return listener;
   }
 
-  Link link(String remoteId) {
-    return links.computeIfAbsent(remoteId, _ -> new Link(this, remoteId));
+  Link link(Member remote) {
+    return links.computeIfAbsent(remote.id(), _ -> new Link(this, remote));
   }
 
-  Link linkOfCaller(String remoteId) {
-    Link link = link(remoteId);
+  Link linkOfCaller(Member remote) {
+    Link link = link(remote);
     if (link.answerOnce()) {
       return link;
     }
     link.close("it gave the connection up, and called again");
-    return linkOfCaller(remoteId);
+    return linkOfCaller(remote);
   }
 
   void forget(Link link) {
-    links.remove(link.remoteId(), link);
+    links.remove(link.remote().id(), link);
   }
 
   void register(String attempt, Peer tasks) {
@@ -146,7 +154,8 @@ public final class Transport implements AutoCloseable {
   }
 
   /** Connects on a thread of its own, because looking a host's name up blocks. */
-  void call(Link link, Endpoint remote) {
+  void call(Link link) {
+    Member remote = link.remote();
     Thread.startVirtualThread(() -> {
       ChannelFuture connected =
           new Bootstrap()

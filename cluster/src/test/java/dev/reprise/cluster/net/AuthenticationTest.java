@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.reprise.cluster.control.Member;
 import dev.reprise.store.MemoryStore;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.Test;
 
 class AuthenticationTest {
   private static final ByteBufAllocator HEAP = new UnpooledByteBufAllocator(false);
+
+  private static final Member CLIENT = new Member("x", "", 0, 0);
 
   private final MemoryStore store = new MemoryStore();
   private Secret secret;
@@ -41,7 +44,7 @@ class AuthenticationTest {
   @Test
   void everyProcessOfAStoreGetsTheSameSecret() throws Exception {
     try (Party other = new Party(Secret.readOrCreate(store))) {
-      other.say(node.endpoint, "hello");
+      other.say(node.member, "hello");
       assertThat(next(node.received)).isEqualTo("hello");
     }
   }
@@ -49,7 +52,7 @@ class AuthenticationTest {
   @Test
   void aProcessOfAnotherClusterIsRefused() throws Exception {
     try (Party stranger = new Party(Secret.readOrCreate(new MemoryStore()))) {
-      stranger.say(node.endpoint, "hello");
+      stranger.say(node.member, "hello");
       assertThat(next(stranger.disconnections)).contains("without authenticating");
       assertThat(node.received).isEmpty();
     }
@@ -58,7 +61,7 @@ class AuthenticationTest {
   @Test
   void aNewNodeDoesNotAnswerForItsPredecessorAtTheSameAddress() throws Exception {
     try (Party caller = new Party(secret)) {
-      caller.say(new Endpoint("earlier", node.endpoint.host(), node.endpoint.port()), "hello");
+      caller.say(new Member("earlier", node.member.host(), node.member.port(), 1), "hello");
       assertThat(next(caller.disconnections)).contains("without authenticating");
       assertThat(node.received).isEmpty();
     }
@@ -67,7 +70,7 @@ class AuthenticationTest {
   @Test
   void framesWithoutAProofAreNeverRead() throws Exception {
     byte[] frames =
-        ByteBufUtil.getBytes(new PacketWriter().hello("x").message(new byte[100]).finish(HEAP));
+        ByteBufUtil.getBytes(new PacketWriter().hello(CLIENT).message(new byte[100]).finish(HEAP));
     try (Socket socket = connect()) {
       socket.getOutputStream().write(greeting(Wire.VERSION));
       socket.getOutputStream().write(frames);
@@ -90,7 +93,7 @@ class AuthenticationTest {
   @Test
   void aCallerSendsNothingToAListenerThatOnlyEchoesItsProof() throws Exception {
     try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      node.say(new Endpoint("x", node.endpoint.host(), server.getLocalPort()), "private");
+      node.say(new Member("x", node.member.host(), server.getLocalPort(), 1), "private");
       try (Socket socket = server.accept()) {
         socket.getOutputStream().write(socket.getInputStream().readNBytes(40));
         socket.getOutputStream().write(socket.getInputStream().readNBytes(Secret.PROOF_BYTES));
@@ -106,15 +109,15 @@ class AuthenticationTest {
       byte[] challenge = Arrays.copyOfRange(socket.getInputStream().readNBytes(40), 8, 40);
       var out = socket.getOutputStream();
       out.write(greeting(Wire.VERSION));
-      out.write(secret.prove("CALLER " + node.endpoint.id(), challenge, new byte[32]));
-      out.write(ByteBufUtil.getBytes(new PacketWriter().hello("x").finish(HEAP)));
+      out.write(secret.prove("CALLER " + node.member.id(), challenge, new byte[32]));
+      out.write(ByteBufUtil.getBytes(new PacketWriter().hello(CLIENT).finish(HEAP)));
       out.write(new byte[] {0, 0, 0, 1, 99});
       readUntilClosed(socket);
     }
     assertThat(next(node.disconnections)).contains("unknown frame type 99");
 
     try (Party other = new Party(secret)) {
-      other.say(node.endpoint, "still there?");
+      other.say(node.member, "still there?");
       assertThat(next(node.received)).isEqualTo("still there?");
     }
   }
@@ -129,7 +132,7 @@ class AuthenticationTest {
   }
 
   private Socket connect() throws IOException {
-    return new Socket(InetAddress.getLoopbackAddress(), node.endpoint.port());
+    return new Socket(InetAddress.getLoopbackAddress(), node.member.port());
   }
 
   private static byte[] greeting(int version) {

@@ -3,6 +3,7 @@ package dev.reprise.cluster.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.reprise.cluster.control.Member;
 import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.exchange.Barrier;
 import dev.reprise.engine.exchange.Batch;
@@ -22,8 +23,8 @@ import org.junit.jupiter.api.Test;
 
 class PacketTest {
   private static final String SAMPLE =
-      "0000001f" // length of the headers
-          + "010161" // HELLO a
+      "00000023" // length of the headers
+          + "01016101680502" // HELLO from a, at h:5, with 2 cores
           + "0202" // MESSAGE of 2 bytes
           + "0303702f31" // ATTEMPT p/1
           + "040102d00f03" // BATCH for task 1, channel 2, at 1000, of 3 bytes
@@ -37,7 +38,11 @@ class PacketTest {
 
   @Test
   void theFormatIsAsDrawn() {
-    PacketWriter packet = new PacketWriter().hello("a").message(new byte[] {8, 9}).attempt("p/1");
+    PacketWriter packet =
+        new PacketWriter()
+            .hello(new Member("a", "h", 5, 2))
+            .message(new byte[] {8, 9})
+            .attempt("p/1");
     packet.deliver(1, 2, new Batch(new byte[] {1, 2, 3}, 1000, null));
     packet.deliver(1, 2, new Batch(new byte[0], 1001, new Barrier(7, Set.of("s"))));
     packet.grant(3, 4, 512, 999);
@@ -55,7 +60,7 @@ class PacketTest {
 
     assertThat(frames)
         .containsExactly(
-            "hello a",
+            "hello a h:5",
             "message [8, 9]",
             "attempt p/1",
             "batch 1 2 [1, 2, 3] 1000 null",
@@ -109,8 +114,8 @@ class PacketTest {
 
   private final class Transcript implements PacketReader.Frames, Peer {
     @Override
-    public void hello(String id) {
-      frames.add("hello " + id);
+    public void hello(Member caller) {
+      frames.add("hello " + caller.id() + " " + caller);
     }
 
     @Override

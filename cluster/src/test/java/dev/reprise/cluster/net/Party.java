@@ -3,6 +3,7 @@ package dev.reprise.cluster.net;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.cluster.control.Member;
 import dev.reprise.engine.exchange.Barrier;
 import dev.reprise.engine.exchange.Batch;
 import dev.reprise.engine.exchange.Peer;
@@ -20,18 +21,19 @@ final class Party implements Transport.Listener, Peer, AutoCloseable {
 
   record Granted(int task, int route, int bytes, long watermark) {}
 
+  private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+
   /** Messages as strings, and frames, in order of arrival. */
   final BlockingQueue<Object> received = new LinkedBlockingQueue<>();
 
   final BlockingQueue<String> disconnections = new LinkedBlockingQueue<>();
   final BlockingQueue<String> losses = new LinkedBlockingQueue<>();
   final Transport transport;
-  final Endpoint endpoint;
+  final Member member;
 
   Party(Secret secret) throws IOException {
     transport = new Transport(secret, 1, this);
-    var address = transport.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-    endpoint = new Endpoint(transport.id(), address.getHostString(), address.getPort());
+    member = transport.listen(new InetSocketAddress(LOOPBACK, 0), LOOPBACK.getHostAddress());
   }
 
   static <T> T next(BlockingQueue<T> queue) throws InterruptedException {
@@ -46,17 +48,17 @@ final class Party implements Transport.Listener, Peer, AutoCloseable {
     return exchange;
   }
 
-  void say(Endpoint to, String message) {
+  void say(Member to, String message) {
     transport.send(to, message.getBytes(UTF_8));
   }
 
   @Override
-  public void received(String fromId, byte[] message) {
+  public void received(Member from, byte[] message) {
     received.add(new String(message, UTF_8));
   }
 
   @Override
-  public void disconnected(String id, String reason) {
+  public void disconnected(Member peer, String reason) {
     disconnections.add(reason);
   }
 

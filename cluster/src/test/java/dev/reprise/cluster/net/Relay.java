@@ -1,5 +1,6 @@
 package dev.reprise.cluster.net;
 
+import dev.reprise.cluster.control.Member;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -13,16 +14,16 @@ final class Relay implements AutoCloseable {
   private final ServerSocket server = new ServerSocket(0, 16, InetAddress.getLoopbackAddress());
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final Semaphore flowing = new Semaphore(1);
-  private final Endpoint target;
+  private final Member target;
 
-  Relay(Endpoint target) throws IOException {
+  Relay(Member target) throws IOException {
     this.target = target;
     Thread.startVirtualThread(this::accept);
   }
 
   /** The listener, as reached through this relay. */
-  Endpoint endpoint() {
-    return new Endpoint(target.id(), target.host(), server.getLocalPort());
+  Member member() {
+    return new Member(target.id(), target.host(), server.getLocalPort(), 1);
   }
 
   void stall() throws InterruptedException {

@@ -3,6 +3,7 @@ package dev.reprise.cluster.net;
 import static dev.reprise.cluster.net.Party.next;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.cluster.control.Member;
 import dev.reprise.cluster.net.Party.Delivered;
 import dev.reprise.cluster.net.Party.Granted;
 import dev.reprise.engine.exchange.Barrier;
@@ -40,8 +41,8 @@ class TransportTest {
   void framesOfAnySizeArriveWholeAndInOrderBothWays() throws Exception {
     Exchange fromA = a.join("p/1");
     Exchange fromB = b.join("p/1");
-    List<Object> sentByA = sendRandomFrames(fromA.peer(b.endpoint), new Random(1));
-    List<Object> sentByB = sendRandomFrames(fromB.peer(a.endpoint), new Random(2));
+    List<Object> sentByA = sendRandomFrames(fromA.peer(b.member), new Random(1));
+    List<Object> sentByB = sendRandomFrames(fromB.peer(a.member), new Random(2));
 
     for (int i = 0; i < sentByA.size(); i++) {
       assertThat(next(b.received)).isEqualTo(sentByA.get(i));
@@ -77,27 +78,27 @@ class TransportTest {
     b.join("p/1").close();
     b.join("p/2");
 
-    a.join("p/1").peer(b.endpoint).deliver(1, 0, new Batch(new byte[100], 0, null));
-    a.join("p/2").peer(b.endpoint).grant(2, 0, 7, 0);
+    a.join("p/1").peer(b.member).deliver(1, 0, new Batch(new byte[100], 0, null));
+    a.join("p/2").peer(b.member).grant(2, 0, 7, 0);
 
     assertThat(next(b.received)).isEqualTo(new Granted(2, 0, 7, 0));
   }
 
   @Test
   void aCutFailsTheAttemptAtBothEndsAndNothingOfItCrossesTheNextConnection() throws Exception {
-    try (Relay relay = new Relay(b.endpoint)) {
+    try (Relay relay = new Relay(b.member)) {
       Exchange atB = b.join("p/1");
-      Peer old = a.join("p/1").peer(relay.endpoint());
+      Peer old = a.join("p/1").peer(relay.member());
       old.grant(1, 0, 1, 0);
       next(b.received);
-      atB.peer(a.endpoint);
+      atB.peer(a.member);
 
       relay.cut();
-      assertThat(next(a.losses)).contains(b.endpoint.id());
-      assertThat(next(b.losses)).contains(a.endpoint.id());
+      assertThat(next(a.losses)).contains(relay.member().address());
+      assertThat(next(b.losses)).contains(a.member.address());
 
       b.join("p/2");
-      Peer fresh = a.join("p/2").peer(relay.endpoint());
+      Peer fresh = a.join("p/2").peer(relay.member());
       old.grant(1, 0, 2, 0);
       fresh.grant(2, 0, 3, 0);
       assertThat(next(b.received)).isEqualTo(new Granted(2, 0, 3, 0));
@@ -106,11 +107,11 @@ class TransportTest {
 
   @Test
   void aSilentConnectionFailsTheAttemptWhileAQuietOneLivesOn() throws Exception {
-    try (Relay relay = new Relay(b.endpoint)) {
-      a.say(a.endpoint, "to itself, and then nothing");
+    try (Relay relay = new Relay(b.member)) {
+      a.say(a.member, "to itself, and then nothing");
       next(a.received);
       b.join("p/1");
-      a.join("p/1").peer(relay.endpoint()).grant(1, 0, 1, 0);
+      a.join("p/1").peer(relay.member()).grant(1, 0, 1, 0);
       next(b.received);
 
       relay.stall();
@@ -123,29 +124,29 @@ class TransportTest {
 
   @Test
   void aNodeThatIsGoneFailsTheAttempt() throws Exception {
-    Endpoint gone = new Endpoint("gone", b.endpoint.host(), b.endpoint.port());
+    Member gone = new Member("gone", b.member.host(), b.member.port(), 1);
 
     a.join("p/1").peer(gone).grant(1, 0, 1, 0);
 
-    assertThat(next(a.losses)).contains("node gone");
+    assertThat(next(a.losses)).contains(gone.address());
   }
 
   @Test
   void messagesAndOtherAttemptsOvertakeABacklog() throws Exception {
-    try (Relay relay = new Relay(b.endpoint)) {
+    try (Relay relay = new Relay(b.member)) {
       b.join("flood/1");
       b.join("trickle/1");
-      a.say(relay.endpoint(), "connected");
+      a.say(relay.member(), "connected");
       next(b.received);
       relay.stall();
-      Peer flood = a.join("flood/1").peer(relay.endpoint());
+      Peer flood = a.join("flood/1").peer(relay.member());
       Batch batch = new Batch(new byte[1 << 20], 0, null);
       int backlog = 400;
       for (int i = 0; i < backlog; i++) {
         flood.deliver(0, 0, batch);
       }
-      a.say(relay.endpoint(), "heartbeat");
-      a.join("trickle/1").peer(relay.endpoint()).grant(1, 0, 1, 0);
+      a.say(relay.member(), "heartbeat");
+      a.join("trickle/1").peer(relay.member()).grant(1, 0, 1, 0);
       relay.resume();
 
       int batchesAhead = 0;
@@ -162,10 +163,10 @@ class TransportTest {
 
   @Test
   void aClientIsAnsweredOnItsOwnConnection() throws Exception {
-    a.say(b.endpoint, "request");
+    a.say(b.member, "request");
     next(b.received);
 
-    b.say(new Endpoint(a.endpoint.id(), "", 0), "reply");
+    b.say(new Member(a.member.id(), "", 0, 0), "reply");
 
     assertThat(next(a.received)).isEqualTo("reply");
   }

@@ -1,0 +1,211 @@
+package dev.reprise.cluster.client;
+
+import dev.reprise.cluster.control.Member;
+import dev.reprise.cluster.control.PipelineStatus;
+import dev.reprise.cluster.control.Reply;
+import dev.reprise.cluster.control.Request;
+import dev.reprise.cluster.net.Secret;
+import dev.reprise.store.Checked;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Hold;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Submission;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.stream.Collectors;
+
+/**
+ * Commands for the cluster that runs on a store. Calls block, are thread-safe, and carry on through
+ * a failover. Every exception's message is for the user: an {@link IllegalArgumentException} if the
+ * request can't be met, and {@link NoCluster} if no node is running.
+ */
+public final class ClusterClient implements AutoCloseable {
+  private static final long MAX_JAR_BYTES = 512 << 20;
+  private static final int MAX_DEFAULT_PARALLELISM = 8;
+
+  private final Store store;
+  private final Calls calls;
+  private final Router router;
+
+  private ClusterClient(Store store, Secret secret) {
+    this.store = store;
+    this.calls = new Calls(secret);
+    this.router = new Router(store, calls);
+  }
+
+  /** The store stays the caller's to close. */
+  public static ClusterClient connect(Store store) throws IOException {
+    try {
+      return new ClusterClient(store, Secret.read(store));
+    } catch (NoSuchFileException e) {
+      throw NoCluster.neverStarted(store);
+    } catch (AccessDeniedException e) {
+      throw new IOException(
+          "commands for the cluster need read access to %s in %s"
+              .formatted(Secret.OBJECT, store.url()),
+          e);
+    }
+  }
+
+  /** The controller, the live nodes, and each pipeline's leader. */
+  public Reply.Cluster overview() throws IOException {
+    return (Reply.Cluster) router.ask(new Request.Overview());
+  }
+
+  /** The live nodes, oldest first. */
+  public List<Member> nodes() throws IOException {
+    return overview().nodes();
+  }
+
+  /**
+   * Checks and plans the job by running its definition here, stores its jar, and starts it. Once
+   * this returns, the pipeline is in the manifest, and outlives any node.
+   */
+  public PipelineStatus submit(Job job) throws IOException {
+    byte[] jar = readJar(job.jar());
+    Plan plan = plan(job, job.parallelism() > 0 ? job.parallelism() : defaultParallelism());
+    List<Plan.Operator> captured =
+        job.capture() == null
+            ? plan.operators()
+            : job.capture().stream().distinct().map(plan::operator).toList();
+    overview(); // Nothing is stored unless a cluster is up.
+    StoredObject code =
+        Checked.describe(Layout.code(job.name(), sha256(jar)), ByteBuffer.wrap(jar));
+    store.put(code.name(), ByteBuffer.wrap(jar));
+    Submission submission =
+        new Submission(
+            job.name(),
+            code,
+            job.parameters(),
+            job.inputs(),
+            job.outputs(),
+            job.epoch().toMillis(),
+            captured.stream().map(Plan.Operator::name).toList(),
+            job.retention());
+    return ask(new Request.Submit(UUID.randomUUID().toString(), submission, plan));
+  }
+
+  /** Every pipeline, by name. */
+  public List<PipelineStatus> status() throws IOException {
+    List<PipelineStatus> all = new ArrayList<>();
+    for (String name : new TreeSet<>(overview().leaders().keySet())) {
+      if (router.ask(new Request.Status(name)) instanceof Reply.Done(PipelineStatus status)) {
+        all.add(status);
+      }
+    }
+    return all;
+  }
+
+  public PipelineStatus status(String name) throws IOException {
+    return ask(new Request.Status(name));
+  }
+
+  /** Stops the pipeline, and returns once its committed output is published. */
+  public PipelineStatus cancel(String name) throws IOException {
+    return ask(new Request.Cancel(name));
+  }
+
+  /** Waits until the pipeline has finished or been cancelled, even if every node is restarted. */
+  public PipelineStatus await(String name) throws IOException {
+    Job.checkName(name);
+    return statusIn(router.askUntilAnswered(new Request.Await(name)), name);
+  }
+
+  /** Returns once the pipeline runs at the new parallelism. */
+  public PipelineStatus rescale(String name, int parallelism) throws IOException {
+    return ask(new Request.Rescale(name, parallelism));
+  }
+
+  /**
+   * Keeps the captures from {@code from} to {@code to} until {@code until}; a past one releases.
+   */
+  public PipelineStatus hold(String name, Instant from, Instant to, Instant until)
+      throws IOException {
+    checkRange(from, to);
+    Hold hold = new Hold(from.toEpochMilli(), to.toEpochMilli(), until.toEpochMilli());
+    return ask(new Request.Keep(name, hold));
+  }
+
+  /** Deletes the captures from {@code from} to {@code to}. */
+  public PipelineStatus purge(String name, Instant from, Instant to) throws IOException {
+    checkRange(from, to);
+    return ask(new Request.Purge(name, from.toEpochMilli(), to.toEpochMilli()));
+  }
+
+  @Override
+  public void close() {
+    calls.close();
+  }
+
+  private PipelineStatus ask(Request.OfPipeline request) throws IOException {
+    Job.checkName(request.pipeline());
+    return statusIn(router.ask(request), request.pipeline());
+  }
+
+  private static PipelineStatus statusIn(Reply reply, String name) {
+    return switch (reply) {
+      case Reply.Done(PipelineStatus status) -> status;
+      case Reply.Refused(String why) -> throw new IllegalArgumentException(why);
+      case Reply.Unknown() ->
+          throw new IllegalArgumentException(
+              "no pipeline is called '" + name + "'; `reprise status` lists them");
+      default -> throw new IllegalStateException("unexpected reply " + reply);
+    };
+  }
+
+  private static Plan plan(Job job, int parallelism) throws IOException {
+    throw new IOException("the engine can't plan " + job.name() + " at " + parallelism + " yet");
+  }
+
+  /** A task for each core, counting once the cores of nodes that share a host. */
+  private int defaultParallelism() throws IOException {
+    int cores =
+        nodes().stream()
+            .collect(Collectors.toMap(Member::host, Member::cores, Math::max))
+            .values()
+            .stream()
+            .mapToInt(Integer::intValue)
+            .sum();
+    return Math.clamp(cores, 1, MAX_DEFAULT_PARALLELISM);
+  }
+
+  private static byte[] readJar(Path jar) throws IOException {
+    if (!Files.isRegularFile(jar)) {
+      throw new IllegalArgumentException(jar + " is not a file; build the pipeline's jar first");
+    }
+    if (Files.size(jar) > MAX_JAR_BYTES) {
+      throw new IllegalArgumentException(
+          jar + " is larger than the limit of " + (MAX_JAR_BYTES >> 20) + " MiB");
+    }
+    return Files.readAllBytes(jar);
+  }
+
+  private static String sha256(byte[] bytes) {
+    try {
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  private static void checkRange(Instant from, Instant to) {
+    if (to.isBefore(from)) {
+      throw new IllegalArgumentException(
+          "the range ends at " + to + ", before it starts at " + from);
+    }
+  }
+}

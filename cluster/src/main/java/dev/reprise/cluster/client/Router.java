@@ -1,0 +1,109 @@
+package dev.reprise.cluster.client;
+
+import dev.reprise.cluster.control.Member;
+import dev.reprise.cluster.control.Reply;
+import dev.reprise.cluster.control.Request;
+import dev.reprise.cluster.control.Term;
+import dev.reprise.store.Store;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes a request to whichever node can meet it, and repeats it while roles change hands. */
+final class Router {
+  private static final Logger LOG = LoggerFactory.getLogger(Router.class);
+
+  /** Longer than an election, so a controller that is this long gone has no successor. */
+  private static final Duration ELECTION = Duration.ofSeconds(10);
+
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final Duration PAUSE = Duration.ofMillis(100);
+  private static final Duration OUTAGE_PAUSE = Duration.ofSeconds(1);
+
+  private final Store store;
+  private final Calls calls;
+  private volatile boolean everAnswered;
+
+  Router(Store store, Calls calls) {
+    this.store = store;
+    this.calls = calls;
+  }
+
+  /** Returns a reply other than {@link Reply.Redirect} and {@link Reply.Retry}. */
+  Reply ask(Request request) throws IOException {
+    long giveUpNanos = System.nanoTime() + PATIENCE.toNanos();
+    while (true) {
+      Member node = term().controller();
+      String obstacle;
+      try {
+        Reply reply = calls.call(node, request);
+        everAnswered = true;
+        while (reply instanceof Reply.Redirect(Member next)) {
+          if (next.equals(node)) { // It is working on the request.
+            giveUpNanos = System.nanoTime() + PATIENCE.toNanos();
+          }
+          node = next;
+          reply = calls.call(node, request);
+        }
+        if (!(reply instanceof Reply.Retry(String why))) {
+          return reply;
+        }
+        obstacle = why;
+      } catch (Calls.Unanswered e) {
+        checkAnyNodeLives(node);
+        obstacle = String.valueOf(e.getMessage());
+      }
+      if (System.nanoTime() - giveUpNanos > 0) {
+        throw new IOException(
+            "gave up on the cluster of %s after %d s (%s); the request may yet take effect"
+                .formatted(store.url(), PATIENCE.toSeconds(), obstacle));
+      }
+      sleep(PAUSE);
+    }
+  }
+
+  /**
+   * As {@link #ask}, but once the cluster has been reached, no outage of it or the store ends it.
+   */
+  Reply askUntilAnswered(Request request) throws IOException {
+    for (boolean warned = false; ; warned = true) {
+      try {
+        return ask(request);
+      } catch (IOException e) {
+        if (!everAnswered || Thread.currentThread().isInterrupted()) {
+          throw e;
+        }
+        if (!warned) {
+          LOG.warn("Still waiting, although {}", e.getMessage());
+        }
+        sleep(OUTAGE_PAUSE);
+      }
+    }
+  }
+
+  private void checkAnyNodeLives(Member silent) throws IOException {
+    Term term = term();
+    Instant pulse = Instant.ofEpochMilli(term.pulseMillis());
+    if (term.controller().equals(silent) && pulse.plus(ELECTION).isBefore(Instant.now())) {
+      throw new NoCluster(
+          store.url(), "the last node was alive at " + pulse.truncatedTo(ChronoUnit.SECONDS));
+    }
+  }
+
+  private Term term() throws IOException {
+    return Term.current(store).orElseThrow(() -> NoCluster.neverStarted(store));
+  }
+
+  private static void sleep(Duration duration) throws InterruptedIOException {
+    try {
+      Thread.sleep(duration);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for the cluster");
+    }
+  }
+}

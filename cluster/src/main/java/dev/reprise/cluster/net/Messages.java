@@ -1,0 +1,53 @@
+package dev.reprise.cluster.net;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.reprise.cluster.control.Message;
+import dev.reprise.cluster.control.Reply;
+import dev.reprise.cluster.control.Request;
+import dev.reprise.engine.run.Report;
+import dev.reprise.store.Json;
+import java.io.IOException;
+import java.util.List;
+
+/** The control plane's messages on the wire: JSON, in which a variant is {@code {"Name":{...}}}. */
+public final class Messages {
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+  private interface Named {}
+
+  private static final ObjectMapper MAPPER = Json.MAPPER.copy();
+
+  static {
+    for (Class<?> sealed : List.of(Message.class, Request.class, Reply.class, Report.class)) {
+      MAPPER.addMixIn(sealed, Named.class);
+      registerVariants(sealed);
+    }
+  }
+
+  private Messages() {}
+
+  public static byte[] encode(Message message) {
+    try {
+      return MAPPER.writeValueAsBytes(message);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException(message.getClass() + " can't be written as JSON", e);
+    }
+  }
+
+  public static Message decode(byte[] bytes) throws IOException {
+    Message message = MAPPER.readValue(bytes, Message.class);
+    if (message == null) {
+      throw new IOException("a message is null");
+    }
+    return message;
+  }
+
+  private static void registerVariants(Class<?> type) {
+    if (type.isSealed()) {
+      List.of(type.getPermittedSubclasses()).forEach(Messages::registerVariants);
+    } else {
+      MAPPER.registerSubtypes(type);
+    }
+  }
+}

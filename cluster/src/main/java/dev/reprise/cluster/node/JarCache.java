@@ -1,0 +1,80 @@
+package dev.reprise.cluster.node;
+
+import dev.reprise.store.Checked;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * Pipelines' jars on the node's disk, so that a restarted attempt downloads nothing. A file is
+ * checked against its checksum each time it is taken.
+ */
+final class JarCache {
+  private static final int KEPT_UNUSED = 16;
+
+  private final Store store;
+  private final Path folder;
+
+  /** Jars that no attempt is using, oldest first. */
+  private final SequencedMap<StoredObject, Path> unused = new LinkedHashMap<>();
+
+  JarCache(Store store, Path folder) throws IOException {
+    this.store = store;
+    this.folder = Files.createDirectories(folder);
+    List<Path> leftOver;
+    try (Stream<Path> files = Files.list(folder)) {
+      leftOver = files.toList();
+    }
+    for (Path file : leftOver) {
+      Files.delete(file);
+    }
+  }
+
+  /** Returns a file that is the caller's alone until it is given back. */
+  Path take(StoredObject jar) throws IOException {
+    Path cached;
+    synchronized (this) {
+      cached = unused.remove(jar);
+    }
+    if (cached != null) {
+      if (holds(cached, jar)) {
+        return cached;
+      }
+      Files.deleteIfExists(cached);
+    }
+    byte[] bytes = Checked.read(store, jar);
+    Path file = Files.createDirectories(folder).resolve(UUID.randomUUID() + ".jar");
+    try {
+      return Files.write(file, bytes);
+    } catch (IOException e) {
+      Files.deleteIfExists(file);
+      throw e;
+    }
+  }
+
+  synchronized void giveBack(StoredObject jar, Path file) throws IOException {
+    Path duplicate = unused.putLast(jar, file);
+    if (duplicate != null) {
+      Files.deleteIfExists(duplicate);
+    }
+    if (unused.size() > KEPT_UNUSED) {
+      Files.deleteIfExists(unused.pollFirstEntry().getValue());
+    }
+  }
+
+  private static boolean holds(Path file, StoredObject jar) {
+    try {
+      return Checked.describe(jar.name(), ByteBuffer.wrap(Files.readAllBytes(file))).equals(jar);
+    } catch (IOException unreadable) {
+      return false;
+    }
+  }
+}
