@@ -46,10 +46,14 @@ public final class ByteReader {
   public int skip(long bytes) {
     int start = position;
     if (bytes < 0 || bytes > limit - start) {
-      throw new Malformed("needed " + bytes + " bytes, but only " + remaining() + " are left");
+      throw tooShort(bytes);
     }
     position = start + (int) bytes;
     return start;
+  }
+
+  private Malformed tooShort(long bytes) {
+    return new Malformed("needed " + bytes + " bytes, but only " + remaining() + " are left");
   }
 
   public int readByte() {
@@ -64,20 +68,50 @@ public final class ByteReader {
     return LittleEndian.getLong(array, skip(8));
   }
 
+  /** Reads an unsigned number. It is fastest below 128, as lengths mostly are. */
   public long readVarint() {
+    int at = position;
+    if (at < limit && array[at] >= 0) {
+      position = at + 1;
+      return array[at];
+    }
+    return readVarintWord();
+  }
+
+  /** Reads a signed number as Avro does, with no branch on its size for the CPU to mispredict. */
+  public long readZigzag() {
+    long value = readVarintWord();
+    return (value >>> 1) ^ -(value & 1);
+  }
+
+  private long readVarintWord() {
+    int at = position;
+    if (at <= array.length - 8) {
+      long word = LittleEndian.getLong(array, at);
+      long stops = ~word & LittleEndian.HIGH_BITS;
+      int end = at + (Long.numberOfTrailingZeros(stops) >>> 3) + 1;
+      if (stops != 0 && end <= limit) {
+        position = end;
+        long bits = word & (stops ^ (stops - 1));
+        bits = (bits & 0x007F007F007F007FL) | (bits & 0x7F007F007F007F00L) >>> 1;
+        bits = (bits & 0x00003FFF00003FFFL) | (bits & 0x3FFF00003FFF0000L) >>> 2;
+        return (bits & 0x000000000FFFFFFFL) | (bits & 0x0FFFFFFF00000000L) >>> 4;
+      }
+    }
+    return readVarintBytes();
+  }
+
+  private long readVarintBytes() {
     long value = 0;
-    for (int shift = 0; shift < 64; shift += 7) {
+    for (int shift = 0; ; shift += 7) {
       int next = readByte();
+      if (shift == 63 && next > 1) {
+        throw new Malformed("a number is longer than 64 bits");
+      }
       value |= (long) (next & 0x7F) << shift;
       if (next < 0x80) {
         return value;
       }
     }
-    throw new Malformed("a number is longer than 10 bytes");
-  }
-
-  public long readZigzag() {
-    long value = readVarint();
-    return (value >>> 1) ^ -(value & 1);
   }
 }

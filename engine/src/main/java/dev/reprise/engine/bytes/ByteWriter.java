@@ -2,7 +2,7 @@ package dev.reprise.engine.bytes;
 
 import java.util.Arrays;
 
-/** A growing array that is written at its end. */
+/** A growing array that is written at its end. A write may overwrite bytes beyond the new end. */
 public final class ByteWriter {
   private byte[] array;
   private int size;
@@ -59,20 +59,42 @@ public final class ByteWriter {
     size += 8;
   }
 
-  /** Writes an unsigned number, seven bits a byte, lowest first. */
+  /** Writes an unsigned number, seven bits a byte, lowest first. It is fastest below 128. */
   public void writeVarint(long value) {
-    byte[] to = reserve(10);
-    int at = size;
-    for (; (value & ~0x7FL) != 0; value >>>= 7) {
-      to[at++] = (byte) (value | 0x80);
+    if ((value & ~0x7FL) == 0) {
+      writeByte((int) value);
+    } else {
+      writeVarintWord(value);
     }
-    to[at] = (byte) value;
-    size = at + 1;
   }
 
-  /** Writes a signed number as Avro does. */
+  /** Writes a signed number as Avro does, with no branch on its size for the CPU to mispredict. */
   public void writeZigzag(long value) {
-    writeVarint((value << 1) ^ (value >> 63));
+    writeVarintWord((value << 1) ^ (value >> 63));
+  }
+
+  private void writeVarintWord(long value) {
+    long bits = (value & 0x000000000FFFFFFFL) | (value & 0x00FFFFFFF0000000L) << 4;
+    bits = (bits & 0x00003FFF00003FFFL) | (bits & 0x0FFFC0000FFFC000L) << 2;
+    bits = (bits & 0x007F007F007F007FL) | (bits & 0x3F803F803F803F80L) << 1;
+    if (value >>> 56 != 0) {
+      writeNineOrTen(bits, (int) (value >>> 56));
+      return;
+    }
+    int lastByteShift = (63 - Long.numberOfLeadingZeros(bits | 1)) & ~7;
+    long more = LittleEndian.HIGH_BITS & ((1L << lastByteShift) - 1);
+    writeLowBytes(bits | more, (lastByteShift >>> 3) + 1);
+  }
+
+  private void writeNineOrTen(long firstEight, int top) {
+    writeFixedLong(firstEight | LittleEndian.HIGH_BITS);
+    writeLowBytes(top | 0x100, 1 + (top >>> 7));
+  }
+
+  /** Writes the lowest {@code count} bytes of a word, lowest first. */
+  public void writeLowBytes(long word, int count) {
+    LittleEndian.putLong(reserve(8), size, word);
+    size += count;
   }
 
   public void write(byte[] bytes, int offset, int length) {

@@ -6,6 +6,9 @@ import java.nio.ByteOrder;
 
 /** Fixed-width numbers at any offset of an array. */
 public final class LittleEndian {
+  /** The top bit of each of a word's eight bytes. */
+  public static final long HIGH_BITS = 0x8080808080808080L;
+
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle LONG =

@@ -3,8 +3,32 @@ package dev.reprise.engine.json;
 /** A line can't be decoded. The message names the field; the source adds file and line. */
 public final class BadLine extends RuntimeException {
   private static final long serialVersionUID = 1;
+  private static final int MAX_PATH_CHARS = 200;
+
+  private final String path;
+  private final String problem;
 
   public BadLine(String message) {
-    super(message);
+    this("", message);
+  }
+
+  private BadLine(String path, String problem) {
+    super(path.isEmpty() ? problem : "field " + path + ": " + problem);
+    this.path = path;
+    this.problem = problem;
+  }
+
+  /** The same problem, seen from the object that has this field. */
+  BadLine inField(String name) {
+    if (path.length() > MAX_PATH_CHARS) {
+      return path.startsWith("...") ? this : new BadLine("..." + path, problem);
+    }
+    return new BadLine(
+        path.isEmpty() || path.startsWith("[") ? name + path : name + "." + path, problem);
+  }
+
+  /** The same problem, seen from the array that has this element. */
+  BadLine inElement(int index) {
+    return inField("[" + index + "]");
   }
 }

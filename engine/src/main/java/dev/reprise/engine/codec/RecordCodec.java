@@ -1,0 +1,84 @@
+package dev.reprise.engine.codec;
+
+import static dev.reprise.engine.codec.ClassMaker.call;
+import static dev.reprise.engine.codec.ClassMaker.directName;
+
+import java.lang.classfile.CodeBuilder;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.RecordComponent;
+import org.apache.avro.Schema;
+
+/**
+ * Generates a record's codec, which is also its {@link Coder}: one call for each component, to
+ * {@link Scalars} or to the component's own coder.
+ */
+final class RecordCodec {
+  private final ClassMaker maker;
+  private final Class<?> type;
+  private final Shape shape;
+
+  private RecordCodec(Class<?> type, Shape shape) {
+    this.maker = new ClassMaker(MethodHandles.lookup(), type);
+    this.type = type;
+    this.shape = shape;
+  }
+
+  static Codec<?> generate(Class<?> type, Schema schema) {
+    var codec = new RecordCodec(type, Shape.of(schema));
+    ClassMaker maker = codec.maker;
+    maker.implement(Codec.class, "write", code -> codec.write(code, () -> code.loadConstant(1)));
+    maker.implement(Codec.class, "read", code -> codec.read(code, () -> code.loadConstant(1)));
+    maker.implement(Coder.class, "write", code -> codec.write(code, () -> code.iload(3)));
+    maker.implement(Coder.class, "read", code -> codec.read(code, () -> code.iload(2)));
+    maker.implement(
+        Codec.class,
+        "schema",
+        code -> {
+          maker.push(code, schema, Schema.class);
+          code.areturn();
+        });
+    return (Codec<?>) maker.make(Codec.class, Coder.class);
+  }
+
+  /** Locals: 1 the record, 2 the ByteWriter. */
+  private void write(CodeBuilder code, Runnable depth) {
+    call(code.aload(1).loadConstant("A " + type.getSimpleName()), Coder.class, "present");
+    code.pop();
+    RecordComponent[] components = type.getRecordComponents();
+    for (int i = 0; i < components.length; i++) {
+      RecordComponent component = components[i];
+      Shape held = shape.member(i).shape();
+      if (ClassMaker.isDirect(component, held)) {
+        maker.getDirect(code, component, 1);
+        call(code.aload(2), Scalars.class, directName("write", component));
+      } else {
+        maker.push(code, Coders.of(component, held), Coder.class);
+        maker.getBoxed(code, component, 1);
+        code.aload(2);
+        depth.run();
+        call(code, Coder.class, "write");
+      }
+    }
+    code.return_();
+  }
+
+  /** Local 1 is the ByteReader. */
+  private void read(CodeBuilder code, Runnable depth) {
+    RecordComponent[] components = type.getRecordComponents();
+    maker.construct(
+        code,
+        shape,
+        i -> {
+          Shape held = shape.member(i).shape();
+          if (ClassMaker.isDirect(components[i], held)) {
+            call(code.aload(1), Scalars.class, directName("read", components[i]));
+          } else {
+            maker.push(code, Coders.of(components[i], held), Coder.class);
+            code.aload(1);
+            depth.run();
+            call(code, Coder.class, "read");
+          }
+        });
+    code.areturn();
+  }
+}

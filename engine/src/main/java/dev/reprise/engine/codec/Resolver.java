@@ -1,0 +1,219 @@
+package dev.reprise.engine.codec;
+
+import dev.reprise.engine.bytes.ByteReader;
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.Malformed;
+import dev.reprise.engine.codec.Shape.Member;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Rewrites bytes from one version of a type to another, by Avro's rules of resolution. Unlike Avro
+ * it ignores a record's name, and refuses at once any change that some stored value would not
+ * survive, instead of failing when that value is read.
+ */
+final class Resolver {
+  interface Step {
+    void copy(ByteReader in, ByteWriter out, int depth);
+  }
+
+  private static final List<Kind> WIDENING =
+      List.of(Kind.BYTE, Kind.SHORT, Kind.INT, Kind.LONG, Kind.FLOAT, Kind.DOUBLE);
+
+  private final Map<List<Shape>, Step> records = new HashMap<>();
+
+  private Resolver() {}
+
+  static Step resolve(Shape was, Shape now, String where) {
+    return new Resolver().step(was, now, where);
+  }
+
+  private Step step(Shape was, Shape now, String where) {
+    if (now.kind() == Kind.NULLABLE) {
+      return toNullable(was, now, where);
+    }
+    if (now.kind() == Kind.SEALED && (was.kind() == Kind.SEALED || was.kind() == Kind.RECORD)) {
+      return toSealed(was, now, where);
+    }
+    if (was.kind() == now.kind() || (was.kind() == Kind.SET && now.kind() == Kind.LIST)) {
+      return switch (now.kind()) {
+        case RECORD -> record(was, now);
+        case ENUM -> constants(was, now, where);
+        case LIST, SET, MAP -> collection(was, now, where);
+        default -> scalar(was.kind());
+      };
+    }
+    if (was.kind() == Kind.STRING && now.kind() == Kind.BYTES) {
+      return scalar(Kind.BYTES);
+    }
+    int rank = WIDENING.indexOf(was.kind());
+    if (rank < 0 || rank > WIDENING.indexOf(now.kind())) {
+      throw refusal(where, "it was " + was + ", and is now " + now);
+    }
+    return (in, out, _) -> {
+      var number = (Number) Scalars.read(was.kind(), in);
+      switch (now.kind()) {
+        case FLOAT -> Scalars.writeFloat(number.floatValue(), out);
+        case DOUBLE -> Scalars.writeDouble(number.doubleValue(), out);
+        default -> Scalars.writeLong(number.longValue(), out);
+      }
+    };
+  }
+
+  private static Step scalar(Kind kind) {
+    return (in, out, _) -> Scalars.write(kind, Scalars.read(kind, in), out);
+  }
+
+  private Step toNullable(Shape was, Shape now, String where) {
+    boolean wasNullable = was.kind() == Kind.NULLABLE;
+    Step held = step(wasNullable ? was.element() : was, now.element(), where);
+    return (in, out, depth) -> {
+      if (wasNullable && Scalars.readNull(in, was.nullBranch(), was.branches())) {
+        Scalars.writeIndex(now.nullBranch(), out);
+        return;
+      }
+      if (now.nullBranch() == 0) {
+        Scalars.writeIndex(1, out);
+      }
+      held.copy(in, out, depth);
+    };
+  }
+
+  private Step toSealed(Shape was, Shape now, String where) {
+    if (was.kind() == Kind.RECORD) {
+      return toCase(new Member(was.toString(), was.toString(), false, was), now, where);
+    }
+    List<Step> cases = was.members().stream().map(option -> toCase(option, now, where)).toList();
+    return (in, out, depth) -> cases.get(Scalars.readIndex(in, cases.size())).copy(in, out, depth);
+  }
+
+  private Step toCase(Member was, Shape now, String where) {
+    int branch = surviving(was, now, where);
+    Step body = step(was.shape(), now.member(branch).shape(), where);
+    return (in, out, depth) -> {
+      Scalars.writeIndex(branch, out);
+      body.copy(in, out, depth);
+    };
+  }
+
+  private static Step constants(Shape was, Shape now, String where) {
+    int[] indexes = was.members().stream().mapToInt(old -> surviving(old, now, where)).toArray();
+    return (in, out, _) -> Scalars.writeIndex(indexes[Scalars.readIndex(in, indexes.length)], out);
+  }
+
+  private Step collection(Shape was, Shape now, String where) {
+    Step key = step(was.key(), now.key(), where);
+    Step value =
+        now.kind() == Kind.MAP ? step(was.element(), now.element(), where) : (_, _, _) -> {};
+    return (in, out, depth) -> {
+      var items = new Items(now, out);
+      for (int left = Items.readCount(in); left > 0; left = Items.next(left, in)) {
+        items.beginKey();
+        key.copy(in, out, depth);
+        items.endKey(out.size());
+        value.copy(in, out, depth);
+      }
+      if (!items.finish()) {
+        throw new Malformed("two stored keys of " + where + " are the same in the new version");
+      }
+    };
+  }
+
+  private Step record(Shape was, Shape now) {
+    Step known = records.get(List.of(was, now));
+    if (known != null) {
+      return known;
+    }
+    int[] sources = new int[now.memberCount()];
+    var steps = new ArrayList<Step>();
+    Step step = (in, out, depth) -> copyFields(steps, sources, now, in, out, Shape.deeper(depth));
+    records.put(List.of(was, now), step);
+
+    Arrays.fill(sources, -1);
+    var lost = new ArrayList<Member>();
+    for (Member old : was.members()) {
+      int index = indexOf(old, now);
+      String where = now + "." + (index < 0 ? old : now.member(index)).name();
+      if (index < 0) {
+        lost.add(old);
+      } else if (sources[index] >= 0) {
+        throw refusal(where, "it has the name of one stored field and the JSON name of another");
+      } else {
+        sources[index] = steps.size();
+      }
+      steps.add(step(old.shape(), index < 0 ? old.shape() : now.member(index).shape(), where));
+    }
+    for (int i = 0; i < sources.length; i++) {
+      if (sources[i] < 0) {
+        checkGained(now.member(i), lost, now + "." + now.member(i).name());
+      }
+    }
+    return step;
+  }
+
+  private static void copyFields(
+      List<Step> steps, int[] sources, Shape now, ByteReader in, ByteWriter out, int depth) {
+    var fields = new ByteWriter();
+    int[] bounds = new int[steps.size() + 1];
+    for (int i = 0; i < steps.size(); i++) {
+      steps.get(i).copy(in, fields, depth);
+      bounds[i + 1] = fields.size();
+    }
+    for (int i = 0; i < sources.length; i++) {
+      int source = sources[i];
+      if (source >= 0) {
+        out.write(fields.array(), bounds[source], bounds[source + 1] - bounds[source]);
+      } else {
+        Shape gained = now.member(i).shape();
+        switch (gained.kind()) {
+          case NULLABLE -> Scalars.writeIndex(gained.nullBranch(), out);
+          case FLOAT -> Scalars.writeFloat(0, out);
+          case DOUBLE -> Scalars.writeDouble(0, out);
+          default -> out.writeByte(0); // Zero, false, and everything empty.
+        }
+      }
+    }
+  }
+
+  private static void checkGained(Member gained, List<Member> lost, String where) {
+    for (Member old : lost) {
+      if (old.shape().toString().equals(gained.shape().toString())) {
+        throw refusal(
+            where,
+            "it is new, and "
+                + old.name()
+                + " of the same type is gone. If you renamed it, keep its values with @JsonName(\""
+                + old.jsonName()
+                + "\"); if not, add and remove the fields in separate versions");
+      }
+    }
+    switch (gained.shape().kind()) {
+      case INSTANT, DURATION, UUID, DECIMAL, ENUM, RECORD, SEALED ->
+          throw refusal(where, "it is new, and has no empty value. Make it @Nullable or Optional");
+      default -> {}
+    }
+  }
+
+  private static int surviving(Member old, Shape now, String where) {
+    int index = indexOf(old, now);
+    if (index < 0) {
+      throw refusal(where, "it may hold " + old.name() + ", which no longer exists");
+    }
+    return index;
+  }
+
+  /** Finds a member by its Java name, or else by its JSON name. */
+  private static int indexOf(Member old, Shape now) {
+    int index = now.members().stream().map(Member::name).toList().indexOf(old.name());
+    return index >= 0
+        ? index
+        : now.members().stream().map(Member::jsonName).toList().indexOf(old.jsonName());
+  }
+
+  private static IllegalArgumentException refusal(String where, String reason) {
+    return new IllegalArgumentException("Can't read stored data as " + where + ": " + reason + ".");
+  }
+}

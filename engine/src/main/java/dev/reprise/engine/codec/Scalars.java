@@ -1,0 +1,216 @@
+package dev.reprise.engine.codec;
+
+import dev.reprise.engine.bytes.ByteReader;
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.Malformed;
+import dev.reprise.engine.bytes.Utf8;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.UUID;
+
+/** Avro's encoding of each scalar {@link Kind}. Generated codecs call these methods by name. */
+public final class Scalars {
+  private static final int MAX_NANOS = 999_999_999;
+
+  private Scalars() {}
+
+  public static void write(Kind kind, Object value, ByteWriter out) {
+    switch (kind) {
+      case BOOLEAN -> writeBoolean((Boolean) value, out);
+      case BYTE, SHORT, INT, LONG -> writeLong(((Number) value).longValue(), out);
+      case CHAR -> writeInt((Character) value, out);
+      case FLOAT -> writeFloat((Float) value, out);
+      case DOUBLE -> writeDouble((Double) value, out);
+      case STRING -> writeString((String) value, out);
+      case BYTES -> writeBytes((byte[]) value, out);
+      case INSTANT -> writeInstant((Instant) value, out);
+      case DURATION -> writeDuration((Duration) value, out);
+      case UUID -> writeUuid((UUID) value, out);
+      case DECIMAL -> writeDecimal((BigDecimal) value, out);
+      default -> throw new IllegalArgumentException(kind + " is not scalar");
+    }
+  }
+
+  public static Object read(Kind kind, ByteReader in) {
+    return switch (kind) {
+      case BOOLEAN -> readBoolean(in);
+      case BYTE -> (byte) readBetween(in, Byte.MIN_VALUE, Byte.MAX_VALUE);
+      case SHORT -> (short) readBetween(in, Short.MIN_VALUE, Short.MAX_VALUE);
+      case CHAR -> (char) readBetween(in, Character.MIN_VALUE, Character.MAX_VALUE);
+      case INT -> readInt(in);
+      case LONG -> readLong(in);
+      case FLOAT -> readFloat(in);
+      case DOUBLE -> readDouble(in);
+      case STRING -> readString(in);
+      case BYTES -> readBytes(in);
+      case INSTANT ->
+          Instant.ofEpochSecond(
+              readBetween(in, Instant.MIN.getEpochSecond(), Instant.MAX.getEpochSecond()),
+              readBetween(in, 0, MAX_NANOS));
+      case DURATION -> Duration.ofSeconds(readLong(in), readBetween(in, 0, MAX_NANOS));
+      case UUID ->
+          new UUID(Long.reverseBytes(in.readFixedLong()), Long.reverseBytes(in.readFixedLong()));
+      case DECIMAL -> readDecimal(in);
+      default -> throw new IllegalArgumentException(kind + " is not scalar");
+    };
+  }
+
+  static void writeBoolean(boolean value, ByteWriter out) {
+    out.writeByte(value ? 1 : 0);
+  }
+
+  static boolean readBoolean(ByteReader in) {
+    int value = in.readByte();
+    if (value > 1) {
+      throw outOfRange(value, 0, 1);
+    }
+    return value != 0;
+  }
+
+  static void writeInt(int value, ByteWriter out) {
+    out.writeZigzag(value);
+  }
+
+  static int readInt(ByteReader in) {
+    long value = in.readZigzag();
+    if (value != (int) value) {
+      throw outOfRange(value, Integer.MIN_VALUE, Integer.MAX_VALUE);
+    }
+    return (int) value;
+  }
+
+  static void writeLong(long value, ByteWriter out) {
+    out.writeZigzag(value);
+  }
+
+  static long readLong(ByteReader in) {
+    return in.readZigzag();
+  }
+
+  static void writeFloat(float value, ByteWriter out) {
+    out.writeFixedInt(Float.floatToIntBits(value));
+  }
+
+  static float readFloat(ByteReader in) {
+    return Float.intBitsToFloat(in.readFixedInt());
+  }
+
+  static void writeDouble(double value, ByteWriter out) {
+    out.writeFixedLong(Double.doubleToLongBits(value));
+  }
+
+  static double readDouble(ByteReader in) {
+    return Double.longBitsToDouble(in.readFixedLong());
+  }
+
+  /** Writes a length, or the index of an enum constant or a union's branch. */
+  public static void writeIndex(long index, ByteWriter out) {
+    out.writeVarint(index << 1);
+  }
+
+  /** Reads an index below {@code bound}. */
+  public static int readIndex(ByteReader in, int bound) {
+    long index = readLength(in);
+    if (index < 0 || index >= bound) {
+      throw outOfRange(index, 0, bound - 1L);
+    }
+    return (int) index;
+  }
+
+  /** Reads whether a nullable is null. If not, the cursor is left at the value that it holds. */
+  public static boolean readNull(ByteReader in, int nullBranch, int branches) {
+    int start = in.position();
+    boolean isNull = readIndex(in, branches) == nullBranch;
+    if (!isNull && nullBranch != 0) {
+      in.position(start); // The branch is also the case of a sealed type.
+    }
+    return isNull;
+  }
+
+  /** Reads a number that should not be negative; one that is comes back negative. */
+  static long readLength(ByteReader in) {
+    return Long.rotateRight(in.readVarint(), 1);
+  }
+
+  static void writeString(String value, ByteWriter out) {
+    int length = value.length();
+    int start = out.size();
+    writeIndex(length, out);
+    byte[] array = out.reserve(length);
+    int at = out.size();
+    int allBits = 0;
+    for (int i = 0; i < length; i++) {
+      char next = value.charAt(i);
+      allBits |= next;
+      array[at + i] = (byte) next;
+    }
+    if (allBits < 0x80) {
+      out.size(at + length);
+    } else {
+      out.size(start);
+      writeIndex(Utf8.length(value), out);
+      Utf8.encode(value, out);
+    }
+  }
+
+  static String readString(ByteReader in) {
+    long length = readLength(in);
+    return Utf8.decode(in.array(), in.skip(length), (int) length);
+  }
+
+  private static void writeBytes(byte[] value, ByteWriter out) {
+    writeIndex(value.length, out);
+    out.write(value);
+  }
+
+  private static byte[] readBytes(ByteReader in) {
+    int start = in.skip(readLength(in));
+    return Arrays.copyOfRange(in.array(), start, in.position());
+  }
+
+  private static void writeInstant(Instant value, ByteWriter out) {
+    out.writeZigzag(value.getEpochSecond());
+    out.writeZigzag(value.getNano());
+  }
+
+  private static void writeDuration(Duration value, ByteWriter out) {
+    out.writeZigzag(value.toSeconds());
+    out.writeZigzag(value.toNanosPart());
+  }
+
+  private static void writeUuid(UUID value, ByteWriter out) {
+    out.writeFixedLong(Long.reverseBytes(value.getMostSignificantBits()));
+    out.writeFixedLong(Long.reverseBytes(value.getLeastSignificantBits()));
+  }
+
+  private static void writeDecimal(BigDecimal value, ByteWriter out) {
+    var body = new ByteWriter();
+    writeBytes(value.unscaledValue().toByteArray(), body);
+    writeInt(value.scale(), body);
+    writeBytes(body.toArray(), out);
+  }
+
+  private static BigDecimal readDecimal(ByteReader in) {
+    var body = new ByteReader(readBytes(in));
+    byte[] unscaled = readBytes(body);
+    if (unscaled.length == 0) {
+      throw new Malformed("a decimal has no digits");
+    }
+    return new BigDecimal(new BigInteger(unscaled), readInt(body));
+  }
+
+  private static long readBetween(ByteReader in, long min, long max) {
+    long value = in.readZigzag();
+    if (value < min || value > max) {
+      throw outOfRange(value, min, max);
+    }
+    return value;
+  }
+
+  private static Malformed outOfRange(long value, long min, long max) {
+    return new Malformed("expected a number from " + min + " to " + max + ", but found " + value);
+  }
+}
