@@ -151,6 +151,8 @@
                 </path>
               </annotationProcessorPaths>
               <compilerArgs>
+                <arg>-Xlint:all,-processing,-serial,-path,-options,-restricted,-try,-classfile</arg>
+                <arg>-XDignore.symbol.file</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
                 <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</arg>

@@ -9,6 +9,13 @@
   <artifactId>reprise-store</artifactId>
   <description>The shared store and the manifest.</description>
 
+  <!-- With "release", javac's warning about ExtendedOpenOption.DIRECT can't be turned off. -->
+  <properties>
+    <maven.compiler.release/>
+    <maven.compiler.source>25</maven.compiler.source>
+    <maven.compiler.target>25</maven.compiler.target>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

@@ -4,6 +4,7 @@ import dev.reprise.store.Checked;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Names;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoreFull;
 import dev.reprise.store.StoredObject;
 import java.io.IOException;
 import java.io.InputStream;
@@ -49,6 +50,7 @@ final class S3Store implements Store {
   private static final int CONFLICT = 409;
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
+  private static final int INSUFFICIENT_STORAGE = 507;
 
   private interface BodyReader<T> {
     T read(GetObjectResponse response, InputStream body) throws IOException;
@@ -293,6 +295,11 @@ final class S3Store implements Store {
     }
   }
 
+  /** S3 itself never fills up. Other servers report a full disk or a spent quota. */
+  private static boolean meansFull(int status, String error) {
+    return status == INSUFFICIENT_STORAGE || error.contains("QuotaExceeded");
+  }
+
   private static int status(SdkException e) {
     return e instanceof S3Exception reply ? reply.statusCode() : 0;
   }
@@ -302,6 +309,8 @@ final class S3Store implements Store {
       case NoSuchKeyException _ -> new NoSuchFileException(name + " in " + url);
       case NoSuchBucketException _ ->
           new IOException("the bucket of " + url + " does not exist; create it first", e);
+      case S3Exception reply when meansFull(reply.statusCode(), String.valueOf(reply.awsErrorDetails())) ->
+          new StoreFull(url(), String.valueOf(e.getMessage()));
       default -> new IOException("'" + name + "' in " + url + ": " + e.getMessage(), e);
     };
   }

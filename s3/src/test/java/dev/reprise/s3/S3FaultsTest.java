@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoreFull;
 import dev.reprise.store.Stores;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -114,6 +115,13 @@ class S3FaultsTest {
     assertThatThrownBy(() -> store.read("object"))
         .isNotInstanceOf(NoSuchFileException.class)
         .hasMessageContaining("create it first");
+  }
+
+  @Test
+  void aFullDiskAndASpentQuotaAreStoreFull() {
+    replies(error(507, "XMinioStorageFull"), error(400, "XMinioAdminBucketQuotaExceeded"));
+    assertThatThrownBy(() -> store.create("entry", MINE)).isInstanceOf(StoreFull.class);
+    assertThatThrownBy(() -> store.create("entry", MINE)).isInstanceOf(StoreFull.class);
   }
 
   @Test

@@ -25,6 +25,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -220,6 +221,33 @@ class StoreContractTest {
       assertThat(store.folders("a")).containsExactly("b");
       assertThat(store.folders("a/")).containsExactly("b");
       assertThat(store.folders("none")).isEmpty();
+    }
+
+    @Test
+    void aListSeesAnObjectOrTheSuccessorThatCameBeforeItsDeletion() throws Exception {
+      put("boundary/1000", "");
+      var done = new AtomicBoolean();
+      Job<Boolean> replace =
+          _ -> {
+            try {
+              for (int i = 1000; i < 1200; i++) {
+                put("boundary/" + (i + 1), "");
+                store.delete("boundary/" + i);
+              }
+            } finally {
+              done.set(true);
+            }
+            return true;
+          };
+      Job<Boolean> watch =
+          _ -> {
+            boolean seen = true;
+            while (!done.get()) {
+              seen &= !store.list("boundary/", "").isEmpty();
+            }
+            return seen;
+          };
+      assertThat(inParallel(3, i -> (i == 0 ? replace : watch).run(i))).containsOnly(true);
     }
 
     @Test

@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.HashSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A store in a directory of a POSIX file system, one file an object.
@@ -92,7 +94,7 @@ public final class DirectoryStore implements Store {
     // Only a rename replaces a file, and renaming the draft itself would give up the second link.
     Path twin = newDraftName();
     try {
-      Files.createLink(twin, draft);
+      inFolderOf(twin, () -> Files.createLink(twin, draft));
       inFolderOf(file, () -> Files.move(twin, file, ATOMIC_MOVE));
     } catch (IOException e) {
       Files.deleteIfExists(twin);
@@ -255,7 +257,7 @@ public final class DirectoryStore implements Store {
   }
 
   /** Runs an action that needs the file's folder, which a delete may prune at any moment. */
-  private static void inFolderOf(Path file, FileAction action) throws IOException {
+  private void inFolderOf(Path file, FileAction action) throws IOException {
     for (int tries = 0; ; tries++) {
       try {
         if (tries > 0) {
@@ -267,6 +269,11 @@ public final class DirectoryStore implements Store {
         if (tries == 100) {
           throw e;
         }
+      } catch (IOException e) {
+        // Java reports ENOSPC and EDQUOT only as text.
+        String message = String.valueOf(e.getMessage());
+        boolean full = message.endsWith("No space left on device") || message.endsWith("Disk quota exceeded");
+        throw full ? new StoreFull(url(), message) : e;
       }
     }
   }
@@ -322,31 +329,41 @@ public final class DirectoryStore implements Store {
   private void collect(String folder, String prefix, String startAfter, List<Listed> found)
       throws IOException {
     Path directory = root.resolve(folder);
+    Set<String> seen = new HashSet<>();
     boolean settled = true;
-    for (Path child : children(directory)) {
-      String name = folder + child.getFileName();
-      boolean allBefore = (name + "0").compareTo(startAfter) <= 0; // '0' follows '/'.
-      if (allBefore || !name.startsWith(prefix) || name.startsWith(DRAFT)) {
-        continue;
-      }
-      Stat stat;
-      try {
-        stat = Stat.of(child);
-      } catch (NoSuchFileException _) {
-        if (Files.isSymbolicLink(child)) {
-          throw new IOException(child + " is a symbolic link to nothing; repair or remove it");
+    // A file that vanishes under the scan may have a successor that the scan came too early for.
+    for (boolean vanished = true; vanished; ) {
+      vanished = false;
+      for (Path child : children(directory)) {
+        String name = folder + child.getFileName();
+        boolean allBefore = (name + "0").compareTo(startAfter) <= 0; // '0' follows '/'.
+        if (allBefore || !name.startsWith(prefix) || name.startsWith(DRAFT) || !seen.add(name)) {
+          continue;
         }
-        continue;
-      }
-      if (stat.directory()) {
-        collect(name + "/", prefix, startAfter, found);
-      } else if (name.compareTo(startAfter) > 0) {
-        found.add(new Listed(name, stat.length()));
-        settled &= stat.settled();
+        Stat stat = statIfPresent(child);
+        if (stat == null) {
+          vanished = true;
+        } else if (stat.directory()) {
+          collect(name + "/", prefix, startAfter, found);
+        } else if (name.compareTo(startAfter) > 0) {
+          found.add(new Listed(name, stat.length()));
+          settled &= stat.settled();
+        }
       }
     }
     if (!settled) {
       makeDurable(directory);
+    }
+  }
+
+  private static @Nullable Stat statIfPresent(Path file) throws IOException {
+    try {
+      return Stat.of(file);
+    } catch (NoSuchFileException e) {
+      if (Files.isSymbolicLink(file)) {
+        throw new IOException(file + " is a symbolic link to nothing; repair or remove it", e);
+      }
+      return null;
     }
   }
 

@@ -1,39 +1,77 @@
 package dev.reprise.engine.upload;
 
+import static dev.reprise.engine.upload.Uploads.Priority.CAPTURE;
+import static dev.reprise.engine.upload.Uploads.Priority.CHECKPOINT;
+import static dev.reprise.engine.upload.Uploads.Priority.COMPACTION;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.reprise.engine.upload.Uploads.Priority;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoreFull;
 import dev.reprise.store.StoredObject;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** All of a node's writes to the store, run in order of priority and retried until they land. */
+/**
+ * All of a node's writes to the store.
+ *
+ * <p>Each priority has a lane with slots of its own, so a checkpoint never queues behind a capture.
+ * A lane starts nothing while an upload of an earlier lane is overdue, and {@link Congestion} sets
+ * the width of capture's lane.
+ */
 public final class UploadQueue implements AutoCloseable {
+  /** How writes to the store are faring. */
+  public enum Pressure {
+    NONE,
+    /** Captures are queueing behind a store that can't keep up. */
+    SLOW,
+    /** The store has just refused a write for lack of space. */
+    FULL
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(UploadQueue.class);
-  private static final int THREADS = 12;
-  private static final int BACKGROUND_SLOTS = 4;
+  private static final int CHECKPOINT_SLOTS = 16;
+  private static final int COMPACTION_SLOTS = 2;
+  private static final long PRESSURE_NANOS = SECONDS.toNanos(2);
+  private static final long WARNING_NANOS = SECONDS.toNanos(10);
+  private static final long LONGEST_RETRY_MILLIS = 1000;
+
+  private static final class Lane {
+    final Queue<Upload> waiting = new ArrayDeque<>();
+    final Queue<Upload> running = new ArrayDeque<>();
+  }
 
   private final Store store;
-  private final List<Upload> waiting = new ArrayList<>();
-  private final List<Upload> running = new ArrayList<>();
+  private final List<Lane> lanes = List.of(new Lane(), new Lane(), new Lane());
+  private final Congestion congestion = new Congestion(System.nanoTime());
+
+  /** Platform threads, because a file write would hold a carrier that tasks need. */
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("upload-", 0).factory());
+
+  private long fullAt = System.nanoTime() - PRESSURE_NANOS;
+  private long warnedAt = System.nanoTime() - WARNING_NANOS;
   private boolean closed;
 
   public UploadQueue(Store store) {
     this.store = store;
-    for (int i = 0; i < THREADS; i++) {
-      // Platform threads, because a file write would hold a carrier that tasks need.
-      Thread.ofPlatform().daemon().name("upload-" + i).start(this::work);
-    }
   }
 
   /** The uploads of one deployment. */
@@ -50,8 +88,8 @@ public final class UploadQueue implements AutoCloseable {
         if (ended || closed) {
           upload.fail();
         } else {
-          waiting.add(upload);
-          UploadQueue.this.notifyAll();
+          lane(priority).waiting.add(upload);
+          dispatch();
         }
       }
       return upload;
@@ -72,15 +110,17 @@ public final class UploadQueue implements AutoCloseable {
     final Priority priority;
     final String name;
     final ByteBuffer[] content;
-    boolean withdrawn;
-    int failures;
-    long notBeforeNanos = System.nanoTime();
+    final long bytes;
+    final long queuedAt = System.nanoTime();
+    final CountDownLatch withdrawn = new CountDownLatch(1);
+    long restNanos;
 
     Upload(Session session, Priority priority, String name, ByteBuffer[] content) {
       this.session = session;
       this.priority = priority;
       this.name = name;
       this.content = content;
+      this.bytes = Checked.length(content);
     }
 
     @Override
@@ -98,84 +138,126 @@ public final class UploadQueue implements AutoCloseable {
     return new Session();
   }
 
+  public synchronized Pressure pressure() {
+    long now = System.nanoTime();
+    if (now - fullAt < PRESSURE_NANOS) {
+      return Pressure.FULL;
+    }
+    Lane captures = lane(CAPTURE);
+    Upload next = captures.waiting.peek();
+    boolean behind =
+        (next != null && now - next.queuedAt > PRESSURE_NANOS)
+            || overdue(captures, now - PRESSURE_NANOS);
+    return behind ? Pressure.SLOW : Pressure.NONE;
+  }
+
   @Override
   public void close() {
     synchronized (this) {
       closed = true;
     }
     withdraw(_ -> true);
+    threads.shutdown();
+  }
+
+  private Lane lane(Priority priority) {
+    return switch (priority) {
+      case CHECKPOINT -> lanes.get(0);
+      case COMPACTION -> lanes.get(1);
+      case CAPTURE -> lanes.get(2);
+    };
+  }
+
+  private void dispatch() {
+    if (closed) {
+      return;
+    }
+    long now = System.nanoTime();
+    start(lane(CHECKPOINT), CHECKPOINT_SLOTS);
+    if (lane(CHECKPOINT).waiting.isEmpty() && !overdue(lane(CHECKPOINT), now)) {
+      start(lane(COMPACTION), COMPACTION_SLOTS);
+      if (!overdue(lane(COMPACTION), now)) {
+        start(lane(CAPTURE), congestion.captures());
+      }
+    }
+  }
+
+  private boolean overdue(Lane lane, long now) {
+    return lane.running.stream()
+        .anyMatch(upload -> congestion.slow(upload.bytes, now - upload.queuedAt));
+  }
+
+  private void start(Lane lane, int slots) {
+    while (lane.running.size() < slots && !lane.waiting.isEmpty()) {
+      Upload upload = lane.waiting.remove();
+      lane.running.add(upload);
+      threads.execute(() -> run(upload));
+    }
   }
 
   private void withdraw(Predicate<Upload> which) {
-    List<Upload> idle;
+    List<Upload> unstarted = new ArrayList<>();
     synchronized (this) {
-      running.stream().filter(which).forEach(upload -> upload.withdrawn = true);
-      idle = waiting.stream().filter(which).toList();
-      waiting.removeIf(which);
-      notifyAll();
+      for (Lane lane : lanes) {
+        lane.running.stream().filter(which).forEach(upload -> upload.withdrawn.countDown());
+        lane.waiting.stream().filter(which).forEach(unstarted::add);
+        lane.waiting.removeIf(which);
+      }
     }
-    idle.forEach(Upload::fail);
+    unstarted.forEach(Upload::fail);
   }
 
-  private void work() {
+  private void run(Upload upload) {
     try {
-      for (Upload upload = take(); upload != null; upload = take()) {
-        attempt(upload);
-      }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    }
-  }
-
-  private synchronized @Nullable Upload take() throws InterruptedException {
-    while (!closed) {
-      long now = System.nanoTime();
-      Upload next = waiting.stream().min(Comparator.comparing(u -> u.priority)).orElse(null);
-      if (next == null
-          || (next.priority != Priority.CHECKPOINT && running.size() >= BACKGROUND_SLOTS)) {
-        wait();
-      } else if (next.notBeforeNanos - now > 0) {
-        TimeUnit.NANOSECONDS.timedWait(this, next.notBeforeNanos - now);
-      } else {
-        waiting.remove(next);
-        running.add(next);
-        return next;
-      }
-    }
-    return null;
-  }
-
-  private void attempt(Upload upload) {
-    try {
-      StoredObject object = Checked.describe(upload.name, upload.content);
-      store.put(upload.name, upload.content);
-      finish(upload);
-      upload.complete(object);
-    } catch (IOException e) {
-      if (upload.failures == 0) {
-        LOG.warn("Can't write {}, and will keep trying: {}", upload.name, e.toString());
-      }
-      if (!retry(upload)) {
-        upload.fail();
-      }
-    } catch (RuntimeException | Error e) {
-      finish(upload);
+      writeUntilItLands(upload);
+    } catch (StoreFull | InterruptedException | RuntimeException | Error e) {
       upload.completeExceptionally(e);
     }
-  }
-
-  private synchronized void finish(Upload upload) {
-    running.remove(upload);
-    notifyAll();
-  }
-
-  private synchronized boolean retry(Upload upload) {
-    finish(upload);
-    if (upload.withdrawn) {
-      return false;
+    LockSupport.parkNanos(upload.restNanos);
+    synchronized (this) {
+      lane(upload.priority).running.remove(upload);
+      dispatch();
     }
-    long millis = Math.min(1000, 25L << Math.min(upload.failures++, 6));
-    upload.notBeforeNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis);
-    return waiting.add(upload);
+  }
+
+  /** A failing upload keeps its slot, which bounds the requests that a sick store gets. */
+  private void writeUntilItLands(Upload upload) throws StoreFull, InterruptedException {
+    StoredObject object = Checked.describe(upload.name, upload.content);
+    long retryMillis = 20;
+    long pauseNanos = 0;
+    while (!upload.withdrawn.await(pauseNanos, NANOSECONDS)) {
+      long start = System.nanoTime();
+      try {
+        store.put(upload.name, upload.content);
+        landed(upload, start);
+        upload.complete(object);
+        return;
+      } catch (IOException e) {
+        failed(upload, e);
+        if (e instanceof StoreFull full && upload.priority == CAPTURE) {
+          throw full; // What space is freed belongs to checkpoints.
+        }
+      }
+      retryMillis = Math.min(2 * retryMillis, LONGEST_RETRY_MILLIS);
+      pauseNanos = ThreadLocalRandom.current().nextLong(MILLISECONDS.toNanos(retryMillis));
+    }
+    upload.fail();
+  }
+
+  private synchronized void landed(Upload upload, long start) {
+    long now = System.nanoTime();
+    congestion.landed(upload.bytes, start, now);
+    upload.restNanos = upload.priority == CAPTURE ? congestion.restNanos(now - start) : 0;
+  }
+
+  private synchronized void failed(Upload upload, IOException e) {
+    long now = System.nanoTime();
+    if (e instanceof StoreFull) {
+      fullAt = now;
+    }
+    if (now - warnedAt >= WARNING_NANOS) {
+      warnedAt = now;
+      LOG.warn("Can't write {} yet: {}", upload.name, e.toString());
+    }
   }
 }

@@ -16,7 +16,8 @@ public interface Uploads {
 
   /**
    * Queues a write, without blocking, and retries it until it lands or this queue is closed. The
-   * buffers are in use until the result completes.
+   * buffers are in use until the result completes. A capture that meets a full store fails with
+   * {@link dev.reprise.store.StoreFull} instead.
    *
    * <p>Cancelling the result withdraws the write. One that is under way completes only when its
    * present try ends, so that completion always means that the buffers are free.
