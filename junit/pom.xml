@@ -16,4 +16,34 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-enforcer-plugin</artifactId>
+        <version>3.7.0</version>
+        <executions>
+          <execution>
+            <goals>
+              <goal>enforce</goal>
+            </goals>
+            <configuration>
+              <rules>
+                <bannedDependencies>
+                  <message>A kept test must run with no cluster, network or S3 code.</message>
+                  <excludes>
+                    <exclude>dev.reprise:reprise-cluster</exclude>
+                    <exclude>dev.reprise:reprise-s3</exclude>
+                    <exclude>io.netty</exclude>
+                    <exclude>org.apache.kafka</exclude>
+                    <exclude>software.amazon.awssdk</exclude>
+                  </excludes>
+                </bannedDependencies>
+              </rules>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -309,7 +309,8 @@ final class S3Store implements Store {
       case NoSuchKeyException _ -> new NoSuchFileException(name + " in " + url);
       case NoSuchBucketException _ ->
           new IOException("the bucket of " + url + " does not exist; create it first", e);
-      case S3Exception reply when meansFull(reply.statusCode(), String.valueOf(reply.awsErrorDetails())) ->
+      case S3Exception reply
+          when meansFull(reply.statusCode(), String.valueOf(reply.awsErrorDetails())) ->
           new StoreFull(url(), String.valueOf(e.getMessage()));
       default -> new IOException("'" + name + "' in " + url + ": " + e.getMessage(), e);
     };

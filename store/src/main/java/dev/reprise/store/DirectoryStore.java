@@ -20,11 +20,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.HashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -272,7 +272,8 @@ public final class DirectoryStore implements Store {
       } catch (IOException e) {
         // Java reports ENOSPC and EDQUOT only as text.
         String message = String.valueOf(e.getMessage());
-        boolean full = message.endsWith("No space left on device") || message.endsWith("Disk quota exceeded");
+        boolean full =
+            message.endsWith("No space left on device") || message.endsWith("Disk quota exceeded");
         throw full ? new StoreFull(url(), message) : e;
       }
     }

@@ -36,7 +36,9 @@ public record Plan(int keyGroups, List<Operator> operators) {
       List<Port> ports,
       List<Partition> partitions) {}
 
-  /** Where records leave an operator: for the output {@code target}, or the operator of that name. */
+  /**
+   * Where records leave an operator: for the output {@code target}, or the operator of that name.
+   */
   public record Port(boolean sink, String target) {}
 
   /** One file of a source, and its length when the pipeline was submitted. */
@@ -60,11 +62,10 @@ public record Plan(int keyGroups, List<Operator> operators) {
     return operators.stream()
         .filter(operator -> operator.name().equals(name))
         .findFirst()
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException(
-                    "no operator is called '%s'; the pipeline has %s"
-                        .formatted(name, operators.stream().map(Operator::name).toList())));
+        .orElseThrow(() ->
+            new IllegalArgumentException(
+                "no operator is called '%s'; the pipeline has %s"
+                    .formatted(name, operators.stream().map(Operator::name).toList())));
   }
 
   /** Every task, in order of id. */
