@@ -1,0 +1,145 @@
+package dev.reprise.faults.check;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.reprise.faults.rig.Cli;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Replays captures through the command line, in the store and from bundles. */
+public final class ReplayCheck {
+  /** A bundle of one task's epoch, and the bytes that were published for it. */
+  private record Sample(Path bundle, Path published) {}
+
+  private final Cli cli;
+  private final Path bundles;
+  private final Findings findings;
+  private final List<Sample> samples = new CopyOnWriteArrayList<>();
+  private final AtomicLong identical = new AtomicLong();
+
+  public ReplayCheck(Cli cli, Path bundles, Findings findings) throws IOException {
+    this.cli = cli;
+    this.bundles = Files.createDirectories(bundles);
+    this.findings = findings;
+  }
+
+  /** The replays of a task's epoch that were identical. */
+  public long identical() {
+    return identical.get();
+  }
+
+  /** Runs {@code audit}, and checks that it left out nothing that stayed listed throughout. */
+  public void audit(ManifestWatch manifest) throws IOException, InterruptedException {
+    List<Epoch> listed = listed(manifest);
+    Cli.Result audit = cli.run("audit", manifest.pipeline(), "--json");
+    List<JsonNode> passed = new ArrayList<>();
+    for (JsonNode verdict : audit.objects()) {
+      if (verdict.path("verdict").asText().equals("identical")) {
+        passed.add(verdict);
+      } else {
+        findings.broke(Promise.REPLAYS, verdict.toString());
+      }
+    }
+    identical.addAndGet(passed.size());
+    listed.retainAll(listed(manifest));
+    List<TaskSnapshot> tasks = listed.stream().flatMap(e -> tasks(manifest, e).stream()).toList();
+    long events = tasks.stream().mapToLong(TaskSnapshot::events).sum();
+    long replayed = passed.stream().mapToLong(verdict -> verdict.path("events").asLong()).sum();
+    if ((audit.exit() != 0 && !tasks.isEmpty())
+        || passed.size() < tasks.size()
+        || replayed < events) {
+      findings.broke(
+          Promise.REPLAYS,
+          "%d of %d logs, and %d of %d events, were identical; %s"
+              .formatted(passed.size(), tasks.size(), replayed, events, audit));
+    }
+  }
+
+  /**
+   * Fetches up to {@code count} bundles of an operator that has one output and no consumer. The
+   * first epochs of attempts come first, since they start from restored state.
+   */
+  public void fetch(PipelineWatch watch, String operator, int count, Random random)
+      throws IOException, InterruptedException {
+    ManifestWatch manifest = watch.manifest();
+    List<Epoch> listed = listed(manifest);
+    listed.removeIf(epoch -> !epoch.operators().contains(operator));
+    Collections.shuffle(listed, random);
+    listed.sort(Comparator.comparing(epoch -> !beginsAnAttempt(manifest, epoch)));
+    for (Epoch epoch : listed.subList(0, Math.min(count, listed.size()))) {
+      List<TaskSnapshot> tasks =
+          tasks(manifest, epoch).stream().filter(task -> task.operator().equals(operator)).toList();
+      TaskSnapshot task = tasks.get(random.nextInt(tasks.size()));
+      var published = new ByteArrayOutputStream();
+      for (Commit.File file : requireNonNull(manifest.commits().get(epoch.number())).files()) {
+        if (file.task().equals(task)) {
+          published.write(watch.read(file));
+        }
+      }
+      Path bundle = Files.createTempFile(bundles, manifest.pipeline() + epoch.number() + "-", "");
+      Files.delete(bundle);
+      Cli.Result fetch =
+          cli.run(
+              "fetch",
+              manifest.pipeline(),
+              "--operator",
+              operator,
+              "--epoch",
+              epoch.number(),
+              "--task",
+              task.index(),
+              "-o",
+              bundle);
+      if (fetch.exit() == 0) {
+        Path lines = Files.write(Path.of(bundle + ".jsonl"), published.toByteArray());
+        samples.add(new Sample(bundle, lines));
+      } else if (listed(manifest).contains(epoch)) {
+        findings.broke(Promise.REPLAYS, fetch.toString());
+      }
+    }
+  }
+
+  /** Replays what was fetched, and returns how many bundles that is. */
+  public int replayBundles() throws IOException, InterruptedException {
+    var offline = new Cli(Map.of(), bundles);
+    for (Sample sample : samples) {
+      Cli.Result replay = offline.run("replay", sample.bundle(), "--print");
+      if (replay.exit() != 0
+          || !Arrays.equals(replay.out(), Files.readAllBytes(sample.published()))) {
+        findings.broke(Promise.REPLAYS, "expected " + sample.published() + ", but " + replay);
+      }
+    }
+    return samples.size();
+  }
+
+  private static boolean beginsAnAttempt(ManifestWatch manifest, Epoch epoch) {
+    Commit before = manifest.commits().get(epoch.number() - 1);
+    return before != null && before.epoch().attempt() != epoch.attempt();
+  }
+
+  private static List<Epoch> listed(ManifestWatch manifest) {
+    List<Epoch> listed = new ArrayList<>(manifest.history().epochs());
+    listed.removeIf(epoch -> epoch.status() != Epoch.Status.LISTED);
+    return listed;
+  }
+
+  private static List<TaskSnapshot> tasks(ManifestWatch manifest, Epoch epoch) {
+    return requireNonNull(manifest.commits().get(epoch.number())).snapshots().stream()
+        .filter(task -> epoch.operators().contains(task.operator()))
+        .toList();
+  }
+}

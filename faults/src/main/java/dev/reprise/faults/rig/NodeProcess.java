@@ -1,0 +1,124 @@
+package dev.reprise.faults.rig;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One node's process and disk. It keeps its address and log across restarts. */
+public final class NodeProcess {
+  private final ProcessBuilder command;
+  private final String address;
+  private final Path disk;
+  private final Path oldDisk;
+  private final Path log;
+  private volatile @Nullable Process process;
+
+  NodeProcess(ProcessBuilder command, String address, Path disk, Path log) {
+    this.command =
+        command.redirectErrorStream(true).redirectOutput(Redirect.appendTo(log.toFile()));
+    this.address = address;
+    this.disk = disk;
+    this.oldDisk = disk.resolveSibling(disk.getFileName() + "-old");
+    this.log = log;
+  }
+
+  public String address() {
+    return address;
+  }
+
+  public Path log() {
+    return log;
+  }
+
+  /** Does nothing to a node that is running. */
+  public void start() throws IOException {
+    if (process == null || diedByItself()) {
+      process = command.start();
+    }
+  }
+
+  public boolean diedByItself() {
+    Process current = process;
+    return current != null && !current.isAlive();
+  }
+
+  /** SIGKILL. A tracer around the node is left to write out its traces and end. */
+  public void kill() {
+    Process current = process;
+    process = null;
+    if (current != null) {
+      ProcessHandle node =
+          command.command().contains("strace")
+              ? current.children().findFirst().orElse(current.toHandle())
+              : current.toHandle();
+      node.destroyForcibly();
+      current.onExit().join();
+    }
+  }
+
+  public void pause() throws IOException, InterruptedException {
+    signal("STOP");
+  }
+
+  public void resume() throws IOException, InterruptedException {
+    signal("CONT");
+  }
+
+  /** Copies the disk of a running node, as a backup would, for {@link #restoreOldDisk}. */
+  public void backUpDisk() throws IOException {
+    Machine.delete(oldDisk);
+    Files.createDirectories(oldDisk);
+    try {
+      for (Path path : Machine.tree(disk).reversed()) {
+        if (!path.equals(disk)) {
+          Files.copy(path, oldDisk.resolve(disk.relativize(path)));
+        }
+      }
+    } catch (NoSuchFileException | UncheckedIOException deletedMeanwhile) {
+      // A partial backup is as fair a test as a whole one.
+    }
+  }
+
+  public void restoreOldDisk() throws IOException {
+    emptyDisk();
+    Files.move(oldDisk, disk);
+  }
+
+  public void emptyDisk() throws IOException {
+    Machine.delete(disk);
+  }
+
+  /** Truncates each file, or changes bytes all through it. Returns how many there were. */
+  public int damageDisk(RandomGenerator random) throws IOException {
+    int damaged = 0;
+    for (Path path : Machine.tree(disk)) {
+      if (Files.isRegularFile(path) && Files.size(path) > 0) {
+        damaged++;
+        try (var file = new RandomAccessFile(path.toFile(), "rw")) {
+          if (random.nextBoolean()) {
+            file.setLength(random.nextLong(file.length()));
+          } else {
+            for (long at = 0; at < file.length(); at += 1 + random.nextInt(8192)) {
+              file.seek(at);
+              file.write(random.nextInt());
+            }
+          }
+        }
+      }
+    }
+    return damaged;
+  }
+
+  private void signal(String name) throws IOException, InterruptedException {
+    Process current = process;
+    if (current != null && current.isAlive()) {
+      Machine.run("sh", "-c", "kill -" + name + " " + current.pid());
+    }
+  }
+}
