@@ -15,5 +15,10 @@
       <artifactId>reprise-cli</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.reprise</groupId>
+      <artifactId>reprise-referee</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

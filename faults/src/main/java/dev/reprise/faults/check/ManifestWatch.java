@@ -97,6 +97,7 @@ public final class ManifestWatch {
         broke(Promise.SETTLED, "the gap at epoch " + epoch.number() + " gives no reason");
       }
     }
+    checkHolds(latest);
     history = latest;
   }
 
@@ -117,6 +118,22 @@ public final class ManifestWatch {
         if (now.isPresent() && !now.get().equals(seen)) {
           broke(Promise.FENCED, "change " + seen.number() + " was overwritten");
         }
+      }
+    }
+  }
+
+  /** Only a purge may take an epoch that a hold covers. */
+  private void checkHolds(History latest) {
+    long now = System.currentTimeMillis();
+    for (Epoch epoch : history.epochs()) {
+      if (epoch.status() == Epoch.Status.LISTED
+          && history.holds().stream().anyMatch(hold -> hold.covers(epoch, now))
+          && latest.epoch(epoch.number()).filter(e -> e.status() == epoch.status()).isEmpty()
+          && changes.values().stream()
+              .flatMap(change -> change.entries().stream())
+              .noneMatch(entry ->
+                  entry instanceof Entry.Purged(long from, long to) && epoch.overlaps(from, to))) {
+        broke(Promise.PINNED, "epoch " + epoch.number() + " expired under a hold");
       }
     }
   }

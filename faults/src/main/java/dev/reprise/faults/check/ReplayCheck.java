@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -118,8 +117,7 @@ public final class ReplayCheck {
     var offline = new Cli(Map.of(), bundles);
     for (Sample sample : samples) {
       Cli.Result replay = offline.run("replay", sample.bundle(), "--print");
-      if (replay.exit() != 0
-          || !Arrays.equals(replay.out(), Files.readAllBytes(sample.published()))) {
+      if (replay.exit() != 0 || !replay.out().equals(Files.readString(sample.published()))) {
         findings.broke(Promise.REPLAYS, "expected " + sample.published() + ", but " + replay);
       }
     }

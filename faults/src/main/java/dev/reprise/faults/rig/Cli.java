@@ -1,7 +1,5 @@
 package dev.reprise.faults.rig;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.store.Json;
 import java.io.IOException;
@@ -23,7 +21,7 @@ public record Cli(Map<String, String> environment, Path scratch) {
 
   private static final long LIMIT_MINUTES = 15;
 
-  public record Result(String command, int exit, byte[] out, String err) {
+  public record Result(String command, int exit, String out, String err) {
     public Result orThrow() throws IOException {
       if (exit != 0) {
         throw new IOException(toString());
@@ -38,7 +36,7 @@ public record Cli(Map<String, String> environment, Path scratch) {
 
     @Override
     public String toString() {
-      String text = err + new String(out, UTF_8);
+      String text = err + out;
       return "`%s` exited with %d: %s"
           .formatted(command, exit, text.substring(0, Math.min(text.length(), 1500)).strip());
     }
@@ -64,10 +62,7 @@ public record Cli(Map<String, String> environment, Path scratch) {
     try {
       int exit = process.waitFor(LIMIT_MINUTES, TimeUnit.MINUTES) ? process.exitValue() : -1;
       return new Result(
-          String.join(" ", builder.command()),
-          exit,
-          Files.readAllBytes(out),
-          new String(Files.readAllBytes(err), UTF_8));
+          String.join(" ", builder.command()), exit, Files.readString(out), Files.readString(err));
     } finally {
       process.destroyForcibly();
       Files.deleteIfExists(out);

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Cluster implements AutoCloseable {
   /**
+   * What a cluster is made of.
+   *
    * @param network the number of the cluster's own {@link Network}, or null for loopback
    * @param minio the server's program, or null for the directory store
    * @param wrapper words that go before each node's command
