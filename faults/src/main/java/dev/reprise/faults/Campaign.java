@@ -52,11 +52,11 @@ public final class Campaign implements Callable<Integer> {
   @Option(names = "--side-by-side", description = "Clusters at a time. Each takes about 2 GB.")
   int sideBySide = 4;
 
-  @Option(names = "--stores", split = ",", description = "directory, s3 or both.")
+  @Option(
+      names = "--stores",
+      split = ",",
+      description = "directory, s3 (with minio on the PATH) or both.")
   List<String> stores = List.of("directory", "s3");
-
-  @Option(names = "--minio", description = "MinIO's program.")
-  String minio = "minio";
 
   @Option(names = "--only", description = "Only faults whose names hold this regular expression.")
   String only = "";
@@ -121,8 +121,7 @@ public final class Campaign implements Callable<Integer> {
     List<Fault> hand = deck.deal(faults, means);
     var load = new Round.Load(rate, epochMillis, retention, !timing, timing, 4);
     var shape =
-        new Cluster.Shape(
-            nodes, number % 256, s3 ? minio : null, List.of(), timing ? List.of() : SMALL_NODE);
+        new Cluster.Shape(nodes, number % 256, s3, List.of(), timing ? List.of() : SMALL_NODE);
     String name = "round-" + number + "-" + store;
     return () -> {
       new Round(name, dir.toAbsolutePath(), load, seed * 1000 + number, tally).run(shape, hand);
@@ -136,7 +135,7 @@ public final class Campaign implements Callable<Integer> {
     var round = new Round("traced", dir.toAbsolutePath(), load, seed, tally);
     round.run(
         new Cluster.Shape(
-            TRACED_NODES, null, null, PowerLossModel.tracer(round.traces()), SMALL_NODE),
+            TRACED_NODES, null, false, PowerLossModel.tracer(round.traces()), SMALL_NODE),
         new Deck(seed, "^(kill leader|rescale)$").deal(2, Set.of()));
     return null;
   }

@@ -27,7 +27,7 @@ class ShortCampaignIT {
             .deal(3, Set.of(Need.DIRECTORY));
 
     new Round("short", folder, load, 1, tally)
-        .run(new Cluster.Shape(2, null, null, List.of(), List.of()), faults);
+        .run(new Cluster.Shape(2, null, false, List.of(), List.of()), faults);
 
     assertThat(tally.broken()).as("the logs are in %s", folder).isEmpty();
     assertThat(tally.count("faults on a directory")).isEqualTo(3);

@@ -2,10 +2,12 @@ package dev.reprise.faults.rig;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.reprise.fixtures.Minio;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,14 +26,14 @@ public final class Cluster implements AutoCloseable {
    * What a cluster is made of.
    *
    * @param network the number of the cluster's own {@link Network}, or null for loopback
-   * @param minio the server's program, or null for the directory store
+   * @param s3 whether the store is on MinIO, or a directory
    * @param wrapper words that go before each node's command
    * @param nodeOptions words that go after it
    */
   public record Shape(
       int nodes,
       @Nullable Integer network,
-      @Nullable String minio,
+      boolean s3,
       List<String> wrapper,
       List<String> nodeOptions) {}
 
@@ -51,12 +53,13 @@ public final class Cluster implements AutoCloseable {
     Path logs = Files.createDirectories(folder.resolve("logs"));
     network = shape.network() == null ? null : new Network(shape.network(), shape.nodes());
     InetAddress hub = network == null ? InetAddress.getLoopbackAddress() : network.hub();
-    minio =
-        shape.minio() == null
+    minio = shape.s3() ? Minio.start(shared()) : null;
+    proxy =
+        minio == null
             ? null
-            : new Minio(shape.minio(), shared(), logs.resolve("minio.log"));
-    proxy = minio == null ? null : new StoreProxy(hub, minio.address());
-    Map<String, String> environment = new HashMap<>(Minio.CLIENT_ENVIRONMENT);
+            : new StoreProxy(
+                hub, new InetSocketAddress(InetAddress.getLoopbackAddress(), minio.port()));
+    Map<String, String> environment = new HashMap<>(Minio.environment());
     environment.put("REPRISE_STORE", place("store").direct());
     cli = new Cli(environment, data);
     store = Stores.open(place("store").direct());
@@ -87,9 +90,12 @@ public final class Cluster implements AutoCloseable {
 
   /** A folder beside the store, and of the same kind. */
   public Place place(String folder) {
-    return minio == null
-        ? Place.of(shared().resolve(folder).toString())
-        : new Place(Minio.url(proxy().address(), folder), Minio.url(minio.address(), folder));
+    if (minio == null) {
+      return Place.of(shared().resolve(folder).toString());
+    }
+    InetSocketAddress at = proxy().address();
+    String viaProxy = Minio.url(folder, at.getPort()).replace("127.0.0.1", at.getHostString());
+    return new Place(viaProxy, minio.url(folder));
   }
 
   public Cli cli() {
