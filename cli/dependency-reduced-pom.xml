@@ -96,4 +96,7 @@
       </exclusions>
     </dependency>
   </dependencies>
+  <properties>
+    <errorprone>-Xplugin:ErrorProne -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.*</errorprone>
+  </properties>
 </project>

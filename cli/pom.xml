@@ -9,6 +9,11 @@
   <artifactId>reprise-cli</artifactId>
   <description>The reprise command.</description>
 
+  <properties>
+    <!-- picocli fills these fields in before a command runs. -->
+    <errorprone>-Xplugin:ErrorProne -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.*</errorprone>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.reprise</groupId>

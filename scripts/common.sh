@@ -66,12 +66,12 @@ package() {
   local log=$root/.build/maven.log
   command -v mvn >/dev/null || fail "building needs Maven. Install it, so that mvn is on the PATH."
   mvn -B -q -f "$root/pom.xml" -T1C -Dquick -DskipTests -am "$@" package >"$log" 2>&1 && return
-  grep -m 20 ERROR "$log" || true
+  sed -n "/Help 1/q; /ERROR/p" "$log" | head -n 20 || true
   fail "the build failed. All of Maven's output is in $log."
 }
 
 build_reprise() {
-  package -pl cli,examples/parcel-eta-bug,bench/referee
+  package -pl cli,examples/parcel-eta-bug,bench/runner
   # Programs run from a copy that is replaced, never rewritten, so a build leaves running nodes alone.
   cp "$root/cli/target/reprise.jar" "$root/.build/reprise.jar.new"
   mv "$root/.build/reprise.jar.new" "$root/.build/reprise.jar"

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.node;
 
+import dev.reprise.cluster.control.Member;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -29,7 +30,15 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  private Node() {}
+  private final Member member;
+
+  private Node(Member member) {
+    this.member = member;
+  }
+
+  public Member member() {
+    return member;
+  }
 
   /** Returns once the node is listening. */
   public static Node start(Options options) throws IOException {

@@ -1,0 +1,12 @@
+package dev.reprise.cli;
+
+/** Exit codes. Verdicts bring their own: 0 identical, 1 diverged, 3 cannot verify. */
+final class Exit {
+  static final int OK = 0;
+  static final int NOT_FOUND = 1;
+  static final int USAGE = 2;
+  static final int CANNOT_VERIFY = 3;
+  static final int FAILED = 4;
+
+  private Exit() {}
+}

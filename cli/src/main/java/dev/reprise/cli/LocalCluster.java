@@ -1,0 +1,143 @@
+package dev.reprise.cli;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.cluster.client.NoCluster;
+import dev.reprise.cluster.control.Member;
+import dev.reprise.store.Json;
+import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** The nodes under one folder. It is locked while this is open, so that commands on it take turns. */
+final class LocalCluster implements AutoCloseable {
+  /** What {@code cluster up} remembers. A limit of 0 is the node's default. */
+  record Settings(String store, int nodes, long memoryBytes, long diskBytes) {
+    List<String> nodeOptions() {
+      var options = new ArrayList<>(List.of("--store", store));
+      if (memoryBytes > 0) {
+        options.add("--memory=" + memoryBytes);
+      }
+      if (diskBytes > 0) {
+        options.add("--disk=" + diskBytes);
+      }
+      return options;
+    }
+  }
+
+  private interface Condition {
+    boolean holds() throws IOException;
+  }
+
+  static final String SETTINGS = "cluster.json";
+
+  private static final Duration START_LIMIT = Duration.ofMinutes(2);
+  private static final Duration STOP_LIMIT = Duration.ofSeconds(10);
+
+  private final Path dir;
+  private final FileChannel lock;
+
+  LocalCluster(Path dir) throws IOException {
+    this.dir = Files.createDirectories(dir).toRealPath();
+    lock = FileChannel.open(this.dir.resolve("lock"), CREATE, WRITE);
+    lock.lock();
+  }
+
+  Optional<Settings> settings() throws IOException {
+    Path file = dir.resolve(SETTINGS);
+    return Files.exists(file) ? Optional.of(Json.parse(Files.readAllBytes(file), Settings.class)) : Optional.empty();
+  }
+
+  List<LocalNode> nodes(int count) {
+    return IntStream.range(0, count).mapToObj(n -> new LocalNode(dir.resolve("node-" + n))).toList();
+  }
+
+  List<LocalNode> running() throws IOException {
+    var running = new ArrayList<LocalNode>();
+    for (LocalNode node : nodes(settings().map(Settings::nodes).orElse(0))) {
+      if (node.process().isPresent()) {
+        running.add(node);
+      }
+    }
+    return running;
+  }
+
+  /** Starts the nodes that are not running, and returns them once all have joined the cluster. */
+  List<LocalNode> up(Settings settings, Store store) throws IOException, InterruptedException {
+    Files.write(dir.resolve(SETTINGS), Json.bytes(settings));
+    List<LocalNode> nodes = nodes(settings.nodes());
+    Map<LocalNode, Process> started = new LinkedHashMap<>();
+    for (LocalNode node : nodes) {
+      if (node.process().isEmpty()) {
+        started.put(node, node.start(settings.nodeOptions()));
+      }
+    }
+    if (!await(START_LIMIT, () -> haveJoined(nodes, started, store))) {
+      throw new IOException("the nodes have not formed a cluster in two minutes; see " + dir.resolve("node-*/log"));
+    }
+    return List.copyOf(started.keySet());
+  }
+
+  /** Asks the nodes to stop, kills those that have not in ten seconds, and returns how many there were. */
+  int down() throws IOException, InterruptedException {
+    List<LocalNode> nodes = running();
+    for (LocalNode node : nodes) {
+      node.process().ifPresent(ProcessHandle::destroy);
+    }
+    while (!await(STOP_LIMIT, () -> running().isEmpty())) {
+      for (LocalNode node : nodes) {
+        node.process().ifPresent(ProcessHandle::destroyForcibly);
+      }
+    }
+    return nodes.size();
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  private static boolean haveJoined(List<LocalNode> nodes, Map<LocalNode, Process> started, Store store) throws IOException {
+    for (var start : started.entrySet()) {
+      if (!start.getValue().isAlive()) {
+        throw new IOException("a node stopped as it started. Its log ends:\n" + start.getKey().endOfLog());
+      }
+    }
+    var addresses = new ArrayList<String>();
+    for (LocalNode node : nodes) {
+      addresses.add(node.address());
+    }
+    if (addresses.contains("")) {
+      return false;
+    }
+    try (var client = ClusterClient.connect(store)) {
+      return client.nodes().stream().map(Member::address).toList().containsAll(addresses);
+    } catch (NoCluster _) {
+      return false;
+    }
+  }
+
+  private static boolean await(Duration limit, Condition condition) throws IOException, InterruptedException {
+    Instant deadline = Instant.now().plus(limit);
+    while (!condition.holds()) {
+      if (Instant.now().isAfter(deadline)) {
+        return false;
+      }
+      Thread.sleep(25);
+    }
+    return true;
+  }
+}

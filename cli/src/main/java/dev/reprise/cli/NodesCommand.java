@@ -1,0 +1,39 @@
+package dev.reprise.cli;
+
+import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.cluster.control.Member;
+import dev.reprise.cluster.control.Reply;
+import dev.reprise.store.Store;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(name = "nodes", description = "List the cluster's live nodes.")
+final class NodesCommand implements Callable<Integer> {
+  /** A node, and the pipelines that it {@code leads}. */
+  record Row(String address, String id, int cores, boolean controller, List<String> leads) {
+    @Override
+    public String toString() {
+      return "%s  cores: %d%s%s".formatted(address, cores, controller ? "  controller" : "", leads.isEmpty() ? "" : "  leads " + String.join(", ", leads));
+    }
+  }
+
+  @Mixin StoreOption storeOption;
+  @Mixin FormatOption format;
+
+  @Override
+  public Integer call() throws IOException {
+    try (Store store = storeOption.open();
+        var client = ClusterClient.connect(store)) {
+      Reply.Cluster cluster = client.overview();
+      for (Member node : cluster.nodes()) {
+        List<String> leads = cluster.leaders().entrySet().stream().filter(leader -> leader.getValue().equals(node)).map(Map.Entry::getKey).sorted().toList();
+        Terminal.print(format.of(new Row(node.address(), node.id(), node.cores(), node.equals(cluster.controller()), leads)));
+      }
+    }
+    return Exit.OK;
+  }
+}

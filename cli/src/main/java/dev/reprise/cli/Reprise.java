@@ -1,0 +1,137 @@
+package dev.reprise.cli;
+
+import dev.reprise.replay.CannotVerify;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.Clock;
+import java.time.ZoneId;
+import dev.reprise.replay.Moments;
+import java.util.function.Function;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code reprise} command: parses the arguments, and turns failures into exit codes. */
+@Command(
+    name = "reprise",
+    description = "A stateful stream processor whose incidents replay byte for byte.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      ClusterCommand.class,
+      NodeCommand.class,
+      NodesCommand.class,
+      SubmitCommand.class,
+      StatusCommand.class,
+      WaitCommand.class,
+      CancelCommand.class,
+      RescaleCommand.class,
+      HoldCommand.class,
+      PurgeCommand.class,
+    },
+    footer = {
+      "",
+      "Exit codes: 0 done or identical, 1 diverged, 2 bad usage, 3 cannot verify, 4 failed.",
+      "New here? Run: reprise demo"
+    })
+public final class Reprise {
+  @Option(names = {"-h", "--help"}, usageHelp = true, scope = ScopeType.INHERIT, description = "Show this help.")
+  boolean help;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean version;
+
+  public static void main(String[] args) {
+    Terminal.claimStandardOutput();
+    int code;
+    try {
+      code = commandLine().execute(args);
+    } catch (Throwable e) { // Left to the JVM, this would exit with 1, which means "diverged".
+      code = report(e);
+    }
+    System.exit(code);
+  }
+
+  static CommandLine commandLine() {
+    var line = new CommandLine(new Reprise())
+        .setOut(Terminal.writer())
+        .setExpandAtFiles(false)
+        .setUsageHelpWidth(100)
+        .setUsageHelpLongOptionsMaxWidth(26)
+        .setSeparator("=")
+        .registerConverter(Duration.class, converter(Units::duration))
+        .registerConverter(Units.Size.class, converter(Units::size))
+        .registerConverter(Instant.class, converter(text -> Moments.parse(text, Clock.system(ZoneId.systemDefault()))))
+        .setParameterExceptionHandler((e, args) -> misused(e))
+        .setExecutionExceptionHandler((e, command, parsed) -> report(e));
+    line.getCommandSpec().version("reprise " + Reprise.class.getPackage().getImplementationVersion());
+    return line;
+  }
+
+  /** A file of the checkout that this command was started from. */
+  static Path inHome(String name) {
+    String home = System.getProperty("reprise.home");
+    if (home == null) {
+      throw new IllegalArgumentException("start this command through the reprise script, not with java -jar");
+    }
+    return Path.of(home, name);
+  }
+
+  private static <T> ITypeConverter<T> converter(Function<String, T> parser) {
+    return text -> {
+      try {
+        return parser.apply(text);
+      } catch (IllegalArgumentException e) {
+        throw new TypeConversionException(e.getMessage());
+      }
+    };
+  }
+
+  private static int misused(ParameterException e) {
+    CommandLine command = e.getCommandLine();
+    if (!command.getSubcommands().isEmpty() && !(e instanceof UnmatchedArgumentException)) {
+      command.usage(System.err);
+      return Exit.USAGE;
+    }
+    Terminal.note("reprise: " + e.getMessage());
+    UnmatchedArgumentException.printSuggestions(e, System.err);
+    Terminal.note("See: " + command.getCommandSpec().qualifiedName() + " --help");
+    return Exit.USAGE;
+  }
+
+  private static int report(Throwable failure) {
+    return switch (failure) {
+      case UncheckedIOException e when e.getCause() != null -> report(e.getCause());
+      case IllegalArgumentException e -> complain(e.getMessage(), Exit.USAGE);
+      case CannotVerify e -> complain(e.getMessage(), Exit.CANNOT_VERIFY);
+      // Without a reason, its message is only the file's name.
+      case FileSystemException e when e.getReason() == null -> complain(e.getMessage() + ": " + inWords(e), Exit.FAILED);
+      case IOException e -> complain(e.getMessage(), Exit.FAILED);
+      default -> {
+        Terminal.note("reprise: this is a bug in Reprise; please report it with the lines below.");
+        failure.printStackTrace(System.err);
+        yield Exit.FAILED;
+      }
+    };
+  }
+
+  /** Turns {@code NoSuchFileException} into "no such file". */
+  private static String inWords(Exception e) {
+    return e.getClass().getSimpleName().replace("Exception", "").replaceAll("\\B([A-Z])", " $1").toLowerCase(Locale.ROOT);
+  }
+
+  private static int complain(@Nullable String message, int code) {
+    Terminal.note("reprise: " + message);
+    return code;
+  }
+}

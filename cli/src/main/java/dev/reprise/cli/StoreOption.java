@@ -1,0 +1,26 @@
+package dev.reprise.cli;
+
+import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The option that says which store, and so which cluster, a command is about. */
+final class StoreOption {
+  @Option(names = "--store", paramLabel = "URL",
+      description = "The cluster's store: a folder or s3://BUCKET/PREFIX. Default: $REPRISE_STORE.")
+  @Nullable String url = System.getenv("REPRISE_STORE");
+
+  String url() {
+    if (url == null) {
+      throw new IllegalArgumentException(
+          "which cluster? Give --store URL or set REPRISE_STORE."
+              + " For a cluster from 'reprise cluster up --dir DIR', that is DIR/store.");
+    }
+    return url;
+  }
+
+  Store open() {
+    return Stores.open(url());
+  }
+}

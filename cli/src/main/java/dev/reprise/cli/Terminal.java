@@ -1,0 +1,47 @@
+package dev.reprise.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.store.Json;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Standard output carries a command's results and nothing else; notes go to standard error. */
+final class Terminal {
+  /** Unlike {@code System.out}, this throws when a write fails. */
+  static final OutputStream RESULTS = new FileOutputStream(FileDescriptor.out);
+
+  private Terminal() {}
+
+  /** Sends whatever a pipeline's own code prints to standard error. */
+  static void claimStandardOutput() {
+    System.setOut(System.err);
+  }
+
+  static PrintWriter writer() {
+    return new PrintWriter(RESULTS, true, UTF_8);
+  }
+
+  static synchronized void print(Object line) {
+    try {
+      RESULTS.write((line + "\n").getBytes(UTF_8));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static void note(Object line) {
+    System.err.println(line);
+  }
+
+  static String json(Object value) {
+    return new String(Json.bytes(value), UTF_8);
+  }
+
+}

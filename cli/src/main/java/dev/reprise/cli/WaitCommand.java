@@ -1,0 +1,58 @@
+package dev.reprise.cli;
+
+import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.cluster.control.PipelineStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+
+@Command(name = "wait", description = {"Wait until a pipeline has ended.", "It outlives any failover, and exits with 0 only if the pipeline has finished."})
+final class WaitCommand extends ControlCommand {
+  private static final Duration LOOK_EVERY = Duration.ofSeconds(2);
+
+  @Override
+  PipelineStatus ask(ClusterClient client) throws IOException {
+    return await(client, name);
+  }
+
+  @Override
+  int exitCode(PipelineStatus status) {
+    return exitCodeOnceEnded(status);
+  }
+
+  static int exitCodeOnceEnded(PipelineStatus status) {
+    return status.state() == PipelineStatus.State.FINISHED ? Exit.OK : Exit.FAILED;
+  }
+
+  /** A pipeline that keeps failing never ends, so this says what is wrong while it waits. */
+  static PipelineStatus await(ClusterClient client, String name) throws IOException {
+    Thread.startVirtualThread(() -> tellOfProblems(client, name));
+    return client.await(name);
+  }
+
+  private static void tellOfProblems(ClusterClient client, String name) {
+    String told = null;
+    try {
+      while (true) {
+        Thread.sleep(LOOK_EVERY);
+        String problem = problem(client, name);
+        if (problem != null && !problem.equals(told)) {
+          Terminal.note("still waiting: " + problem);
+          told = problem;
+        }
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static @Nullable String problem(ClusterClient client, String name) {
+    try {
+      return client.status(name).problem();
+    } catch (IOException | IllegalArgumentException e) {
+      return e.getMessage();
+    }
+  }
+}
