@@ -21,19 +21,33 @@ import picocli.CommandLine.Option;
 final class ClusterCommand {
   @Command(
       name = "up",
-      description = {"Start nodes in the background, or restart those that have died.",
-        "Options that are left out stay as they were the last time. Node N, from 0, has DIR/node-N/pid, address and log."},
-      footer = {"", "Example:", "  reprise cluster up --dir cluster && export REPRISE_STORE=$PWD/cluster/store"})
+      description = {
+        "Start nodes in the background, or restart those that have died.",
+        "Options that are left out stay as they were the last time. Node N, from 0, has"
+            + " DIR/node-N/pid, address and log."
+      },
+      footer = {
+        "",
+        "Example:",
+        "  reprise cluster up --dir cluster && export REPRISE_STORE=$PWD/cluster/store"
+      })
   static final class Up implements Callable<Integer> {
     private static final int MAX_NODES = 256;
 
-    @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The cluster's folder.")
+    @Option(
+        names = "--dir",
+        required = true,
+        paramLabel = "DIR",
+        description = "The cluster's folder.")
     Path dir;
 
     @Option(names = "--nodes", paramLabel = "N", description = "How many nodes. Default: 3.")
     @Nullable Integer nodes;
 
-    @Option(names = "--store", paramLabel = "URL", description = "A folder or s3://BUCKET/PREFIX. Default: DIR/store.")
+    @Option(
+        names = "--store",
+        paramLabel = "URL",
+        description = "A folder or s3://BUCKET/PREFIX. Default: DIR/store.")
     @Nullable String storeUrl;
 
     @Mixin NodeLimits limits;
@@ -44,39 +58,58 @@ final class ClusterCommand {
         throw new IllegalArgumentException("--nodes must be from 1 to " + MAX_NODES);
       }
       try (var cluster = new LocalCluster(dir)) {
-        Settings before = cluster.settings().orElse(new Settings(dir.resolve("store").toString(), 3, 0, 0));
+        Settings before =
+            cluster.settings().orElse(new Settings(dir.resolve("store").toString(), 3, 0, 0));
         try (Store store = Stores.open(storeUrl == null ? before.store() : storeUrl)) {
-          var settings = new Settings(
-              store.url(),
-              nodes == null ? before.nodes() : nodes,
-              limits.memory == null ? before.memoryBytes() : limits.memoryBytes(),
-              limits.disk == null ? before.diskBytes() : limits.diskBytes());
-          if (!cluster.running().isEmpty() && (!settings.store().equals(before.store()) || settings.nodes() < before.nodes())) {
+          var settings =
+              new Settings(
+                  store.url(),
+                  nodes == null ? before.nodes() : nodes,
+                  limits.memory == null ? before.memoryBytes() : limits.memoryBytes(),
+                  limits.disk == null ? before.diskBytes() : limits.diskBytes());
+          if (!cluster.running().isEmpty()
+              && (!settings.store().equals(before.store()) || settings.nodes() < before.nodes())) {
             throw new IllegalArgumentException(
                 "%s has %d nodes on %s. To have fewer, or another store, first run: reprise cluster down --dir %s"
                     .formatted(dir, before.nodes(), before.store(), dir));
           }
           List<LocalNode> started = cluster.up(settings, store);
           for (LocalNode node : cluster.running()) {
-            Terminal.print("%s  %s  pid %d  %s".formatted(node.dir().getFileName(), node.address(),
-                node.process().map(ProcessHandle::pid).orElse(0L), started.contains(node) ? "started" : "was running"));
+            Terminal.print(
+                "%s  %s  pid %d  %s"
+                    .formatted(
+                        node.dir().getFileName(),
+                        node.address(),
+                        node.process().map(ProcessHandle::pid).orElse(0L),
+                        started.contains(node) ? "started" : "was running"));
           }
-          Terminal.print("To use it: export REPRISE_STORE='" + settings.store().replace("'", "'\\''") + "'");
+          Terminal.print(
+              "To use it: export REPRISE_STORE='" + settings.store().replace("'", "'\\''") + "'");
         }
       }
       return Exit.OK;
     }
   }
 
-  @Command(name = "down", description = {"Stop the nodes that 'cluster up' started.", "The store stays, and its pipelines go on after the next 'cluster up'."})
+  @Command(
+      name = "down",
+      description = {
+        "Stop the nodes that 'cluster up' started.",
+        "The store stays, and its pipelines go on after the next 'cluster up'."
+      })
   static final class Down implements Callable<Integer> {
-    @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The cluster's folder.")
+    @Option(
+        names = "--dir",
+        required = true,
+        paramLabel = "DIR",
+        description = "The cluster's folder.")
     Path dir;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
       if (!Files.exists(dir.resolve(LocalCluster.SETTINGS))) {
-        throw new IllegalArgumentException("there is no cluster in " + dir + "; give the --dir that 'cluster up' had");
+        throw new IllegalArgumentException(
+            "there is no cluster in " + dir + "; give the --dir that 'cluster up' had");
       }
       try (var cluster = new LocalCluster(dir)) {
         int stopped = cluster.down();

@@ -9,12 +9,24 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "hold", description = {"Keep the captures of a time range from expiring.", "A hold replaces any other on the same range."},
-    footer = {"", "Example:", "  reprise hold eta --from 02:30 --to 03:30 --until 2027-02-01T00:00:00Z"})
+@Command(
+    name = "hold",
+    description = {
+      "Keep the captures of a time range from expiring.",
+      "A hold replaces any other on the same range."
+    },
+    footer = {
+      "",
+      "Example:",
+      "  reprise hold eta --from 02:30 --to 03:30 --until 2027-02-01T00:00:00Z"
+    })
 final class HoldCommand extends ControlCommand {
   @Mixin TimeRange range;
 
-  @Option(names = "--until", paramLabel = "TIME", description = "When the hold ends, with its date.")
+  @Option(
+      names = "--until",
+      paramLabel = "TIME",
+      description = "When the hold ends, with its date.")
   @Nullable Instant until;
 
   @Option(names = "--release", description = "End the hold on this range now.")
@@ -26,7 +38,8 @@ final class HoldCommand extends ControlCommand {
       throw new IllegalArgumentException("give either --until TIME or --release");
     }
     if (until != null && until.isBefore(Instant.now())) {
-      throw new IllegalArgumentException("--until " + until + " has passed; give a later time, with its date");
+      throw new IllegalArgumentException(
+          "--until " + until + " has passed; give a later time, with its date");
     }
     return client.hold(name, range.from, range.to, until == null ? Instant.EPOCH : until);
   }

@@ -8,7 +8,6 @@ import dev.reprise.cluster.client.NoCluster;
 import dev.reprise.cluster.control.Member;
 import dev.reprise.store.Json;
 import dev.reprise.store.Store;
-import dev.reprise.store.Stores;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -22,7 +21,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
-/** The nodes under one folder. It is locked while this is open, so that commands on it take turns. */
+/**
+ * The nodes under one folder. It is locked while this is open, so that commands on it take turns.
+ */
 final class LocalCluster implements AutoCloseable {
   /** What {@code cluster up} remembers. A limit of 0 is the node's default. */
   record Settings(String store, int nodes, long memoryBytes, long diskBytes) {
@@ -58,11 +59,15 @@ final class LocalCluster implements AutoCloseable {
 
   Optional<Settings> settings() throws IOException {
     Path file = dir.resolve(SETTINGS);
-    return Files.exists(file) ? Optional.of(Json.parse(Files.readAllBytes(file), Settings.class)) : Optional.empty();
+    return Files.exists(file)
+        ? Optional.of(Json.parse(Files.readAllBytes(file), Settings.class))
+        : Optional.empty();
   }
 
   List<LocalNode> nodes(int count) {
-    return IntStream.range(0, count).mapToObj(n -> new LocalNode(dir.resolve("node-" + n))).toList();
+    return IntStream.range(0, count)
+        .mapToObj(n -> new LocalNode(dir.resolve("node-" + n)))
+        .toList();
   }
 
   List<LocalNode> running() throws IOException {
@@ -86,12 +91,16 @@ final class LocalCluster implements AutoCloseable {
       }
     }
     if (!await(START_LIMIT, () -> haveJoined(nodes, started, store))) {
-      throw new IOException("the nodes have not formed a cluster in two minutes; see " + dir.resolve("node-*/log"));
+      throw new IOException(
+          "the nodes have not formed a cluster in two minutes; see " + dir.resolve("node-*/log"));
     }
     return List.copyOf(started.keySet());
   }
 
-  /** Asks the nodes to stop, kills those that have not in ten seconds, and returns how many there were. */
+  /**
+   * Asks the nodes to stop, kills those that have not in ten seconds, and returns how many there
+   * were.
+   */
   int down() throws IOException, InterruptedException {
     List<LocalNode> nodes = running();
     for (LocalNode node : nodes) {
@@ -110,10 +119,12 @@ final class LocalCluster implements AutoCloseable {
     lock.close();
   }
 
-  private static boolean haveJoined(List<LocalNode> nodes, Map<LocalNode, Process> started, Store store) throws IOException {
+  private static boolean haveJoined(
+      List<LocalNode> nodes, Map<LocalNode, Process> started, Store store) throws IOException {
     for (var start : started.entrySet()) {
       if (!start.getValue().isAlive()) {
-        throw new IOException("a node stopped as it started. Its log ends:\n" + start.getKey().endOfLog());
+        throw new IOException(
+            "a node stopped as it started. Its log ends:\n" + start.getKey().endOfLog());
       }
     }
     var addresses = new ArrayList<String>();
@@ -130,7 +141,8 @@ final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private static boolean await(Duration limit, Condition condition) throws IOException, InterruptedException {
+  private static boolean await(Duration limit, Condition condition)
+      throws IOException, InterruptedException {
     Instant deadline = Instant.now().plus(limit);
     while (!condition.holds()) {
       if (Instant.now().isAfter(deadline)) {

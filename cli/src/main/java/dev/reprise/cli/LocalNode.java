@@ -10,7 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** A node on this machine, known by the files {@code pid}, {@code address} and {@code log} in its folder. */
+/**
+ * A node on this machine, known by the files {@code pid}, {@code address} and {@code log} in its
+ * folder.
+ */
 public record LocalNode(Path dir) {
   private Path log() {
     return dir.resolve("log");
@@ -33,19 +36,25 @@ public record LocalNode(Path dir) {
   /** Its process, if it is running. Ids are reused, so the process must also name this folder. */
   public Optional<ProcessHandle> process() throws IOException {
     String pid = read(dir.resolve("pid"));
-    return pid.matches("[0-9]{1,9}") ? ProcessHandle.of(Long.parseLong(pid)).filter(this::isRunBy) : Optional.empty();
+    return pid.matches("[0-9]{1,9}")
+        ? ProcessHandle.of(Long.parseLong(pid)).filter(this::isRunBy)
+        : Optional.empty();
   }
 
   /** Starts it in a session of its own, so that it outlives the terminal. */
   Process start(List<String> options) throws IOException {
     Files.createDirectories(dir);
     Files.deleteIfExists(addressFile());
-    var command = new ArrayList<>(List.of("setsid", Reprise.inHome("reprise").toString(), "node", "--dir", dir.toString()));
+    var command =
+        new ArrayList<>(
+            List.of(
+                "setsid", Reprise.inHome("reprise").toString(), "node", "--dir", dir.toString()));
     command.addAll(options);
-    Process process = new ProcessBuilder(command)
-        .redirectErrorStream(true)
-        .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()))
-        .start();
+    Process process =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()))
+            .start();
     process.getOutputStream().close();
     Files.writeString(dir.resolve("pid"), process.pid() + "\n");
     return process;

@@ -15,28 +15,47 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "node",
-    description = {"Run one node of a cluster, in the foreground.",
-      "Nodes that share a store find each other through it. JVM options come from $REPRISE_JAVA_OPTS."},
-    footer = {"", "Example:", "  reprise node --store s3://streams/prod --dir /var/cache/reprise --listen 192.0.2.7:7400"})
+    description = {
+      "Run one node of a cluster, in the foreground.",
+      "Nodes that share a store find each other through it. JVM options come from"
+          + " $REPRISE_JAVA_OPTS."
+    },
+    footer = {
+      "",
+      "Example:",
+      "  reprise node --store s3://streams/prod --dir /var/cache/reprise --listen 192.0.2.7:7400"
+    })
 final class NodeCommand implements Callable<Integer> {
   private static final Pattern HOST_AND_PORT = Pattern.compile("(.+):([0-9]{1,5})");
 
   @Mixin StoreOption store;
 
-  @Option(names = "--dir", required = true, paramLabel = "DIR", description = "A folder of its own, for caches.")
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "A folder of its own, for caches.")
   Path dir;
 
-  @Option(names = "--listen", paramLabel = "HOST:PORT", description = "Where to listen; port 0 is any free one. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "Where to listen; port 0 is any free one. Default: ${DEFAULT-VALUE}.")
   String listen = "127.0.0.1:0";
 
-  @Option(names = "--advertise", paramLabel = "HOST", description = "How other nodes reach this one, if not by the host that it listens on.")
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST",
+      description = "How other nodes reach this one, if not by the host that it listens on.")
   @Nullable String advertise;
 
   @Mixin NodeLimits limits;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    var options = new Node.Options(store.url(), dir, address(), advertise, limits.memoryBytes(), limits.diskBytes());
+    var options =
+        new Node.Options(
+            store.url(), dir, address(), advertise, limits.memoryBytes(), limits.diskBytes());
     try (Node node = Node.start(options)) {
       Runtime.getRuntime().addShutdownHook(new Thread(node::close));
       Files.writeString(new LocalNode(dir).addressFile(), node.member().address() + "\n");
@@ -48,7 +67,8 @@ final class NodeCommand implements Callable<Integer> {
   private InetSocketAddress address() {
     Matcher parts = HOST_AND_PORT.matcher(listen);
     if (!parts.matches()) {
-      throw new IllegalArgumentException("--listen takes HOST:PORT, such as 127.0.0.1:7400, not '" + listen + "'");
+      throw new IllegalArgumentException(
+          "--listen takes HOST:PORT, such as 127.0.0.1:7400, not '" + listen + "'");
     }
     var address = new InetSocketAddress(parts.group(1), Integer.parseInt(parts.group(2)));
     if (address.isUnresolved()) {

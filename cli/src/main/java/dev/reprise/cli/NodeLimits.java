@@ -1,16 +1,21 @@
 package dev.reprise.cli;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that bound what a node uses. */
 final class NodeLimits {
-  @Option(names = "--memory", paramLabel = "SIZE", description = "A node's memory for state, logs and uploads, outside the Java heap, such as 8G.")
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      description =
+          "A node's memory for state, logs and uploads, outside the Java heap, such as 8G.")
   Units.@Nullable Size memory;
 
-  @Option(names = "--disk", paramLabel = "SIZE", description = "A node's disk space for cached state, such as 100G.")
+  @Option(
+      names = "--disk",
+      paramLabel = "SIZE",
+      description = "A node's disk space for cached state, such as 100G.")
   Units.@Nullable Size disk;
 
   /** Or 0 for the default. */

@@ -17,7 +17,12 @@ final class NodesCommand implements Callable<Integer> {
   record Row(String address, String id, int cores, boolean controller, List<String> leads) {
     @Override
     public String toString() {
-      return "%s  cores: %d%s%s".formatted(address, cores, controller ? "  controller" : "", leads.isEmpty() ? "" : "  leads " + String.join(", ", leads));
+      return "%s  cores: %d%s%s"
+          .formatted(
+              address,
+              cores,
+              controller ? "  controller" : "",
+              leads.isEmpty() ? "" : "  leads " + String.join(", ", leads));
     }
   }
 
@@ -30,8 +35,20 @@ final class NodesCommand implements Callable<Integer> {
         var client = ClusterClient.connect(store)) {
       Reply.Cluster cluster = client.overview();
       for (Member node : cluster.nodes()) {
-        List<String> leads = cluster.leaders().entrySet().stream().filter(leader -> leader.getValue().equals(node)).map(Map.Entry::getKey).sorted().toList();
-        Terminal.print(format.of(new Row(node.address(), node.id(), node.cores(), node.equals(cluster.controller()), leads)));
+        List<String> leads =
+            cluster.leaders().entrySet().stream()
+                .filter(leader -> leader.getValue().equals(node))
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
+        Terminal.print(
+            format.of(
+                new Row(
+                    node.address(),
+                    node.id(),
+                    node.cores(),
+                    node.equals(cluster.controller()),
+                    leads)));
       }
     }
     return Exit.OK;

@@ -6,7 +6,12 @@ import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-@Command(name = "purge", description = {"Delete the captures of a time range now.", "Published output and live state stay."},
+@Command(
+    name = "purge",
+    description = {
+      "Delete the captures of a time range now.",
+      "Published output and live state stay."
+    },
     footer = {"", "Example:", "  reprise purge eta --from '2h ago' --to '1h ago'"})
 final class PurgeCommand extends ControlCommand {
   @Mixin TimeRange range;

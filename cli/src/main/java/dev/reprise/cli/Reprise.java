@@ -1,17 +1,17 @@
 package dev.reprise.cli;
 
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.Moments;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.Clock;
 import java.time.ZoneId;
-import dev.reprise.replay.Moments;
-import java.util.function.Function;
 import java.util.Locale;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -45,7 +45,11 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "New here? Run: reprise demo"
     })
 public final class Reprise {
-  @Option(names = {"-h", "--help"}, usageHelp = true, scope = ScopeType.INHERIT, description = "Show this help.")
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
   boolean help;
 
   @Option(names = "--version", versionHelp = true, description = "Show the version.")
@@ -63,18 +67,22 @@ public final class Reprise {
   }
 
   static CommandLine commandLine() {
-    var line = new CommandLine(new Reprise())
-        .setOut(Terminal.writer())
-        .setExpandAtFiles(false)
-        .setUsageHelpWidth(100)
-        .setUsageHelpLongOptionsMaxWidth(26)
-        .setSeparator("=")
-        .registerConverter(Duration.class, converter(Units::duration))
-        .registerConverter(Units.Size.class, converter(Units::size))
-        .registerConverter(Instant.class, converter(text -> Moments.parse(text, Clock.system(ZoneId.systemDefault()))))
-        .setParameterExceptionHandler((e, args) -> misused(e))
-        .setExecutionExceptionHandler((e, command, parsed) -> report(e));
-    line.getCommandSpec().version("reprise " + Reprise.class.getPackage().getImplementationVersion());
+    var line =
+        new CommandLine(new Reprise())
+            .setOut(Terminal.writer())
+            .setExpandAtFiles(false)
+            .setUsageHelpWidth(100)
+            .setUsageHelpLongOptionsMaxWidth(26)
+            .setSeparator("=")
+            .registerConverter(Duration.class, converter(Units::duration))
+            .registerConverter(Units.Size.class, converter(Units::size))
+            .registerConverter(
+                Instant.class,
+                converter(text -> Moments.parse(text, Clock.system(ZoneId.systemDefault()))))
+            .setParameterExceptionHandler((e, args) -> misused(e))
+            .setExecutionExceptionHandler((e, command, parsed) -> report(e));
+    line.getCommandSpec()
+        .version("reprise " + Reprise.class.getPackage().getImplementationVersion());
     return line;
   }
 
@@ -82,7 +90,8 @@ public final class Reprise {
   static Path inHome(String name) {
     String home = System.getProperty("reprise.home");
     if (home == null) {
-      throw new IllegalArgumentException("start this command through the reprise script, not with java -jar");
+      throw new IllegalArgumentException(
+          "start this command through the reprise script, not with java -jar");
     }
     return Path.of(home, name);
   }
@@ -115,7 +124,8 @@ public final class Reprise {
       case IllegalArgumentException e -> complain(e.getMessage(), Exit.USAGE);
       case CannotVerify e -> complain(e.getMessage(), Exit.CANNOT_VERIFY);
       // Without a reason, its message is only the file's name.
-      case FileSystemException e when e.getReason() == null -> complain(e.getMessage() + ": " + inWords(e), Exit.FAILED);
+      case FileSystemException e when e.getReason() == null ->
+          complain(e.getMessage() + ": " + inWords(e), Exit.FAILED);
       case IOException e -> complain(e.getMessage(), Exit.FAILED);
       default -> {
         Terminal.note("reprise: this is a bug in Reprise; please report it with the lines below.");
@@ -127,7 +137,11 @@ public final class Reprise {
 
   /** Turns {@code NoSuchFileException} into "no such file". */
   private static String inWords(Exception e) {
-    return e.getClass().getSimpleName().replace("Exception", "").replaceAll("\\B([A-Z])", " $1").toLowerCase(Locale.ROOT);
+    return e.getClass()
+        .getSimpleName()
+        .replace("Exception", "")
+        .replaceAll("\\B([A-Z])", " $1")
+        .toLowerCase(Locale.ROOT);
   }
 
   private static int complain(@Nullable String message, int code) {

@@ -6,9 +6,16 @@ import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "rescale", description = "Change a running pipeline's parallelism.", footer = {"", "Example:", "  reprise rescale eta --parallelism 16"})
+@Command(
+    name = "rescale",
+    description = "Change a running pipeline's parallelism.",
+    footer = {"", "Example:", "  reprise rescale eta --parallelism 16"})
 final class RescaleCommand extends ControlCommand {
-  @Option(names = "--parallelism", required = true, paramLabel = "N", description = "Tasks for each operator.")
+  @Option(
+      names = "--parallelism",
+      required = true,
+      paramLabel = "N",
+      description = "Tasks for each operator.")
   int parallelism;
 
   @Override

@@ -19,26 +19,55 @@ final class StatusText {
       lines.add("problem   " + status.problem());
     }
     if (!status.nodes().isEmpty()) {
-      lines.add("tasks     %d an operator, attempt %d, on %s".formatted(status.parallelism(), status.attempt(), String.join(", ", status.nodes())));
+      lines.add(
+          "tasks     %d an operator, attempt %d, on %s"
+              .formatted(
+                  status.parallelism(), status.attempt(), String.join(", ", status.nodes())));
     }
     if (status.epoch() > 0) {
-      lines.add(String.format(Locale.ROOT, "epochs    %d committed, %d published, %,d input records", status.epoch(), status.published(), status.sourceRecords()));
-      lines.add("captures  %d listed (%s), gaps: %d".formatted(status.listed(), Units.size(status.captureBytes()), status.gaps()));
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "epochs    %d committed, %d published, %,d input records",
+              status.epoch(),
+              status.published(),
+              status.sourceRecords()));
+      lines.add(
+          "captures  %d listed (%s), gaps: %d"
+              .formatted(status.listed(), Units.size(status.captureBytes()), status.gaps()));
     }
     if (!status.shed().isEmpty()) {
-      lines.add("shed      " + String.join(", ", status.shed()) + ": not being recorded, as the store is under pressure");
+      lines.add(
+          "shed      "
+              + String.join(", ", status.shed())
+              + ": not being recorded, as the store is under pressure");
     }
     for (Hold hold : status.holds()) {
-      lines.add("hold      %s to %s, until %s".formatted(Instant.ofEpochMilli(hold.fromMillis()), Instant.ofEpochMilli(hold.toMillis()), Instant.ofEpochMilli(hold.untilMillis())));
+      lines.add(
+          "hold      %s to %s, until %s"
+              .formatted(
+                  Instant.ofEpochMilli(hold.fromMillis()),
+                  Instant.ofEpochMilli(hold.toMillis()),
+                  Instant.ofEpochMilli(hold.untilMillis())));
     }
     Crash crash = status.crash();
     if (crash != null) {
-      lines.add("crash     %s[%d] in epoch %d, at %s: %s".formatted(crash.operator(), crash.task(), crash.epoch(), Instant.ofEpochMilli(crash.timeMillis()), crash.exception()));
+      lines.add(
+          "crash     %s[%d] in epoch %d, at %s: %s"
+              .formatted(
+                  crash.operator(),
+                  crash.task(),
+                  crash.epoch(),
+                  Instant.ofEpochMilli(crash.timeMillis()),
+                  crash.exception()));
       if (crash.event() != null) {
         lines.add("          on " + crash.event());
       }
       if (crash.evidence() != null) {
-        lines.add("          to reproduce it: reprise fetch " + status.name() + " --crash -o crash.bundle");
+        lines.add(
+            "          to reproduce it: reprise fetch "
+                + status.name()
+                + " --crash -o crash.bundle");
       }
     }
     return String.join("\n  ", lines);

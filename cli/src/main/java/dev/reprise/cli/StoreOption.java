@@ -7,7 +7,9 @@ import picocli.CommandLine.Option;
 
 /** The option that says which store, and so which cluster, a command is about. */
 final class StoreOption {
-  @Option(names = "--store", paramLabel = "URL",
+  @Option(
+      names = "--store",
+      paramLabel = "URL",
       description = "The cluster's store: a folder or s3://BUCKET/PREFIX. Default: $REPRISE_STORE.")
   @Nullable String url = System.getenv("REPRISE_STORE");
 

@@ -24,42 +24,81 @@ import picocli.CommandLine.Parameters;
     description = "Start a pipeline.",
     sortOptions = false,
     sortSynopsis = false,
-    footer = {"", "Example:",
-      "  reprise submit examples/parcel-eta/target/parcel-eta.jar --name eta --in scans=in --wait \\",
-      "    --out estimates=out/estimates --out stalled=out/stalled --out lanes=out/lanes"})
+    footer = {
+      "",
+      "Example:",
+      "  reprise submit examples/parcel-eta/target/parcel-eta.jar --name eta --in scans=in --wait"
+          + " \\",
+      "    --out estimates=out/estimates --out stalled=out/stalled --out lanes=out/lanes"
+    })
 public final class SubmitCommand implements Callable<Integer> {
   @Parameters(paramLabel = "JAR", description = "The pipeline's code.")
   Path jar;
 
-  @Option(names = "--name", required = true, paramLabel = "NAME", description = "What to call the pipeline.")
+  @Option(
+      names = "--name",
+      required = true,
+      paramLabel = "NAME",
+      description = "What to call the pipeline.")
   String name;
 
-  @Option(names = "--in", paramLabel = "NAME=URL",
-      description = "An input: a folder of JSON Lines files, a partition a file. End the URL with ?follow=true to keep reading as the files grow, or ?rate=N to read N records a second.")
+  @Option(
+      names = "--in",
+      paramLabel = "NAME=URL",
+      description =
+          "An input: a folder of JSON Lines files, a partition a file. End the URL with"
+              + " ?follow=true to keep reading as the files grow, or ?rate=N to read N records a"
+              + " second.")
   List<String> inputs = new ArrayList<>();
 
-  @Option(names = "--out", paramLabel = "NAME=URL", description = "An output: a folder for JSON Lines files.")
+  @Option(
+      names = "--out",
+      paramLabel = "NAME=URL",
+      description = "An output: a folder for JSON Lines files.")
   List<String> outputs = new ArrayList<>();
 
-  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A parameter for the pipeline's code.")
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "A parameter for the pipeline's code.")
   List<String> parameters = new ArrayList<>();
 
-  @Option(names = "--parallelism", paramLabel = "N", description = "Tasks for each operator. Default: one for each core, up to 8.")
+  @Option(
+      names = "--parallelism",
+      paramLabel = "N",
+      description = "Tasks for each operator. Default: one for each core, up to 8.")
   int parallelism;
 
-  @Option(names = "--epoch", paramLabel = "TIME", description = "Time between commits. Default: 30s.")
+  @Option(
+      names = "--epoch",
+      paramLabel = "TIME",
+      description = "Time between commits. Default: 30s.")
   Duration epoch = Duration.ofSeconds(30);
 
-  @Option(names = "--capture", paramLabel = "all|none|OP,OP", description = "The operators to record. Default: all.")
+  @Option(
+      names = "--capture",
+      paramLabel = "all|none|OP,OP",
+      description = "The operators to record. Default: all.")
   String capture = "all";
 
-  @Option(names = "--retention", paramLabel = "TIME", description = "How long to keep captures. Default: 72h.")
+  @Option(
+      names = "--retention",
+      paramLabel = "TIME",
+      description = "How long to keep captures. Default: 72h.")
   Duration retention = Duration.ofMillis(Retention.DEFAULT.millis());
 
-  @Option(names = "--capture-budget", paramLabel = "SIZE", description = "The most that captures may keep in the store, such as 500G; the oldest expire first. Default: no limit.")
+  @Option(
+      names = "--capture-budget",
+      paramLabel = "SIZE",
+      description =
+          "The most that captures may keep in the store, such as 500G; the oldest expire first."
+              + " Default: no limit.")
   Units.Size budget = new Units.Size(Retention.NO_BUDGET);
 
-  @Option(names = "--wait", description = "Wait through any failover, and exit with 0 only once the pipeline has finished.")
+  @Option(
+      names = "--wait",
+      description =
+          "Wait through any failover, and exit with 0 only once the pipeline has finished.")
   boolean waits;
 
   @Mixin StoreOption storeOption;
@@ -76,8 +115,17 @@ public final class SubmitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    var job = new Job(name, jar, pairs("--set", parameters), pairs("--in", inputs), pairs("--out", outputs), parallelism, epoch,
-        operators(capture), new Retention(retention.toMillis(), budget.bytes()));
+    var job =
+        new Job(
+            name,
+            jar,
+            pairs("--set", parameters),
+            pairs("--in", inputs),
+            pairs("--out", outputs),
+            parallelism,
+            epoch,
+            operators(capture),
+            new Retention(retention.toMillis(), budget.bytes()));
     try (Store store = storeOption.open();
         var client = ClusterClient.connect(store)) {
       PipelineStatus submitted = client.submit(job);
@@ -92,7 +140,8 @@ public final class SubmitCommand implements Callable<Integer> {
     for (String value : values) {
       String[] pair = value.split("=", 2);
       if (pair.length < 2 || pair[0].isEmpty()) {
-        throw new IllegalArgumentException("%s takes NAME=VALUE, not '%s'".formatted(option, value));
+        throw new IllegalArgumentException(
+            "%s takes NAME=VALUE, not '%s'".formatted(option, value));
       }
       if (pairs.put(pair[0], pair[1]) != null) {
         throw new IllegalArgumentException("%s gives '%s' twice".formatted(option, pair[0]));

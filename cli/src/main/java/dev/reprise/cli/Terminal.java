@@ -9,8 +9,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.List;
 
 /** Standard output carries a command's results and nothing else; notes go to standard error. */
 final class Terminal {
@@ -43,5 +41,4 @@ final class Terminal {
   static String json(Object value) {
     return new String(Json.bytes(value), UTF_8);
   }
-
 }

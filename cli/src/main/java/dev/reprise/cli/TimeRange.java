@@ -5,9 +5,17 @@ import picocli.CommandLine.Option;
 
 /** The options that choose epochs by when they ran. */
 final class TimeRange {
-  @Option(names = "--from", required = true, paramLabel = "TIME", description = "The start: 03:00, '20m ago' or 2027-01-04T03:00:00Z.")
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "TIME",
+      description = "The start: 03:00, '20m ago' or 2027-01-04T03:00:00Z.")
   Instant from;
 
-  @Option(names = "--to", required = true, paramLabel = "TIME", description = "The end. An epoch that overlaps the range counts.")
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "TIME",
+      description = "The end. An epoch that overlaps the range counts.")
   Instant to;
 }

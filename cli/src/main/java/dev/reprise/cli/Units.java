@@ -10,7 +10,8 @@ import java.util.regex.Pattern;
 public final class Units {
   record Size(long bytes) {}
 
-  private static final Pattern QUANTITY = Pattern.compile("([0-9]{1,15}(?:\\.[0-9]{1,9})?) ?([a-z]*)");
+  private static final Pattern QUANTITY =
+      Pattern.compile("([0-9]{1,15}(?:\\.[0-9]{1,9})?) ?([a-z]*)");
   private static final Map<String, Long> MILLIS =
       Map.of("ms", 1L, "s", 1_000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
   private static final Map<String, Long> BYTES =
@@ -19,7 +20,8 @@ public final class Units {
   private Units() {}
 
   public static Duration duration(String text) {
-    return Duration.ofMillis(amount(text, text, MILLIS, "a duration such as 500ms, 30s, 5m, 72h or 7d"));
+    return Duration.ofMillis(
+        amount(text, text, MILLIS, "a duration such as 500ms, 30s, 5m, 72h or 7d"));
   }
 
   static Size size(String text) {
@@ -31,7 +33,11 @@ public final class Units {
     int unit = Math.min(4, (63 - Long.numberOfLeadingZeros(bytes | 1)) / 10);
     return unit == 0
         ? bytes + " B"
-        : String.format(Locale.ROOT, "%.1f %siB", bytes / (double) (1L << (10 * unit)), "KMGT".charAt(unit - 1));
+        : String.format(
+            Locale.ROOT,
+            "%.1f %siB",
+            bytes / (double) (1L << (10 * unit)),
+            "KMGT".charAt(unit - 1));
   }
 
   private static long amount(String typed, String text, Map<String, Long> units, String expected) {

@@ -4,11 +4,15 @@ import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.control.PipelineStatus;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
-@Command(name = "wait", description = {"Wait until a pipeline has ended.", "It outlives any failover, and exits with 0 only if the pipeline has finished."})
+@Command(
+    name = "wait",
+    description = {
+      "Wait until a pipeline has ended.",
+      "It outlives any failover, and exits with 0 only if the pipeline has finished."
+    })
 final class WaitCommand extends ControlCommand {
   private static final Duration LOOK_EVERY = Duration.ofSeconds(2);
 

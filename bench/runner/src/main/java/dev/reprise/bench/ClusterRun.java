@@ -1,0 +1,214 @@
+package dev.reprise.bench;
+
+import static java.util.stream.Collectors.toMap;
+
+import dev.reprise.cli.SubmitCommand;
+import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.cluster.client.Job;
+import dev.reprise.cluster.control.PipelineStatus;
+import dev.reprise.fixtures.Minio;
+import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Manifest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Runs parcel-eta on node processes, and times it from submission until all is published and
+ * settled.
+ */
+final class ClusterRun {
+  private static final String NAME = "eta";
+
+  private final Bench options;
+  private final Workspace work;
+  private final Cores cores;
+  private final int parallelism;
+  private final long events;
+  private final List<Usage> usages = new ArrayList<>();
+
+  ClusterRun(Bench options, Workspace work, Cores cores, int parallelism, long events) {
+    this.options = options;
+    this.work = work;
+    this.cores = cores;
+    this.parallelism = parallelism;
+    this.events = events;
+  }
+
+  Figures run(Path in) throws Exception {
+    if (options.store == Bench.StoreKind.DIR) {
+      return run(in, work.dir().resolve("store").toString());
+    }
+    try (var minio =
+        Minio.start(
+            work.dir().resolve("minio"), cores.others().pin(List.of()).toArray(String[]::new))) {
+      return run(in, minio.url("store"));
+    }
+  }
+
+  private Figures run(Path in, String url) throws Exception {
+    var up =
+        Programs.command(
+            "reprise",
+            "cluster",
+            "up",
+            "--dir",
+            work.cluster(),
+            "--nodes",
+            options.nodes,
+            "--store",
+            url);
+    if (options.memory != null) {
+      up.add("--memory=" + options.memory);
+    }
+    Programs.run(cores.pin(up));
+    try (Store store = Stores.open(url)) {
+      double seconds;
+      try (var client = ClusterClient.connect(store)) {
+        seconds = time(client, job(in));
+      }
+      Programs.run(Programs.command("reprise", "cluster", "down", "--dir", work.cluster()));
+      long gaps = report(new Manifest(store, NAME).read());
+      if (options.audit) {
+        long start = System.nanoTime();
+        Programs.run(cores.pin(Programs.command("reprise", "audit", NAME, "--store", url)));
+        System.out.printf(
+            Locale.ROOT, "audit=identical audit_s=%.2f%n", (System.nanoTime() - start) / 1e9);
+      }
+      return new Figures(
+          seconds,
+          usages.stream().mapToDouble(Usage::cpuSeconds).sum(),
+          usages.stream().mapToLong(Usage::peakRssMib).sum(),
+          gaps);
+    }
+  }
+
+  private Job job(Path in) {
+    Map<String, String> outputs =
+        Stream.of("estimates", "stalled", "lanes")
+            .collect(toMap(name -> name, name -> work.output().resolve(name).toString()));
+    return new Job(
+        NAME,
+        Programs.inHome("examples/parcel-eta/target/parcel-eta.jar"),
+        Map.of(),
+        Map.of("scans", in + (options.rate == null ? "" : "?rate=" + options.rate)),
+        outputs,
+        parallelism,
+        options.epoch,
+        SubmitCommand.operators(options.capture));
+  }
+
+  private double time(ClusterClient client, Job job) throws Exception {
+    client.nodes(); // Connecting is part of start-up.
+    for (int number = 0; number < options.nodes; number++) {
+      usages.add(new Usage(work.node(number)));
+    }
+    long start = System.nanoTime();
+    client.submit(job);
+    var end =
+        new FutureTask<>(() -> {
+          client.await(NAME);
+          return System.nanoTime();
+        });
+    Thread.ofPlatform().daemon().start(end);
+    if (options.killAfter != null) {
+      if (endsWithin(end, options.killAfter.minusNanos(System.nanoTime() - start))) {
+        throw new IOException("the run ended before a node was killed; lower --kill-after");
+      }
+      kill(client.status(NAME));
+    }
+    while (!endsWithin(end, Duration.ofSeconds(3))) {
+      PipelineStatus status = client.status(NAME);
+      if (status.crash() != null) {
+        throw new IOException("a task failed: " + status.crash());
+      }
+      measure();
+    }
+    measure();
+    return (end.get() - start) / 1e9;
+  }
+
+  private static boolean endsWithin(FutureTask<?> task, Duration time)
+      throws InterruptedException, ExecutionException {
+    try {
+      task.get(time.toNanos(), TimeUnit.NANOSECONDS);
+      return true;
+    } catch (TimeoutException _) {
+      return false;
+    }
+  }
+
+  private void measure() throws IOException {
+    for (Usage usage : usages) {
+      usage.measure();
+    }
+  }
+
+  private void kill(PipelineStatus status) throws IOException {
+    for (Usage usage : usages) {
+      if (status.nodes().contains(usage.node().address())) {
+        usage.kill();
+        System.out.printf(
+            "killed=%s in_epoch=%d was_leader=%b%n",
+            usage.node().dir().getFileName(),
+            status.epoch() + 1,
+            usage.node().address().equals(status.leader()));
+        return;
+      }
+    }
+    throw new IOException("no node had tasks yet; raise --kill-after");
+  }
+
+  /** Prints what the manifest says of the run, and returns its gaps. */
+  private long report(History history) {
+    List<Epoch> epochs = history.epochs();
+    List<String> wanted = history.version().submission().capture();
+    // An epoch starts at the barrier that ends the one before, unless a failure came between.
+    List<Long> commitMillis =
+        IntStream.range(1, epochs.size())
+            .filter(i -> epochs.get(i).attempt() == epochs.get(i - 1).attempt())
+            .mapToObj(i -> epochs.get(i - 1).commitMillis() - epochs.get(i).startMillis())
+            .sorted()
+            .toList();
+    System.out.printf(
+        Locale.ROOT,
+        "nodes=%d store=%s capture=%s attempts=%d epochs=%d listed=%d%n",
+        options.nodes,
+        options.store.name().toLowerCase(Locale.ROOT),
+        options.capture,
+        history.attempt(),
+        epochs.size(),
+        epochs.stream().filter(epoch -> epoch.status() == Epoch.Status.LISTED).count());
+    if (!commitMillis.isEmpty()) {
+      System.out.printf(
+          "barrier_to_commit_ms_p50=%d barrier_to_commit_ms_max=%d%n",
+          commitMillis.get(commitMillis.size() / 2), commitMillis.getLast());
+    }
+    long stateBytes =
+        epochs.getLast().sizes().stateBytes()
+            + epochs.stream().mapToLong(epoch -> epoch.sizes().supersededBytes()).sum();
+    System.out.printf(
+        Locale.ROOT,
+        "log_bytes_per_event=%.1f state_bytes_per_event=%.1f output_bytes_per_event=%.1f%n",
+        epochs.stream().mapToLong(epoch -> epoch.sizes().logBytes()).sum() / (double) events,
+        stateBytes / (double) events,
+        epochs.stream().mapToLong(epoch -> epoch.sizes().outputBytes()).sum() / (double) events);
+    List<Epoch> gaps =
+        epochs.stream().filter(epoch -> !epoch.operators().containsAll(wanted)).toList();
+    gaps.forEach(gap -> System.out.println("  gap in epoch " + gap.number() + ": " + gap.gaps()));
+    return gaps.size();
+  }
+}
