@@ -1,25 +1,217 @@
 package dev.reprise.cluster.control;
 
-/** One node's part in the control plane. Every call must come from the environment's one thread. */
+import dev.reprise.cluster.control.Environment.Pressure;
+import dev.reprise.cluster.control.Message.Heartbeat;
+import dev.reprise.cluster.control.Message.Orders;
+import dev.reprise.cluster.control.Message.Roster;
+import dev.reprise.store.manifest.Fence;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's part in the control plane: it may be the {@link Controller}, is the {@link Leader} of
+ * some pipelines, and runs {@link Workers} for others' attempts. Every call must come from the
+ * environment's one thread.
+ */
 public final class ControlPlane {
-  private final Member self;
-  private final Environment env;
+  private final Context context;
+  private final Election election;
+  private final Workers workers;
+
+  /** A leader that has stopped stays here, so that its fence is never used twice. */
+  private final Map<String, Leader> leaders = new TreeMap<>();
+
+  /** Requests that this node may soon have the role for. */
+  private final List<Question> parked = new ArrayList<>();
+
+  private @Nullable Controller controller;
+  private @Nullable Member lastController;
+  private boolean obeyed;
+  private long beatAt;
+  private boolean stopped;
 
   public ControlPlane(Member self, Environment env) {
-    this.self = self;
-    this.env = env;
+    context = new Context(self, env);
+    election = new Election(context, this::termChanged);
+    workers = new Workers(context);
   }
 
   /** Joins the cluster. The node must be listening by now. */
   public void start() {
-    env.send(self, new Message.Ping());
+    tick();
   }
 
-  public void receive(Member from, Message message) {}
+  public void receive(Member from, Message message) {
+    if (stopped) {
+      return;
+    }
+    switch (message) {
+      case Message.Ask ask -> {
+        parked.add(new Question(context, from, ask));
+        dispatch();
+      }
+      case Heartbeat beat -> {
+        if (controller != null) {
+          controller.receive(from, beat);
+        }
+      }
+      case Orders orders -> obey(from, orders);
+      case Message.Canvass canvass -> election.receive(from, canvass);
+      case Message.Canvassed answer -> election.receive(from, answer);
+      case Message.Ping _ -> workers.pinged(from);
+      case Message.ToWorker order -> workers.receive(from, order);
+      case Message.ToLeader news -> {
+        if (leaders.get(news.pipeline()) instanceof Leader leader) {
+          leader.receive(from, news);
+        }
+      }
+      case Message.Answer _ -> {}
+    }
+  }
 
   /** A connection with {@code peer} closed or could not be made. */
-  public void disconnected(Member peer) {}
+  public void disconnected(Member peer) {
+    if (stopped) {
+      return;
+    }
+    leaders.values().forEach(leader -> leader.disconnected(peer));
+    workers.disconnected(peer);
+    election.disconnected(peer);
+    if (controller != null) {
+      controller.disconnected(peer);
+    }
+  }
 
   /** Closes this node's deployments and gives up its roles. */
-  public void stop() {}
+  public void stop() {
+    stopped = true;
+    resign();
+    leaders.values().forEach(Leader::stop);
+    workers.stop();
+  }
+
+  private void tick() {
+    if (stopped) {
+      return;
+    }
+    context.env.schedule(Context.TICK_MILLIS, this::tick);
+    context.tick();
+    election.tick();
+    if (context.now() - beatAt >= Context.BEAT_MILLIS) {
+      heartbeat();
+    }
+    if (controller != null) {
+      controller.tick();
+    }
+    leaders.values().forEach(Leader::tick);
+    workers.tick();
+    dispatch();
+  }
+
+  private void termChanged(Term term) {
+    resign();
+    if (!stopped && term.controller().equals(context.self)) {
+      controller = new Controller(context, term.number(), lastController, this::dispatch);
+    }
+    lastController = term.controller();
+    obeyed = false;
+    heartbeat();
+  }
+
+  private void resign() {
+    if (controller != null) {
+      controller.stop();
+      controller = null;
+    }
+  }
+
+  private void heartbeat() {
+    Term term = election.term();
+    if (stopped || term == null) {
+      return;
+    }
+    beatAt = context.now();
+    Map<String, Fence> leading = new TreeMap<>();
+    Map<String, Fence> deposed = new TreeMap<>();
+    leaders.forEach(
+        (name, leader) -> (leader.stopped() ? deposed : leading).put(name, leader.fence()));
+    Roster roster = context.roster();
+    context.env.send(
+        term.controller(),
+        new Heartbeat(
+            term.number(),
+            roster.term() == term.number() ? roster.version() : 0,
+            obeyed ? election.silentMillis() : Context.SILENCE_MILLIS,
+            leading,
+            deposed,
+            workers.tasks(),
+            context.env.pressure() == Pressure.FULL,
+            context.storeSilentMillis()));
+  }
+
+  private void obey(Member from, Orders orders) {
+    if (!election.heard(from, orders.term())) {
+      return;
+    }
+    context.storeFullElsewhere(orders.storeFull());
+    if (orders.roster() != null) {
+      context.roster(orders.roster());
+    }
+    orders
+        .drop()
+        .forEach((pipeline, later) -> {
+          if (leaders.get(pipeline) instanceof Leader old && later.outranks(old.fence())) {
+            old.stop();
+          }
+        });
+    orders.lead().forEach(this::lead);
+    if (!obeyed) {
+      obeyed = true;
+      heartbeat();
+    }
+    dispatch();
+  }
+
+  private void lead(String pipeline, Fence fence) {
+    Leader old = leaders.get(pipeline);
+    if (old != null) {
+      if (!fence.outranks(old.fence())) {
+        return;
+      }
+      old.stop();
+    }
+    var leader = new Leader(context, pipeline, fence);
+    leaders.put(pipeline, leader);
+    leader.tick();
+  }
+
+  private void dispatch() {
+    parked.removeIf(this::dispatched);
+  }
+
+  private boolean dispatched(Question question) {
+    Reply reply = null;
+    if (question.request() instanceof Request.OfPipeline request) {
+      if (Rules.refusal(request) instanceof String why) {
+        reply = new Reply.Refused(why);
+      } else if (leaders.get(request.pipeline()) instanceof Leader leader && !leader.stopped()) {
+        leader.ask(question);
+        return true;
+      } else if (controller != null && controller.ready()) {
+        reply = controller.route(request, question.askedAt());
+      }
+    } else if (controller != null && controller.ready()) {
+      reply = controller.overview();
+    }
+    if (reply == null && question.overdue()) {
+      reply = new Reply.Retry("the cluster is choosing a controller or a leader");
+    }
+    if (reply != null) {
+      question.answer(reply);
+    }
+    return reply != null;
+  }
 }

@@ -23,14 +23,17 @@ public sealed interface Message {
    * From a node to the controller.
    *
    * @param roster the version of the roster that the node has
+   * @param silentMillis how long ago the node last heard the controller
    * @param leading the pipelines that it leads
-   * @param deposed those for which it found a later leader than itself
+   * @param deposed those that it has stopped leading
    */
   record Heartbeat(
       long term,
       long roster,
+      long silentMillis,
       Map<String, Fence> leading,
       Map<String, Fence> deposed,
+      int tasks,
       boolean storeFull,
       long storeSilentMillis)
       implements Message {}

@@ -1,6 +1,7 @@
 package dev.reprise.cluster.control;
 
 import dev.reprise.store.Store;
+import dev.reprise.store.StoreFull;
 import dev.reprise.store.manifest.Envelope;
 import dev.reprise.store.manifest.Layout;
 import java.io.IOException;
@@ -43,7 +44,12 @@ public record Term(long number, Member controller, long pulseMillis) {
 
   /** Writes this term's pulse and returns the newest term. */
   Term pulse(Store store) throws IOException {
-    store.put(name(), ByteBuffer.wrap(Envelope.seal(this)));
+    try {
+      store.put(name(), ByteBuffer.wrap(Envelope.seal(this)));
+    } catch (StoreFull _) {
+      // No rival can claim a term either.
+      return current(store).orElseThrow();
+    }
     List<Store.Listed> terms = store.list(FOLDER, "");
     if (terms.size() > KEPT) {
       store.delete(terms.getFirst().name());

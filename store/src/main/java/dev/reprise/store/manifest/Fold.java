@@ -53,17 +53,19 @@ final class Fold {
       apply(entry, next.timeMillis());
     }
     holds.removeIf(hold -> hold.untilMillis() <= next.timeMillis());
-    if (state != State.ABSENT) {
-      long retention = versions.getLast().submission().retention().millis();
-      crashes.removeIf(
-          crash -> state != State.ACTIVE && next.timeMillis() - crash.timeMillis() >= retention);
+    if (!crashes.isEmpty()) {
+      History soFar = history();
+      crashes.removeIf(crash -> !soFar.retains(crash, next.timeMillis()));
+    }
+    if (next.entries().stream().anyMatch(Fold::releases)) {
+      forget();
     }
     change = next.number();
     fence = next.fence();
     return this;
   }
 
-  /** Ends the fold. */
+  /** The result shares its epochs with this fold. */
   History history() {
     return new History(
         change,
@@ -84,7 +86,8 @@ final class Fold {
   private void apply(Entry entry, long now) {
     switch (entry) {
       case Entry.Submitted submitted -> {
-        require(endMillis == 0, "submits to a pipeline that has ended");
+        require(
+            state == State.ABSENT || state == State.ACTIVE, "submits to a pipeline that has ended");
         state = State.ACTIVE;
         versions.removeIf(version -> version.firstAttempt() > attempt);
         versions.add(
@@ -122,7 +125,7 @@ final class Fold {
       }
       case Entry.Cancelled _ -> end(State.CANCELLED, now);
       case Entry.Held(Hold hold) -> {
-        holds.removeIf(h -> h.fromMillis() == hold.fromMillis() && h.toMillis() == hold.toMillis());
+        holds.removeIf(hold::sameRange);
         holds.add(hold);
       }
       case Entry.Expired(long first, long last, long deleteAt) ->
@@ -174,11 +177,21 @@ final class Fold {
 
   private void collect(List<Long> numbers) {
     numbers.forEach(number -> update(number, Epoch::collected));
-    epochs.removeIf(epoch -> epoch.status() == Status.EXPIRED && epoch.commitChange() == 0);
     if (numbers.contains(lastEpoch)) {
       require(state != State.ACTIVE, "collects the state of a pipeline that is running");
       snapshots = List.of();
     }
+  }
+
+  private static boolean releases(Entry entry) {
+    return entry instanceof Entry.Expired
+        || entry instanceof Entry.Purged
+        || entry instanceof Entry.Collected;
+  }
+
+  /** Drops the epochs of which nothing is left, and the versions that only they ran. */
+  private void forget() {
+    epochs.removeIf(epoch -> epoch.status() == Status.EXPIRED && epoch.commitChange() == 0);
     long oldestAttempt =
         LongStream.concat(
                 epochs.stream().limit(1).mapToLong(Epoch::attempt),

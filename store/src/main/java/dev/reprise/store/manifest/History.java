@@ -99,6 +99,16 @@ public record History(
     return epochs.stream().filter(epoch -> epoch.status() == Epoch.Status.PENDING).toList();
   }
 
+  /** A crash is kept for the retention, while it is held, and until the pipeline gets past it. */
+  public boolean retains(Crash crash, long nowMillis) {
+    long time = crash.timeMillis();
+    return nowMillis - time < version().submission().retention().millis()
+        || (state == State.ACTIVE && crash.epoch() > lastEpoch)
+        || holds.stream()
+            .anyMatch(
+                h -> nowMillis < h.untilMillis() && h.fromMillis() <= time && time <= h.toMillis());
+  }
+
   static int indexOf(List<Epoch> epochs, long number) {
     int low = 0;
     int high = epochs.size() - 1;

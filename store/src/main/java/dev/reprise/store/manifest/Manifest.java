@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A pipeline's log of numbered, immutable changes. Calls block, and it holds no state of its own.
@@ -73,20 +74,19 @@ public final class Manifest {
       boolean summarised =
           known.change() < before.boundary() || (known.change() == 0 && before.summary() > 0);
       long from = summarised ? before.summary() : known.change();
+      History base;
+      List<Change> tail;
       try {
-        History base =
-            summarised ? read(marks + SUMMARY + Layout.number(from), History.class) : known;
-        List<Change> tail = changesAfter(from);
-        before = marks();
-        if (before.boundary() <= from) {
-          return fold(base, tail);
-        }
-      } catch (NoSuchFileException e) {
-        before = marks();
-        if (before.boundary() <= from) {
-          throw new Damaged("the manifest of " + pipeline + " has lost " + e.getFile(), e);
-        }
+        base = summarised ? read(marks + SUMMARY + Layout.number(from), History.class) : known;
+        tail = changesAfter(from);
+      } catch (NoSuchFileException missing) {
+        before = marksSince(before, missing.getMessage());
+        continue;
       }
+      if (marks().boundary() <= from) {
+        return fold(base, tail);
+      }
+      before = marksSince(before, "its summary");
     }
   }
 
@@ -209,6 +209,15 @@ public final class Manifest {
   private Marks marks() throws IOException {
     List<String> names = store.list(marks, "").stream().map(Store.Listed::name).toList();
     return new Marks(newest(names, SUMMARY), newest(names, BOUNDARY), names);
+  }
+
+  /** Only a trim excuses a missing object. */
+  private Marks marksSince(Marks before, @Nullable String missing) throws IOException {
+    Marks now = marks();
+    if (now.equals(before)) {
+      throw new Damaged("the manifest of " + pipeline + " has lost " + missing);
+    }
+    return now;
   }
 
   private long newest(List<String> names, String kind) {

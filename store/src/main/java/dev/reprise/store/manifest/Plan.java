@@ -68,6 +68,24 @@ public record Plan(int keyGroups, List<Operator> operators) {
                     .formatted(name, operators.stream().map(Operator::name).toList())));
   }
 
+  /** The same graph with this many tasks for each operator. */
+  public Plan rescaled(int parallelism) {
+    return new Plan(
+        keyGroups,
+        operators.stream()
+            .map(it ->
+                new Operator(
+                    it.name,
+                    it.kind,
+                    parallelism,
+                    it.inputSchema,
+                    it.keySchema,
+                    it.stateSchema,
+                    it.ports,
+                    it.partitions))
+            .toList());
+  }
+
   /** Every task, in order of id. */
   public List<Task> tasks() {
     return operators.stream().flatMap(operator -> tasks(operator.name()).stream()).toList();

@@ -5,4 +5,9 @@ package dev.reprise.store.manifest;
  *
  * @param request tells a client's repeated request from another's
  */
-public record Version(long firstAttempt, String request, Submission submission, Plan plan) {}
+public record Version(long firstAttempt, String request, Submission submission, Plan plan) {
+  /** The tasks of its widest operator. */
+  public int width() {
+    return plan.operators().stream().mapToInt(Plan.Operator::parallelism).max().orElse(1);
+  }
+}

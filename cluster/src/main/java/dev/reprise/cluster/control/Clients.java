@@ -1,0 +1,189 @@
+package dev.reprise.cluster.control;
+
+import dev.reprise.store.manifest.Entry;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Hold;
+import dev.reprise.store.manifest.Version;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requests that wait at a leader. Each is judged against the history alone: it is refused, or
+ * holds already, or needs an entry. That makes repeating one harmless, even across a failover.
+ */
+final class Clients {
+  private final Context context;
+  private final Publisher publisher;
+  private final Housekeeper housekeeper;
+  private final List<Question> waiting = new ArrayList<>();
+
+  Clients(Context context, Publisher publisher, Housekeeper housekeeper) {
+    this.context = context;
+    this.publisher = publisher;
+    this.housekeeper = housekeeper;
+  }
+
+  void add(Question question) {
+    waiting.add(question);
+  }
+
+  void dismiss() {
+    waiting.forEach(question -> question.answer(new Reply.Retry("the pipeline's leader changed")));
+    waiting.clear();
+  }
+
+  /** Sends back those that have waited too long for the manifest to be read. */
+  void postpone(@Nullable String problem) {
+    var retry = new Reply.Retry(problem == null ? "its manifest is being read" : problem);
+    waiting.removeIf(question -> {
+      if (question.overdue()) {
+        question.answer(retry);
+      }
+      return question.overdue();
+    });
+  }
+
+  /** Only one at a time gets an entry, so that two that conflict take effect in turn. */
+  void propose(Draft draft) {
+    History history = draft.history();
+    for (Question question : waiting) {
+      if (refusal(question, history) == null && needed(question, history) instanceof Entry entry) {
+        draft.add(entry);
+        if (entry instanceof Entry.Purged) {
+          housekeeper.purged(draft.number());
+        }
+        return;
+      }
+    }
+  }
+
+  /** Until this leader has {@code fenced} the others, {@code history} may be out of date. */
+  void answer(History history, boolean fenced, Supplier<PipelineStatus> status) {
+    waiting.removeIf(question -> {
+      boolean looking =
+          question.request() instanceof Request.Status && history.state() != History.State.ABSENT;
+      Reply reply = fenced ? refusal(question, history) : null;
+      if (reply == null && (fenced || looking) && holds(question, history)) {
+        reply = new Reply.Done(status.get());
+      } else if (reply == null && question.overdue()) {
+        reply =
+            fenced
+                ? new Reply.Redirect(context.self)
+                : new Reply.Retry("its new leader can't write yet");
+      }
+      if (reply != null) {
+        question.answer(reply);
+      }
+      return reply != null;
+    });
+  }
+
+  private @Nullable Reply refusal(Question question, History history) {
+    if (history.state() == History.State.ABSENT) {
+      return question.request() instanceof Request.Submit ? null : new Reply.Unknown();
+    }
+    Version version = history.version();
+    String name = version.submission().name();
+    String why =
+        switch (question.request()) {
+          case Request.Submit submit when !submit.id().equals(version.request()) ->
+              "the name " + name + " is taken, and its captures are kept under it; choose another";
+          case Request.Rescale _ when history.ended() || history.drained() -> name + " has ended";
+          case Request.Rescale rescale
+              when rescale.parallelism() < 1
+                  || rescale.parallelism() > version.plan().keyGroups() ->
+              "the parallelism of " + name + " must be from 1 to " + version.plan().keyGroups();
+          case Request.Purge purge -> held(purge, history);
+          default -> null;
+        };
+    return why == null ? null : new Reply.Refused(why);
+  }
+
+  private @Nullable String held(Request.Purge purge, History history) {
+    long now = context.env.wallMillis();
+    for (Hold hold : history.holds()) {
+      for (Epoch epoch : history.epochs()) {
+        if (epoch.status() != Epoch.Status.EXPIRED
+            && epoch.overlaps(purge.fromMillis(), purge.toMillis())
+            && hold.covers(epoch, now)) {
+          return "epoch %d is under a hold on %s to %s, until %s; end that hold first"
+              .formatted(
+                  epoch.number(),
+                  Instant.ofEpochMilli(hold.fromMillis()),
+                  Instant.ofEpochMilli(hold.toMillis()),
+                  Instant.ofEpochMilli(hold.untilMillis()));
+        }
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Entry needed(Question question, History history) {
+    return switch (question.request()) {
+      case Request.Submit submit when history.state() == History.State.ABSENT ->
+          new Entry.Submitted(submit.id(), submit.submission(), submit.plan());
+      case Request.Cancel _ when !history.ended() -> new Entry.Cancelled();
+      case Request.Rescale rescale -> rescaled(history, rescale.parallelism());
+      case Request.Keep keep -> keeps(history, keep.hold()) ? null : new Entry.Held(keep.hold());
+      case Request.Purge purge ->
+          purged(history, purge.fromMillis(), Math.min(purge.toMillis(), question.askedAtWall()));
+      default -> null;
+    };
+  }
+
+  private @Nullable Entry rescaled(History history, int parallelism) {
+    Version version = history.version();
+    var plan = version.plan().rescaled(parallelism);
+    // An earlier rescale that is still waiting for its attempt goes first.
+    boolean contested =
+        waiting.stream()
+            .anyMatch(other ->
+                other.request() instanceof Request.Rescale earlier
+                    && version.plan().rescaled(earlier.parallelism()).equals(version.plan()));
+    return contested ? null : new Entry.Submitted(version.request(), version.submission(), plan);
+  }
+
+  private boolean keeps(History history, Hold hold) {
+    return hold.untilMillis() > context.env.wallMillis()
+        ? history.holds().contains(hold)
+        : history.holds().stream().noneMatch(hold::sameRange);
+  }
+
+  private static @Nullable Entry purged(History history, long from, long to) {
+    boolean remains =
+        history.crashes().stream().anyMatch(c -> from <= c.timeMillis() && c.timeMillis() <= to)
+            || history.epochs().stream()
+                .filter(epoch -> epoch.overlaps(from, to))
+                .anyMatch(e -> e.status() != Epoch.Status.EXPIRED || e.deleteAtMillis() > 0);
+    return remains ? new Entry.Purged(from, to) : null;
+  }
+
+  private boolean holds(Question question, History history) {
+    if (needed(question, history) != null) {
+      return false;
+    }
+    return switch (question.request()) {
+      case Request.Await _ -> closed(history);
+      case Request.Cancel _ -> closed(history) || publisher.problem() != null;
+      case Request.Rescale rescale ->
+          history.version().firstAttempt() <= history.attempt()
+              && history
+                  .version()
+                  .plan()
+                  .rescaled(rescale.parallelism())
+                  .equals(history.version().plan());
+      case Request.Purge _ -> housekeeper.purgesSwept();
+      default -> true;
+    };
+  }
+
+  private boolean closed(History history) {
+    return history.ended()
+        && publisher.published() == history.lastEpoch()
+        && history.pending().isEmpty();
+  }
+}

@@ -1,0 +1,93 @@
+package dev.reprise.cluster.control;
+
+import dev.reprise.cluster.control.Environment.Pressure;
+import dev.reprise.cluster.control.Message.Roster;
+import java.util.List;
+
+/** What all the roles on one node share. */
+final class Context {
+  static final long TICK_MILLIS = 250;
+
+  /** How often a node tells those who watch it that it lives. */
+  static final long BEAT_MILLIS = 500;
+
+  /** How long a node may be silent before it is given up. */
+  static final long SILENCE_MILLIS = 4_500;
+
+  private static final long STORE_SILENCE_MILLIS = 15_000;
+
+  final Member self;
+  final Environment env;
+  final Placement placement;
+
+  private Roster roster = new Roster(0, 0, List.of());
+  private boolean storeFullElsewhere;
+  private long tickedAt;
+  private long tickedAtMonotonic;
+  private long storeAnsweredAt;
+  private long storeSteadySince;
+
+  Context(Member self, Environment env) {
+    this.self = self;
+    this.env = env;
+    placement = new Placement(self);
+    tickedAtMonotonic = env.monotonicMillis();
+  }
+
+  /**
+   * The milliseconds for which this node has been running. Time that it spent paused or starved of
+   * CPU does not count, so that it never blames another for a silence that it could not have heard.
+   */
+  long now() {
+    return tickedAt + Math.min(env.monotonicMillis() - tickedAtMonotonic, 2 * TICK_MILLIS);
+  }
+
+  void tick() {
+    tickedAt = now();
+    tickedAtMonotonic = env.monotonicMillis();
+  }
+
+  Roster roster() {
+    return roster;
+  }
+
+  void roster(Roster newest) {
+    roster = newest;
+    placement.members(newest.members(), now());
+  }
+
+  /** Whether any node has lately been refused a write for lack of space. */
+  boolean storeFull() {
+    return storeFullElsewhere || env.pressure() == Pressure.FULL;
+  }
+
+  void storeFullElsewhere(boolean full) {
+    storeFullElsewhere = full;
+  }
+
+  void storeAnswered() {
+    if (storeSilentMillis() > SILENCE_MILLIS) {
+      storeSteadySince = now();
+    }
+    storeAnsweredAt = now();
+  }
+
+  long storeSilentMillis() {
+    return now() - storeAnsweredAt;
+  }
+
+  /** For how long the store has answered this node without a break. */
+  long storeSteadyMillis() {
+    return storeSilentMillis() > SILENCE_MILLIS ? 0 : storeAnsweredAt - storeSteadySince;
+  }
+
+  /** Whether another node's long wait for the store is that node's fault, and not the store's. */
+  boolean cutOffFromStore(long itsSilentMillis) {
+    return itsSilentMillis > STORE_SILENCE_MILLIS && storeSteadyMillis() > STORE_SILENCE_MILLIS;
+  }
+
+  /** Doubles from {@code firstMillis} with each failure, up to {@code maxMillis}. */
+  static long backOff(long firstMillis, long earlierFailures, long maxMillis) {
+    return Math.min(maxMillis, firstMillis << Math.min(earlierFailures, 20));
+  }
+}

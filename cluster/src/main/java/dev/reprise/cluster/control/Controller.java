@@ -1,0 +1,289 @@
+package dev.reprise.cluster.control;
+
+import static dev.reprise.cluster.control.Context.SILENCE_MILLIS;
+
+import dev.reprise.cluster.control.Message.Heartbeat;
+import dev.reprise.cluster.control.Message.Orders;
+import dev.reprise.cluster.control.Message.Roster;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Fence;
+import dev.reprise.store.manifest.Manifest;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Knows the live nodes, and keeps one leader appointed for each pipeline in the store.
+ *
+ * <p>It stores nothing. A new controller first gathers heartbeats and adopts the leaders that they
+ * name, so that a change of controller disturbs no pipeline.
+ */
+final class Controller {
+  private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+  private static final long GATHER_MILLIS = 2_000;
+  private static final long DISCOVER_MILLIS = 10_000;
+
+  /** A roster goes to every node, so a larger cluster gets one less often. */
+  private static final long ROSTER_MILLIS_PER_NODE = 5;
+
+  private static final class Node {
+    final Map<String, Fence> appointed = new TreeMap<>();
+    Heartbeat last;
+    long heardAt;
+
+    Node(Heartbeat first) {
+      last = first;
+    }
+
+    /** A pipeline that it has yet to start is counted as a few tasks. */
+    long load() {
+      return last.tasks() + 4L * appointed.size() - 3L * last.leading().size();
+    }
+  }
+
+  private record Appointment(@Nullable Member leader, Fence fence) {}
+
+  private final Context context;
+  private final long term;
+  private final Runnable progressed;
+  private final Map<Member, Node> nodes = new LinkedHashMap<>();
+  private final Map<String, Appointment> pipelines = new TreeMap<>();
+  private final Set<Member> awaited;
+  private final boolean inherited;
+  private final long electedAt;
+  private @Nullable Roster roster;
+  private boolean rosterStale = true;
+  private long rosterAt;
+  private long sequence;
+  private long discoveredAt = -1;
+  private boolean discovering;
+  private boolean vacancies;
+  private long storeFullUntil;
+  private boolean stopped;
+
+  /**
+   * @param unseated the controller before it, which is not waited for
+   * @param progressed runs when a request that had to wait may now have an answer
+   */
+  Controller(Context context, long term, @Nullable Member unseated, Runnable progressed) {
+    this.context = context;
+    this.term = term;
+    this.progressed = progressed;
+    electedAt = context.now();
+    awaited = new LinkedHashSet<>(context.roster().members());
+    inherited = !awaited.isEmpty();
+    awaited.add(context.self);
+    awaited.forEach(member -> context.env.send(member, orders(null)));
+    awaited.remove(unseated);
+    discover();
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  /** Whether it has heard from the cluster and begun to appoint leaders. */
+  boolean ready() {
+    return roster != null;
+  }
+
+  Reply overview() {
+    Map<String, Member> leaders = new TreeMap<>();
+    nodes.forEach((member, node) -> node.appointed.keySet().forEach(p -> leaders.put(p, member)));
+    return new Reply.Cluster(context.self, List.copyOf(nodes.keySet()), leaders);
+  }
+
+  /** Where a request belongs, or null if that is not known yet. */
+  @Nullable Reply route(Request.OfPipeline request, long askedAt) {
+    if (request instanceof Request.Submit) {
+      add(request.pipeline());
+      step();
+    }
+    Appointment appointment = pipelines.get(request.pipeline());
+    if (appointment != null) {
+      Member leader = appointment.leader;
+      return leader == null || leader.equals(context.self) ? null : new Reply.Redirect(leader);
+    } else if (discoveredAt >= askedAt) {
+      return new Reply.Unknown();
+    }
+    discover();
+    return null;
+  }
+
+  void tick() {
+    for (Member member : List.copyOf(nodes.keySet())) {
+      if (nodes.get(member) instanceof Node node && context.now() - node.heardAt > SILENCE_MILLIS) {
+        remove(member, "has gone silent");
+      }
+    }
+    if (discoveredAt < 0 || context.now() - discoveredAt > DISCOVER_MILLIS) {
+      discover();
+    }
+    step();
+  }
+
+  void disconnected(Member peer) {
+    remove(peer, "closed its connection");
+    step();
+  }
+
+  void receive(Member from, Heartbeat beat) {
+    if (beat.storeFull()) {
+      storeFullUntil = context.now() + 2 * Context.BEAT_MILLIS;
+    }
+    if (context.cutOffFromStore(beat.storeSilentMillis())) {
+      remove(from, "can't reach the store");
+    } else if (beat.term() == term && beat.silentMillis() < SILENCE_MILLIS) {
+      admit(from, beat);
+    }
+    step();
+    context.env.send(from, orders(from, beat));
+  }
+
+  private void admit(Member member, Heartbeat beat) {
+    if (!nodes.containsKey(member)) {
+      LOG.info("{} joined", member);
+      rosterStale = true;
+    }
+    Node node = nodes.computeIfAbsent(member, _ -> new Node(beat));
+    node.last = beat;
+    // A node that can't hear the controller is of no use, however well it is heard.
+    node.heardAt = context.now() - Math.max(0, beat.silentMillis() - Context.BEAT_MILLIS);
+    awaited.remove(member);
+    beat.leading()
+        .forEach((pipeline, fence) -> {
+          if (fence.outranks(fence(pipeline))) {
+            appoint(pipeline, member, fence);
+          }
+        });
+    beat.deposed()
+        .forEach((pipeline, fence) -> {
+          if (node.appointed.get(pipeline) instanceof Fence held && !held.outranks(fence)) {
+            appoint(pipeline, null, held);
+          }
+        });
+  }
+
+  private void remove(Member member, String why) {
+    awaited.remove(member);
+    Node node = nodes.remove(member);
+    if (node != null) {
+      LOG.warn("{} {}, and is out of the cluster", member, why);
+      rosterStale = true;
+      node.appointed.forEach((pipeline, fence) -> appoint(pipeline, null, fence));
+    }
+  }
+
+  private void step() {
+    boolean gathered =
+        context.now() - electedAt >= GATHER_MILLIS
+            || (awaited.isEmpty() && (inherited || pipelines.isEmpty()));
+    if (nodes.isEmpty() || !(ready() || (gathered && discoveredAt >= 0))) {
+      return;
+    }
+    Set<Member> toTell = new LinkedHashSet<>();
+    if (rosterStale
+        && (roster == null
+            || vacancies
+            || context.now() - rosterAt >= ROSTER_MILLIS_PER_NODE * nodes.size())) {
+      roster = new Roster(term, ++sequence, List.copyOf(nodes.keySet()));
+      rosterStale = false;
+      rosterAt = context.now();
+      toTell.addAll(nodes.keySet());
+    }
+    if (vacancies) {
+      fillVacancies(toTell);
+    }
+    for (Member member : toTell) {
+      if (nodes.get(member) instanceof Node node) {
+        context.env.send(member, orders(member, node.last));
+      }
+    }
+  }
+
+  private void fillVacancies(Set<Member> toTell) {
+    for (String pipeline : List.copyOf(pipelines.keySet())) {
+      if (pipelines.get(pipeline) instanceof Appointment vacant && vacant.leader == null) {
+        Member leader =
+            nodes.entrySet().stream()
+                .min(Comparator.comparingLong(node -> node.getValue().load()))
+                .orElseThrow()
+                .getKey();
+        appoint(pipeline, leader, new Fence(term, ++sequence));
+        toTell.add(leader);
+      }
+    }
+    vacancies = false;
+  }
+
+  private void appoint(String pipeline, @Nullable Member leader, Fence fence) {
+    Appointment before = pipelines.put(pipeline, new Appointment(leader, fence));
+    if (before != null && nodes.get(before.leader) instanceof Node old) {
+      old.appointed.remove(pipeline);
+    }
+    if (nodes.get(leader) instanceof Node node) {
+      node.appointed.put(pipeline, fence);
+    }
+    vacancies |= leader == null;
+  }
+
+  private void add(String pipeline) {
+    if (!pipelines.containsKey(pipeline)) {
+      appoint(pipeline, null, Fence.NONE);
+    }
+  }
+
+  private Fence fence(String pipeline) {
+    return pipelines.get(pipeline) instanceof Appointment known ? known.fence : Fence.NONE;
+  }
+
+  private Orders orders(@Nullable Roster news) {
+    return new Orders(term, news, Map.of(), Map.of(), context.now() < storeFullUntil);
+  }
+
+  private Orders orders(Member member, Heartbeat beat) {
+    Map<String, Fence> lead = new TreeMap<>();
+    if (nodes.get(member) instanceof Node node) {
+      lead.putAll(node.appointed);
+      lead.entrySet().removeAll(beat.leading().entrySet());
+    }
+    Map<String, Fence> drop = new TreeMap<>();
+    beat.leading()
+        .forEach((pipeline, held) -> {
+          if (fence(pipeline).outranks(held)) {
+            drop.put(pipeline, fence(pipeline));
+          }
+        });
+    Roster news = roster != null && roster.version() != beat.roster() ? roster : null;
+    return new Orders(term, news, lead, drop, context.now() < storeFullUntil);
+  }
+
+  /** Finds the pipelines that nobody leads, such as all of them after the cluster was down. */
+  private void discover() {
+    if (discovering) {
+      return;
+    }
+    discovering = true;
+    long begunAt = context.now();
+    Store store = context.env.store();
+    context.env.io(
+        () -> Manifest.pipelines(store),
+        names -> {
+          discovering = false;
+          discoveredAt = begunAt;
+          if (!stopped) {
+            names.forEach(this::add);
+            step();
+            progressed.run();
+          }
+        },
+        _ -> discovering = false);
+  }
+}

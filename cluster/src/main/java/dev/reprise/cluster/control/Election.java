@@ -1,0 +1,224 @@
+package dev.reprise.cluster.control;
+
+import static dev.reprise.cluster.control.Context.BEAT_MILLIS;
+import static dev.reprise.cluster.control.Context.SILENCE_MILLIS;
+
+import dev.reprise.cluster.control.Message.Canvass;
+import dev.reprise.cluster.control.Message.Canvassed;
+import dev.reprise.store.Store;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows the controller, and claims the next {@link Term} when it is gone.
+ *
+ * <p>Two controllers at once would cost restarts, never safety. A node that merely can't reach the
+ * controller must still not unseat it, or the two sides of a partition would take turns for ever.
+ * So a node claims only if most of the electors have lost the controller too, which is quick, or if
+ * the controller's pulse in the store has stopped.
+ */
+final class Election {
+  private static final Logger LOG = LoggerFactory.getLogger(Election.class);
+
+  /** Only the oldest few nodes canvass, so that a large cluster's election is no storm. */
+  private static final int ELECTORS = 6;
+
+  private static final long PULSE_MILLIS = 1_000;
+  private static final long QUIET_POLL_MILLIS = 3_000;
+
+  /** A controller that still talks is replaced after this long without reaching the store. */
+  private static final long STORELESS_MILLIS = 15_000;
+
+  private final Context context;
+  private final Consumer<Term> changed;
+  private final Set<Member> supporters = new HashSet<>();
+  private final Set<Member> closed = new HashSet<>();
+  private @Nullable Term term;
+  private long heardAt;
+  private long pulseSeenAt;
+  private long polledAt = -QUIET_POLL_MILLIS;
+  private long canvassedAt = -BEAT_MILLIS;
+  private boolean polling;
+  private boolean claiming;
+
+  Election(Context context, Consumer<Term> changed) {
+    this.context = context;
+    this.changed = changed;
+  }
+
+  @Nullable Term term() {
+    return term;
+  }
+
+  /** How long ago the controller last spoke. */
+  long silentMillis() {
+    return context.now() - heardAt;
+  }
+
+  void tick() {
+    boolean leading = term != null && term.controller().equals(context.self);
+    boolean uneasy = term == null || lost() || silentMillis() > 3 * BEAT_MILLIS;
+    long interval = leading ? PULSE_MILLIS : uneasy ? BEAT_MILLIS : QUIET_POLL_MILLIS;
+    if (!polling && context.now() - polledAt >= interval) {
+      poll(leading ? term : null);
+    }
+    if (context.now() - canvassedAt >= BEAT_MILLIS) {
+      canvass();
+    }
+  }
+
+  /** Notes that the controller of term {@code number} spoke, and says whether to obey it. */
+  boolean heard(Member controller, long number) {
+    learn(new Term(number, controller, 0));
+    if (term == null || term.number() != number || !term.controller().equals(controller)) {
+      return false;
+    }
+    heardAt = context.now();
+    closed.clear();
+    supporters.clear();
+    return true;
+  }
+
+  void disconnected(Member peer) {
+    if (term != null && (peer.equals(term.controller()) || electors().contains(peer))) {
+      supporters.remove(peer);
+      if (closed.add(peer)) {
+        canvass();
+      }
+    }
+  }
+
+  void receive(Member from, Canvass canvass) {
+    boolean lost = term != null && term.number() == canvass.term() && lost();
+    context.env.send(from, new Canvassed(canvass.term(), lost));
+  }
+
+  void receive(Member from, Canvassed answer) {
+    closed.remove(from);
+    if (term != null && term.number() == answer.term() && answer.lost()) {
+      supporters.add(from);
+      count(term);
+    } else {
+      supporters.remove(from);
+    }
+  }
+
+  private boolean lost() {
+    return term != null
+        && !term.controller().equals(context.self)
+        && (closed.contains(term.controller()) || silentMillis() > SILENCE_MILLIS);
+  }
+
+  /** None unless this node has had a roster from the present controller. */
+  private List<Member> electors() {
+    Term current = term;
+    return current == null || context.roster().term() != current.number()
+        ? List.of()
+        : context.roster().members().stream()
+            .filter(member -> !member.equals(current.controller()))
+            .limit(ELECTORS)
+            .toList();
+  }
+
+  private void canvass() {
+    if (term == null || !lost() || !electors().contains(context.self)) {
+      return;
+    }
+    canvassedAt = context.now();
+    for (Member elector : electors()) {
+      context.env.send(elector, new Canvass(term.number()));
+    }
+  }
+
+  private void count(Term current) {
+    List<Member> electors = electors();
+    boolean majority = 2 * supporters.size() > electors.size() + 1;
+    boolean unopposed =
+        closed.contains(current.controller())
+            && electors.stream().allMatch(e -> supporters.contains(e) || closed.contains(e));
+    if (lost() && (majority || unopposed)) {
+      claim();
+    }
+  }
+
+  private void poll(@Nullable Term own) {
+    polling = true;
+    polledAt = context.now();
+    Store store = context.env.store();
+    long wall = context.env.wallMillis();
+    context.env.io(
+        () ->
+            own == null
+                ? Term.current(store)
+                : Optional.of(new Term(own.number(), own.controller(), wall).pulse(store)),
+        found -> {
+          polling = false;
+          context.storeAnswered();
+          found.ifPresent(this::learn);
+          if (term == null || abandoned(term)) {
+            claim();
+          }
+        },
+        failure -> {
+          polling = false;
+          LOG.debug("Can't read the controller's term: {}", failure.toString());
+        });
+  }
+
+  /** Whether the pulse that a poll has just read shows the controller to be gone. */
+  private boolean abandoned(Term current) {
+    Member controller = current.controller();
+    if (controller.equals(context.self)) {
+      return false;
+    }
+    long still = Math.min(polledAt - pulseSeenAt, context.storeSteadyMillis());
+    boolean longDead =
+        closed.contains(controller)
+            && current.pulseMillis() > 0
+            && context.env.wallMillis() - current.pulseMillis() > 3 * PULSE_MILLIS;
+    return longDead
+        || controller.address().equals(context.self.address())
+        || still > (lost() ? SILENCE_MILLIS : STORELESS_MILLIS);
+  }
+
+  private void claim() {
+    if (claiming) {
+      return;
+    }
+    claiming = true;
+    var mine =
+        new Term(term == null ? 1 : term.number() + 1, context.self, context.env.wallMillis());
+    Store store = context.env.store();
+    context.env.io(
+        () -> mine.claim(store),
+        winner -> {
+          claiming = false;
+          learn(winner);
+        },
+        failure -> {
+          claiming = false;
+          LOG.debug("Can't stand for controller: {}", failure.toString());
+        });
+  }
+
+  private void learn(Term found) {
+    if (term == null || found.number() > term.number()) {
+      LOG.info("{} is the controller, in term {}", found.controller(), found.number());
+      term = found;
+      heardAt = context.now();
+      pulseSeenAt = context.now();
+      closed.clear();
+      supporters.clear();
+      changed.accept(found);
+    } else if (found.number() == term.number() && found.pulseMillis() != 0 && !found.equals(term)) {
+      term = found;
+      pulseSeenAt = context.now();
+    }
+  }
+}

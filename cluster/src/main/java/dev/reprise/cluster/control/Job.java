@@ -1,0 +1,75 @@
+package dev.reprise.cluster.control;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A leader's blocking work of one kind: one piece at a time, with a growing pause after failures.
+ */
+final class Job {
+  private static final Logger LOG = LoggerFactory.getLogger(Job.class);
+
+  private final Context context;
+  private final String purpose;
+  private final Runnable wake;
+  private boolean running;
+  private boolean resting;
+  private int failures;
+  private @Nullable Exception failure;
+
+  /** {@code wake} runs whenever a piece ends or the job becomes idle. */
+  Job(Context context, String purpose, Runnable wake) {
+    this.context = context;
+    this.purpose = purpose;
+    this.wake = wake;
+  }
+
+  boolean running() {
+    return running;
+  }
+
+  boolean idle() {
+    return !running && !resting;
+  }
+
+  /** What the last piece threw, or null if it succeeded. */
+  @Nullable Exception failure() {
+    return failure;
+  }
+
+  @Nullable String problem() {
+    return failure == null ? null : "can't " + purpose + ": " + failure;
+  }
+
+  <T> void run(Environment.Work<T> work, Consumer<T> done) {
+    running = true;
+    context.env.io(
+        work,
+        result -> {
+          running = false;
+          failures = 0;
+          failure = null;
+          done.accept(result);
+          wake.run();
+        },
+        thrown -> {
+          running = false;
+          resting = true;
+          failure = thrown;
+          if (thrown instanceof RuntimeException) {
+            LOG.error("A leader can't {}", purpose, thrown);
+          } else if (failures == 0) {
+            LOG.warn("A leader can't {}, and will keep trying: {}", purpose, thrown.toString());
+          }
+          context.env.schedule(
+              Context.backOff(25, failures++, 1_000),
+              () -> {
+                resting = false;
+                wake.run();
+              });
+          wake.run();
+        });
+  }
+}

@@ -1,0 +1,351 @@
+package dev.reprise.cluster.control;
+
+import dev.reprise.cluster.control.Attempt.Outcome;
+import dev.reprise.cluster.control.Attempt.Phase;
+import dev.reprise.store.manifest.Crash;
+import dev.reprise.store.manifest.Entry;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Fence;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.Position;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The one writer of a pipeline's manifest, for as long as no later {@link Fence} appears in it.
+ *
+ * <p>It keeps no queue of things to write. Each step compares the manifest's {@link History} with
+ * what its attempt, publisher, housekeeper and clients want, and appends the difference as one
+ * change. So a write that failed, landed late or lost to a rival needs no special handling: the
+ * next step starts from whatever the manifest then holds. Nothing acts on an entry before it is
+ * durable.
+ */
+final class Leader {
+  private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+
+  /** {@link Entry.Published} waits this long for another entry to share a write with. */
+  private static final long PUBLISHED_LINGER_MILLIS = 1_000;
+
+  private final Context context;
+  private final String pipeline;
+  private final Fence fence;
+  private final Manifest manifest;
+  private final Job writer;
+  private final Publisher publisher;
+  private final Housekeeper housekeeper;
+  private final Clients clients;
+  private @Nullable History history;
+  private List<Epoch> pending = List.of();
+  private long wroteAt;
+  private @Nullable Attempt attempt;
+
+  /** How the last attempt ended, until another commits an epoch. */
+  private @Nullable Outcome outcome;
+
+  private @Nullable Crash unrecorded;
+  private long mourned;
+  private int failuresInARow;
+  private long restartAt;
+  private boolean stopped;
+
+  Leader(Context context, String pipeline, Fence fence) {
+    this.context = context;
+    this.pipeline = pipeline;
+    this.fence = fence;
+    manifest = new Manifest(context.env.store(), pipeline, context.env.threads());
+    writer = new Job(context, "reach its manifest", this::step);
+    publisher = new Publisher(context, manifest, this::step);
+    housekeeper = new Housekeeper(context, pipeline, manifest, this::step);
+    clients = new Clients(context, publisher, housekeeper);
+    restartAt = context.env.monotonicMillis();
+  }
+
+  Fence fence() {
+    return fence;
+  }
+
+  boolean stopped() {
+    return stopped;
+  }
+
+  void stop() {
+    if (!stopped) {
+      stopped = true;
+      if (attempt != null) {
+        attempt.abort(new Outcome("its leader changed", false, null));
+      }
+      attempt = null;
+      history = null;
+      clients.dismiss();
+      publisher.close();
+    }
+  }
+
+  void tick() {
+    if (attempt != null) {
+      attempt.tick();
+    }
+    step();
+  }
+
+  void ask(Question question) {
+    clients.add(question);
+    step();
+  }
+
+  void disconnected(Member peer) {
+    if (attempt != null) {
+      attempt.disconnected(peer);
+      step();
+    }
+  }
+
+  void receive(Member from, Message.ToLeader news) {
+    if (news instanceof Message.Abandoned abandoned && abandoned.unreachable() != null) {
+      context.placement.suspect(abandoned.unreachable(), context.now());
+    }
+    if (attempt != null && attempt.number() == news.attempt()) {
+      attempt.receive(from, news);
+      step();
+    }
+  }
+
+  private void step() {
+    if (stopped) {
+      publisher.close();
+      return;
+    }
+    History now = history;
+    if (now == null) {
+      if (writer.idle()) {
+        writer.run(manifest::read, this::adopt);
+      }
+      clients.postpone(writer.problem());
+      return;
+    }
+    publisher.step(now);
+    if (attempt != null) {
+      stepAttempt(attempt, now);
+    }
+    if (now.state() != History.State.ABSENT) {
+      housekeeper.step(now, attempt);
+    }
+    clients.answer(now, now.fence().equals(fence), () -> status(now));
+    if (writer.idle()) {
+      write(now);
+    }
+  }
+
+  private void adopt(History read) {
+    if (read.fence().outranks(fence)) {
+      LOG.info("{} has a later leader than {}", pipeline, fence);
+      stop();
+    } else if (!stopped) {
+      if (history != null && read.lastEpoch() > history.lastEpoch() && outcome(attempt) == null) {
+        outcome = null;
+        failuresInARow = 0;
+      }
+      history = read;
+      pending = read.pending();
+      if (attempt != null) {
+        attempt
+            .recordings()
+            .settledBefore(pending.isEmpty() ? read.lastEpoch() + 1 : pending.getFirst().number());
+      }
+    }
+  }
+
+  private static @Nullable Outcome outcome(@Nullable Attempt of) {
+    return of == null ? null : of.outcome();
+  }
+
+  private void stepAttempt(Attempt current, History now) {
+    if (publisher.stalled(now)) {
+      current.abort(new Outcome("its output could not be published", false, null));
+    }
+    current.step(now, !publisher.backlogFull(now));
+    Outcome ended = current.outcome();
+    if (ended == null || mourned == current.number()) {
+      return;
+    }
+    mourned = current.number();
+    outcome = ended;
+    unrecorded = ended.crash();
+    if (ended.failed()) {
+      LOG.warn("Attempt {} of {} failed: {}", current.number(), pipeline, ended.why());
+      // A lost node costs no wait. A task that keeps throwing would only burn CPU.
+      long pause =
+          ended.crash() != null
+              ? Context.backOff(500, failuresInARow, 30_000)
+              : failuresInARow < 2 ? 0 : Context.backOff(25, failuresInARow, 10_000);
+      failuresInARow++;
+      restartAt = context.env.monotonicMillis() + pause;
+      context.env.schedule(pause, this::step);
+    }
+  }
+
+  private void write(History base) {
+    var draft = new Draft(base, context.env.wallMillis());
+    clients.propose(draft);
+    List<Member> nodes = List.of();
+    if (draft.history().state() != History.State.ABSENT) {
+      proposeEpochs(draft);
+      nodes = proposeAttempt(draft);
+      // The first change is written even if empty, because it fences earlier leaders.
+      boolean writing = !draft.entries().isEmpty() || !base.fence().equals(fence);
+      proposePublished(draft, writing);
+      housekeeper.propose(draft, writing || !draft.entries().isEmpty(), wroteAt);
+    }
+    if (draft.entries().isEmpty() && base.fence().equals(fence)) {
+      return;
+    }
+    List<Member> toDeploy = nodes;
+    boolean makeRoom = housekeeper.needsRoom(draft, writer.failure());
+    writer.run(
+        () -> {
+          if (makeRoom) {
+            housekeeper.releaseReserve();
+          }
+          return manifest.append(base, fence, draft.nowMillis(), draft.entries());
+        },
+        appended -> {
+          wroteAt = context.now();
+          housekeeper.wrote();
+          adopt(appended.history());
+          if (appended.written() && !toDeploy.isEmpty() && !stopped) {
+            LOG.info(
+                "Attempt {} of {} starts on {}", appended.history().attempt(), pipeline, toDeploy);
+            attempt = new Attempt(context, appended.history(), toDeploy, this::step);
+          }
+        });
+  }
+
+  private void proposeEpochs(Draft draft) {
+    Attempt current = attempt;
+    boolean open = !pending.isEmpty();
+    if (current != null
+        && !draft.history().ended()
+        && current.commit(draft.history()) instanceof Entry commit) {
+      draft.add(commit);
+      open = true;
+    }
+    for (Epoch epoch : open ? draft.history().pending() : List.<Epoch>of()) {
+      Entry verdict =
+          current != null && current.number() == epoch.attempt()
+              ? current.recordings().verdict(epoch.number())
+              : Recordings.gap(
+                  draft.history().version(epoch.attempt()),
+                  epoch.number(),
+                  "its leader was lost before it was listed");
+      if (verdict != null) {
+        draft.add(verdict);
+      }
+    }
+    if (unrecorded != null && history != null) {
+      // Once another attempt has begun, the collector may have taken the evidence.
+      if (history.crashes().contains(unrecorded)
+          || history.attempt() != unrecorded.attempt()
+          || draft.history().ended()) {
+        unrecorded = null;
+      } else {
+        draft.add(new Entry.Crashed(unrecorded));
+      }
+    }
+  }
+
+  /** Returns the nodes of the attempt that it proposed, or none. */
+  private List<Member> proposeAttempt(Draft draft) {
+    History next = draft.history();
+    if (next.ended()
+        || next.drained()
+        || (attempt != null && attempt.phase() != Phase.OVER)
+        || context.env.monotonicMillis() < restartAt
+        || publisher.backlogFull(next)) {
+      return List.of();
+    }
+    List<Member> nodes =
+        context.placement.choose(pipeline, next.version().width(), next.nodes(), context.now());
+    String reason =
+        outcome != null ? outcome.why() : next.attempt() == 0 ? "submitted" : "its leader changed";
+    draft.add(
+        new Entry.AttemptStarted(
+            next.attempt() + 1, nodes.stream().map(Member::address).toList(), reason));
+    return nodes;
+  }
+
+  private void proposePublished(Draft draft, boolean writing) {
+    History next = draft.history();
+    boolean finishing =
+        next.state() == History.State.ACTIVE
+            && next.drained()
+            && publisher.published() == next.lastEpoch()
+            && next.pending().isEmpty();
+    if (publisher.published() > next.published()
+        && (writing
+            || finishing
+            || next.ended()
+            || context.now() - wroteAt >= PUBLISHED_LINGER_MILLIS)) {
+      draft.add(new Entry.Published(publisher.published()));
+    }
+    if (finishing) {
+      draft.add(new Entry.Finished());
+    }
+  }
+
+  private PipelineStatus status(History now) {
+    boolean closing = !pending.isEmpty() || publisher.published() < now.lastEpoch();
+    Phase phase = attempt == null ? Phase.DEPLOYING : attempt.phase();
+    PipelineStatus.State state;
+    if (now.ended() && !closing) {
+      state =
+          now.state() == History.State.FINISHED
+              ? PipelineStatus.State.FINISHED
+              : PipelineStatus.State.CANCELLED;
+    } else if (now.ended() || now.drained()) {
+      state = PipelineStatus.State.ENDING;
+    } else if (phase == Phase.RUNNING) {
+      state = PipelineStatus.State.RUNNING;
+    } else if (outcome != null && outcome.failed()) {
+      state = PipelineStatus.State.RESTARTING;
+    } else {
+      state = PipelineStatus.State.STARTING;
+    }
+    String problem =
+        Stream.of(
+                writer.problem(),
+                publisher.problem(),
+                now.ended() || !context.storeFull() ? null : "the store is full",
+                now.ended() || outcome == null || !outcome.failed() ? null : outcome.why(),
+                attempt == null ? null : attempt.delay(),
+                housekeeper.problem())
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+    return new PipelineStatus(
+        pipeline,
+        state,
+        context.self.address(),
+        now.nodes(),
+        now.version().width(),
+        now.attempt(),
+        now.lastEpoch(),
+        publisher.published(),
+        attempt == null ? 0 : attempt.events(),
+        now.snapshots().stream()
+            .flatMap(task -> task.positions().stream())
+            .mapToLong(Position::lines)
+            .sum(),
+        now.epochs().stream().filter(epoch -> epoch.status() == Epoch.Status.LISTED).count(),
+        now.epochs().stream().filter(epoch -> epoch.status() == Epoch.Status.GAP).count(),
+        attempt == null || now.ended() ? List.of() : attempt.recordings().shed(),
+        Expiry.captureBytes(now),
+        now.holds(),
+        problem,
+        now.crashes().isEmpty() ? null : now.crashes().getLast());
+  }
+}

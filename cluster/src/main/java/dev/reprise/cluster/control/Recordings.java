@@ -1,0 +1,205 @@
+package dev.reprise.cluster.control;
+
+import dev.reprise.cluster.control.Environment.Pressure;
+import dev.reprise.cluster.control.Shedding.Level;
+import dev.reprise.engine.run.Report;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Entry;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.TaskLog;
+import dev.reprise.store.manifest.Version;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Decides what one attempt records in each epoch, and whether that epoch is listed or a gap. */
+final class Recordings {
+  /** Logs get two epochs' time to become durable, but short epochs get this. */
+  private static final long LEAST_PATIENCE_MILLIS = 3_000;
+
+  private static final class Recording {
+    final Level level;
+    final Set<String> operators;
+    final Map<Member, Report.Recorded> reports = new LinkedHashMap<>();
+    long committedAt = -1;
+
+    /** Once made it never changes, because a write of it may land at any time. */
+    @Nullable Entry verdict;
+
+    Recording(Level level, Set<String> operators) {
+      this.level = level;
+      this.operators = operators;
+    }
+  }
+
+  private final Context context;
+  private final Version version;
+  private final long attempt;
+  private final int nodes;
+  private final Shedding shedding;
+  private final NavigableMap<Long, Recording> epochs = new TreeMap<>();
+  private @Nullable String ended;
+
+  Recordings(Context context, Version version, long attempt, int nodes) {
+    this.context = context;
+    this.version = version;
+    this.attempt = attempt;
+    this.nodes = nodes;
+    shedding = new Shedding(version);
+  }
+
+  /** A gap for every operator, for the same reason. */
+  static Entry.Gap gap(Version version, long epoch, String reason) {
+    Map<String, String> reasons = new TreeMap<>();
+    for (Plan.Operator operator : version.plan().operators()) {
+      boolean wanted = version.submission().capture().contains(operator.name());
+      reasons.put(operator.name(), wanted ? reason : "capture is off");
+    }
+    return new Entry.Gap(epoch, reasons);
+  }
+
+  /** Chooses the operators to record in an epoch that is about to begin. */
+  Set<String> open(long epoch) {
+    boolean behind =
+        epochs.values().stream().anyMatch(r -> r.committedAt >= 0 && r.verdict == null);
+    Level level = shedding.next(context.storeFull(), behind, context.now());
+    var recording = new Recording(level, shedding.operators(level));
+    epochs.put(epoch, recording);
+    return recording.operators;
+  }
+
+  /** Records nothing in an epoch that is not expected to commit. */
+  void skip(long epoch) {
+    epochs.put(epoch, new Recording(Level.NOTHING, Set.of()));
+  }
+
+  List<String> shed() {
+    return shedding.shed();
+  }
+
+  void pressure(Pressure pressure) {
+    shedding.pressure(pressure, context.now());
+  }
+
+  void add(Member node, Report.Recorded report) {
+    if (epochs.get(report.epoch()) instanceof Recording recording) {
+      recording.reports.put(node, report);
+      if (!report.abandoned().isEmpty()) {
+        shedding.overloaded(recording.level);
+      }
+    }
+  }
+
+  /** Starts the wait for the logs of the epochs up to {@code lastEpoch}. */
+  void committed(long lastEpoch) {
+    for (Recording recording : epochs.headMap(lastEpoch, true).values()) {
+      if (recording.committedAt < 0) {
+        recording.committedAt = context.now();
+      }
+    }
+  }
+
+  /** No more reports will come. */
+  void end(String why) {
+    ended = why;
+  }
+
+  /** Whether no epoch up to {@code lastEpoch} is still waiting for logs. */
+  boolean decided(long lastEpoch) {
+    return epochs.headMap(lastEpoch, true).keySet().stream().allMatch(e -> verdict(e) != null);
+  }
+
+  /** Forgets the epochs before the first that the manifest has yet to settle. */
+  void settledBefore(long epoch) {
+    epochs.headMap(epoch).clear();
+  }
+
+  /**
+   * Gives up each epoch that is still being recorded, and returns all that will never be listed.
+   */
+  Set<Long> forfeit(String why) {
+    Set<Long> lost = new TreeSet<>();
+    epochs.forEach((epoch, recording) -> {
+      if (recording.verdict == null) {
+        recording.verdict = gap(version, epoch, why);
+      }
+      if (recording.verdict instanceof Entry.Gap) {
+        lost.add(epoch);
+      }
+    });
+    return lost;
+  }
+
+  /** The entry that settles an epoch, or null while its logs may yet come. */
+  @Nullable Entry verdict(long epoch) {
+    Recording recording = epochs.get(epoch);
+    if (recording == null) {
+      throw new IllegalStateException("epoch " + epoch + " is not open in attempt " + attempt);
+    }
+    if (recording.verdict != null) {
+      return recording.verdict;
+    }
+    long patience = Math.max(LEAST_PATIENCE_MILLIS, 2 * version.submission().epochMillis());
+    if (recording.operators.isEmpty() || recording.reports.size() == nodes) {
+      recording.verdict = judge(epoch, recording, "a task's log is missing");
+    } else if (ended != null) {
+      recording.verdict = judge(epoch, recording, "its attempt ended first: " + ended);
+    } else if (recording.committedAt >= 0 && context.now() - recording.committedAt > patience) {
+      shedding.overloaded(recording.level);
+      recording.verdict = judge(epoch, recording, "its logs did not reach the store in time");
+    }
+    return recording.verdict;
+  }
+
+  private Entry judge(long epoch, Recording recording, String whyMissing) {
+    Map<String, String> gaps = new TreeMap<>(gap(version, epoch, Shedding.REASON).reasons());
+    List<TaskLog> logs = new ArrayList<>();
+    Set<String> whole = new TreeSet<>();
+    for (String operator : recording.operators) {
+      List<TaskLog> own =
+          recording.reports.values().stream()
+              .flatMap(report -> report.logs().stream())
+              .filter(log -> log.operator().equals(operator))
+              .toList();
+      String abandoned = null;
+      for (Report.Recorded report : recording.reports.values()) {
+        abandoned = report.abandoned().getOrDefault(operator, abandoned);
+      }
+      if (abandoned == null && own.size() == version.plan().operator(operator).parallelism()) {
+        whole.add(operator);
+        logs.addAll(own);
+      }
+      gaps.put(operator, abandoned == null ? whyMissing : abandoned);
+    }
+    List<String> listed = new ArrayList<>();
+    for (Plan.Operator operator : version.plan().operators()) {
+      if (!whole.contains(operator.name())) {
+        continue;
+      }
+      // A recorded consumer's logs are the only copy of this operator's output.
+      operator.ports().stream()
+          .filter(port -> !port.sink() && recording.operators.contains(port.target()))
+          .filter(port -> !whole.contains(port.target()))
+          .findFirst()
+          .ifPresentOrElse(
+              port ->
+                  gaps.put(
+                      operator.name(),
+                      "the logs of " + port.target() + " hold its output, and were lost"),
+              () -> listed.add(operator.name()));
+    }
+    listed.forEach(gaps::remove);
+    if (listed.isEmpty()) {
+      return new Entry.Gap(epoch, gaps);
+    }
+    List<StoredObject> objects =
+        recording.reports.values().stream().flatMap(report -> report.objects().stream()).toList();
+    return new Entry.CaptureListed(attempt, epoch, listed, gaps, logs, objects);
+  }
+}

@@ -1,0 +1,35 @@
+package dev.reprise.cluster.control;
+
+import dev.reprise.store.manifest.Submission;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** What any request must satisfy, whatever the state of its pipeline. */
+final class Rules {
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,99}");
+
+  private Rules() {}
+
+  /** Why the request can't be met, or null. */
+  static @Nullable String refusal(Request.OfPipeline request) {
+    return switch (request) {
+      case Request.Submit submit -> refusal(submit.submission());
+      case Request.Keep keep when keep.hold().fromMillis() > keep.hold().toMillis() ->
+          "the range to hold ends before it starts";
+      case Request.Purge purge when purge.fromMillis() > purge.toMillis() ->
+          "the range to purge ends before it starts";
+      default -> null;
+    };
+  }
+
+  private static @Nullable String refusal(Submission submission) {
+    if (!NAME.matcher(submission.name()).matches()) {
+      return "a pipeline's name has up to 100 letters, digits, dots, dashes and underscores";
+    } else if (submission.epochMillis() < 1) {
+      return "an epoch must last at least a millisecond";
+    } else if (submission.retention().millis() < 1 || submission.retention().budgetBytes() < 1) {
+      return "the retention and the capture budget must be above zero";
+    }
+    return null;
+  }
+}

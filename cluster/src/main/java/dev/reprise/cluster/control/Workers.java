@@ -1,0 +1,211 @@
+package dev.reprise.cluster.control;
+
+import static dev.reprise.cluster.control.Context.BEAT_MILLIS;
+import static dev.reprise.cluster.control.Context.SILENCE_MILLIS;
+
+import dev.reprise.cluster.control.Message.Deploy;
+import dev.reprise.cluster.control.Message.Steer;
+import dev.reprise.engine.run.Deployment;
+import dev.reprise.engine.run.Report;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's share of each attempt, at most one a pipeline. A share runs only while its leader
+ * steers it. It also watches its links to the attempt's other nodes, which the leader can't see.
+ */
+final class Workers {
+  private static final Logger LOG = LoggerFactory.getLogger(Workers.class);
+
+  /** Longer than the leader waits, so that the leader's own verdict on a dead node comes first. */
+  private static final long LINK_SILENCE_MILLIS = SILENCE_MILLIS + 2 * BEAT_MILLIS;
+
+  private static final long LEADER_SILENCE_MILLIS = 3 * SILENCE_MILLIS;
+
+  private final class Share {
+    final Member leader;
+    final String pipeline;
+    final long attempt;
+    final int tasks;
+
+    /** The nodes to watch. Steering already shows whether a link to the leader's node works. */
+    final List<Member> peers;
+
+    @Nullable Deployment deployment;
+    long steeredAt = context.now();
+    long startedAt = -1;
+    long injected;
+    int reports;
+
+    Share(Member leader, Deploy deploy) {
+      this.leader = leader;
+      pipeline = deploy.pipeline();
+      attempt = deploy.attempt();
+      tasks = deploy.assignment().tasks().size();
+      peers =
+          leader.equals(context.self)
+              ? List.of()
+              : deploy.nodes().stream()
+                  .filter(node -> !node.equals(context.self) && !node.equals(leader))
+                  .toList();
+    }
+
+    boolean current() {
+      return equals(shares.get(pipeline));
+    }
+  }
+
+  private final Context context;
+  private final Map<String, Share> shares = new TreeMap<>();
+  private Map<Member, Long> pingedAt = new LinkedHashMap<>();
+  private long beatAt;
+
+  Workers(Context context) {
+    this.context = context;
+  }
+
+  int tasks() {
+    return shares.values().stream().mapToInt(share -> share.tasks).sum();
+  }
+
+  void receive(Member leader, Message.ToWorker order) {
+    Share share = shares.get(order.pipeline());
+    boolean known = share != null && share.attempt == order.attempt();
+    switch (order) {
+      case Deploy deploy -> {
+        if (share == null || share.attempt < deploy.attempt()) {
+          close(share);
+          deploy(leader, deploy);
+        }
+      }
+      case Steer steer when share != null && known -> steer(share, steer);
+      case Steer _ ->
+          context.env.send(
+              leader,
+              new Message.Abandoned(order.pipeline(), order.attempt(), "is not running it", null));
+      case Message.Stop _ -> close(known ? share : null);
+    }
+  }
+
+  void pinged(Member peer) {
+    pingedAt.replace(peer, context.now());
+  }
+
+  void disconnected(Member peer) {
+    for (Share share : List.copyOf(shares.values())) {
+      if (share.leader.equals(peer)) {
+        close(share);
+      } else if (share.peers.contains(peer)) {
+        abandon(share, "lost its connection to " + peer, peer);
+      }
+    }
+  }
+
+  void tick() {
+    long now = context.now();
+    if (now - beatAt < BEAT_MILLIS) {
+      return;
+    }
+    beatAt = now;
+    Map<Member, Long> watched = new LinkedHashMap<>();
+    for (Share share : List.copyOf(shares.values())) {
+      if (now - share.steeredAt > LEADER_SILENCE_MILLIS) {
+        LOG.warn("Stopping {}: its leader, {}, has gone silent", share.pipeline, share.leader);
+        close(share);
+      } else if (share.startedAt >= 0) {
+        share.peers.forEach(peer -> watched.put(peer, pingedAt.getOrDefault(peer, now)));
+        share.peers.stream()
+            .filter(peer -> now - share.startedAt > LINK_SILENCE_MILLIS)
+            .filter(peer -> now - pingedAt.getOrDefault(peer, now) > LINK_SILENCE_MILLIS)
+            .findFirst()
+            .ifPresent(peer -> abandon(share, "can't hear " + peer, peer));
+      }
+    }
+    pingedAt = watched;
+    watched.keySet().forEach(peer -> context.env.send(peer, new Message.Ping()));
+  }
+
+  void stop() {
+    List.copyOf(shares.values()).forEach(this::close);
+  }
+
+  private void deploy(Member leader, Deploy deploy) {
+    var share = new Share(leader, deploy);
+    shares.put(share.pipeline, share);
+    List<Member> nodeOfTask =
+        deploy.assignment().plan().tasks().stream()
+            .map(task -> Attempt.nodeOf(task, deploy.nodes()))
+            .toList();
+    context.env.deploy(
+        deploy.assignment(),
+        nodeOfTask,
+        report -> report(share, report),
+        deployment -> {
+          if (share.current()) {
+            share.deployment = deployment;
+            progress(share);
+          } else {
+            deployment.close();
+          }
+        },
+        failure -> {
+          if (share.current()) {
+            LOG.warn("Can't deploy {}", share.pipeline, failure);
+            abandon(share, "can't deploy it: " + failure, null);
+          }
+        });
+  }
+
+  private void steer(Share share, Steer steer) {
+    share.steeredAt = context.now();
+    Deployment deployment = share.deployment;
+    if (deployment != null && steer.start()) {
+      if (share.startedAt < 0) {
+        share.startedAt = context.now();
+        deployment.start();
+      }
+      if (steer.barrier() != null && steer.barrier().epoch() > share.injected) {
+        share.injected = steer.barrier().epoch();
+        deployment.inject(steer.barrier());
+      }
+    }
+    progress(share);
+  }
+
+  private void progress(Share share) {
+    context.env.send(
+        share.leader,
+        new Message.Progress(
+            share.pipeline,
+            share.attempt,
+            share.deployment != null,
+            share.reports,
+            share.deployment == null ? 0 : share.deployment.events(),
+            context.env.pressure(),
+            context.storeSilentMillis()));
+  }
+
+  private void report(Share share, Report report) {
+    if (share.current()) {
+      share.reports++;
+      context.env.send(share.leader, new Message.Reported(share.pipeline, share.attempt, report));
+    }
+  }
+
+  private void abandon(Share share, String why, @Nullable Member unreachable) {
+    context.env.send(
+        share.leader, new Message.Abandoned(share.pipeline, share.attempt, why, unreachable));
+    close(share);
+  }
+
+  private void close(@Nullable Share share) {
+    if (share != null && shares.remove(share.pipeline, share) && share.deployment != null) {
+      share.deployment.close();
+    }
+  }
+}
