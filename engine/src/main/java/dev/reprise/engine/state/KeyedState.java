@@ -8,10 +8,13 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * One task's state: for each key, an optional value and an optional wake time. What it returns
- * depends on the data alone. Only the task's thread calls it; a call may block on a cold read.
+ * depends on the data alone. Only the task's thread calls it; a call may block on a cold read, and
+ * throws {@link java.io.UncheckedIOException} if that fails or is interrupted, after which the
+ * state must be closed. No key is current after a prefetch or a snapshot.
  */
 public interface KeyedState extends AutoCloseable {
   long NO_WAKE = Long.MAX_VALUE;
+  int MAX_VALUE_BYTES = 16 << 20;
 
   /**
    * Says which keys are about to be selected, so that their slots are touched and their cold
@@ -25,6 +28,7 @@ public interface KeyedState extends AutoCloseable {
   /** Points {@code value} at the current key's value, until the next call; false if it has none. */
   boolean read(ByteReader value);
 
+  /** Throws {@link IllegalArgumentException} past {@link #MAX_VALUE_BYTES}. */
   void write(byte[] value, int offset, int length);
 
   void remove();

@@ -2,5 +2,49 @@ package dev.reprise.store.manifest;
 
 import dev.reprise.store.StoredObject;
 
-/** An immutable, sorted piece of state, of which a snapshot uses the given key groups. */
-public record Run(StoredObject object, int firstKeyGroup, int lastKeyGroup) {}
+/**
+ * An immutable, sorted piece of state, of which a snapshot uses the given key groups.
+ *
+ * @param firstHash no key in the object has a lower unsigned hash
+ * @param lastHash nor a higher one
+ * @param wakesFrom the object's timers before this time have fired or moved
+ * @param writtenMillis when it was written, which decides when it is next compacted
+ */
+public record Run(
+    StoredObject object,
+    int firstKeyGroup,
+    int lastKeyGroup,
+    long firstHash,
+    long lastHash,
+    long wakesFrom,
+    long writtenMillis) {
+
+  /** A run of which nothing more is known. */
+  public Run(StoredObject object, int firstKeyGroup, int lastKeyGroup) {
+    this(object, firstKeyGroup, lastKeyGroup, 0, -1, Long.MIN_VALUE, 0);
+  }
+
+  /** The part of this run that lies in the given key groups, which must overlap its own. */
+  public Run within(int first, int last) {
+    return new Run(
+        object,
+        Math.max(first, firstKeyGroup),
+        Math.min(last, lastKeyGroup),
+        firstHash,
+        lastHash,
+        wakesFrom,
+        writtenMillis);
+  }
+
+  /** This run, given that no key wakes before {@code time}. */
+  public Run wakingFrom(long time) {
+    return new Run(
+        object,
+        firstKeyGroup,
+        lastKeyGroup,
+        firstHash,
+        lastHash,
+        Math.max(time, wakesFrom),
+        writtenMillis);
+  }
+}

@@ -1,0 +1,114 @@
+package dev.reprise.engine.state;
+
+import dev.reprise.engine.state.run.Layers;
+import dev.reprise.engine.state.run.RunReader;
+import dev.reprise.engine.state.run.RunReader.TimerCursor;
+import dev.reprise.engine.state.run.Timer;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The timers of a task's runs, merged in order. Any of them may since have been moved or fired, so
+ * the caller checks each against its key's cell. Those cells are fetched together, some way ahead.
+ */
+final class ColdTimers {
+  private static final int LOOK_AHEAD = 256;
+
+  interface Fetcher {
+    void fetch(List<Timer> timers) throws IOException;
+  }
+
+  private final ReadTogether reads;
+  private final Fetcher fetcher;
+  private final PriorityQueue<TimerCursor> cursors =
+      new PriorityQueue<>(Comparator.comparing(TimerCursor::head));
+  private final PriorityQueue<Timer> fetched = new PriorityQueue<>();
+  private Set<RunReader> known = Set.of();
+
+  ColdTimers(ReadTogether reads, Fetcher fetcher) {
+    this.reads = reads;
+    this.fetcher = fetcher;
+  }
+
+  /** Moves to other layers. Runs that are new are read from {@code floor} on. */
+  void follow(Layers layers, Timer floor) {
+    var current = new HashSet<>(layers.runs());
+    cursors.removeIf(cursor -> !current.contains(cursor.run()));
+    for (RunReader run : current) {
+      if (!known.contains(run)) {
+        cursors.add(run.timers(floor));
+      }
+    }
+    known = current;
+  }
+
+  void clear() {
+    cursors.clear();
+    fetched.clear();
+    known = Set.of();
+  }
+
+  /** A place that no timer is before, found without reading; null if there are no timers. */
+  @Nullable Timer lowerBound() {
+    return cursorIsFirst() ? cursors.element().head() : fetched.peek();
+  }
+
+  private boolean cursorIsFirst() {
+    return !cursors.isEmpty()
+        && (fetched.isEmpty() || cursors.element().head().compareTo(fetched.element()) < 0);
+  }
+
+  /** The first timer, if it is at or before {@code upTo}. */
+  @Nullable Timer first(long upTo) throws IOException {
+    if (cursorIsFirst() && isDue(upTo)) {
+      fetchAhead(upTo);
+    }
+    Timer first = fetched.peek();
+    return first != null && first.time() <= upTo ? first : null;
+  }
+
+  void removeFirst() {
+    fetched.remove();
+  }
+
+  private boolean isDue(long upTo) {
+    return !cursors.isEmpty() && cursors.element().head().time() <= upTo;
+  }
+
+  private void fetchAhead(long upTo) throws IOException {
+    var batch = new ArrayList<Timer>();
+    while (batch.size() < LOOK_AHEAD && isDue(upTo)) {
+      if (!cursors.element().isStarted()) {
+        startDue(upTo);
+        continue;
+      }
+      TimerCursor cursor = cursors.remove();
+      if (batch.isEmpty() || batch.getLast().compareTo(cursor.head()) != 0) {
+        batch.add(cursor.head());
+      }
+      if (cursor.next()) {
+        cursors.add(cursor);
+      }
+    }
+    fetched.addAll(batch);
+    fetcher.fetch(batch);
+  }
+
+  private void startDue(long upTo) throws IOException {
+    List<TimerCursor> due =
+        cursors.stream().filter(c -> !c.isStarted() && c.head().time() <= upTo).toList();
+    cursors.removeAll(new HashSet<>(due));
+    reads.run(
+        due.size(),
+        i -> {
+          var _ = due.get(i).next();
+        });
+    due.stream().filter(TimerCursor::isStarted).forEach(cursors::add);
+  }
+}

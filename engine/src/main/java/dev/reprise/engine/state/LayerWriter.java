@@ -1,0 +1,107 @@
+package dev.reprise.engine.state;
+
+import dev.reprise.engine.state.memory.PageBuffer;
+import dev.reprise.engine.state.run.CellCursor;
+import dev.reprise.engine.state.run.Layer;
+import dev.reprise.engine.state.run.RunReader;
+import dev.reprise.engine.state.run.RunWriter;
+import dev.reprise.engine.upload.Uploads.Priority;
+import dev.reprise.store.Checked;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Run;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Writes cells as a layer: runs of bounded size whose ranges together cover the task's. */
+final class LayerWriter {
+  private final StateEngine engine;
+  private final StateSpec spec;
+  private final OpenRuns open;
+  private final CellCursor cells;
+  private final Priority priority;
+  private final long epoch;
+  private final List<RunReader> runs = new ArrayList<>();
+  private final List<CompletableFuture<?>> uploads = new ArrayList<>();
+  private long nextHash;
+  private boolean more;
+
+  LayerWriter(
+      StateEngine engine,
+      StateSpec spec,
+      OpenRuns open,
+      CellCursor cells,
+      Priority priority,
+      long epoch)
+      throws IOException {
+    this.engine = engine;
+    this.spec = spec;
+    this.open = open;
+    this.cells = cells;
+    this.priority = priority;
+    this.epoch = epoch;
+    nextHash = spec.range().first();
+    more = cells.next();
+  }
+
+  /** Whether there is another run to write. If so, this waits until only one is uploading. */
+  boolean awaitNext() {
+    if (more && uploads.size() >= 2) {
+      uploads.get(uploads.size() - 2).join();
+    }
+    return more;
+  }
+
+  void writeRun() throws IOException {
+    if (open.isClosed()) {
+      throw new InterruptedIOException("the task was closed");
+    }
+    var buffer = new PageBuffer(engine.memory.shared());
+    CompletableFuture<?> upload = CompletableFuture.completedFuture(buffer);
+    try {
+      var writer = new RunWriter(buffer, spec.keyGroups());
+      fill(writer);
+      ByteBuffer[] content = buffer.content();
+      StoredObject object = Checked.describe(spec.nameInEpoch().apply(epoch), content);
+      long lastHash = more ? writer.lastHash() : spec.range().last();
+      var run =
+          new Run(
+              object,
+              spec.firstKeyGroup(),
+              spec.lastKeyGroup(),
+              nextHash,
+              lastHash,
+              writer.firstWake(),
+              engine.clock.millis());
+      nextHash = lastHash + 1;
+      upload = spec.uploads().put(priority, object.name(), content);
+      DiskCache.Handle handle = engine.disk.open(object);
+      handle.put(buffer.content(), priority == Priority.CHECKPOINT);
+      runs.add(open.add(run, handle, false));
+    } finally {
+      uploads.add(upload.whenComplete((_, _) -> buffer.release()));
+    }
+  }
+
+  private void fill(RunWriter writer) throws IOException {
+    do {
+      writer.add(cells);
+      more = cells.next();
+    } while (more && (writer.bytes() < engine.runBytes || cells.hash == writer.lastHash()));
+    writer.finish();
+  }
+
+  /** The layer, once all of it is durable. */
+  CompletableFuture<Layer> durable() {
+    return CompletableFuture.allOf(uploads.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> new Layer(runs));
+  }
+
+  /** Removes what was written, once it has landed. */
+  void abandon() {
+    var _ = durable().whenComplete((_, _) -> open.retire(runs));
+  }
+}

@@ -1,0 +1,304 @@
+package dev.reprise.engine.state;
+
+import static dev.reprise.engine.state.KeyedState.NO_WAKE;
+
+import dev.reprise.engine.state.memory.Generation;
+import dev.reprise.engine.state.memory.MemoryBudget;
+import dev.reprise.engine.state.memory.Table;
+import dev.reprise.engine.state.memory.TimerWheel;
+import dev.reprise.engine.state.run.Layers;
+import dev.reprise.engine.state.run.RunReader;
+import dev.reprise.engine.state.run.StoredCell;
+import dev.reprise.engine.state.run.Timer;
+import dev.reprise.store.manifest.Run;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves one task's cells between its table and its runs, on the task's thread.
+ *
+ * <p>A key's entry in the table, if it has one, is its newest version. Every wake time is covered
+ * by a timer at or before it in the wheel, or by its exact timer in a run that is being followed.
+ *
+ * <pre>
+ * mode      a key with no entry    the wheel covers        runs' timers are followed
+ * COMPLETE  has no cell            every entry             no
+ * WARMING   is as it was restored  every entry             yes
+ * SPILLED   is as the runs have it entries not yet flushed yes
+ * </pre>
+ */
+final class Residency {
+  private enum Mode {
+    COMPLETE,
+    WARMING,
+    SPILLED
+  }
+
+  private record Flush(Generation generation, CompletableFuture<?> done) {}
+
+  /** A key that has no entry. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Miss(byte[] key, int offset, int length, long hash) {}
+
+  private static final int GROWTH_BETWEEN_CHECKS = 128 * 1024;
+  private static final int PAGES_TIDIED_AT_ONCE = 8;
+
+  /** Sorting a generation takes up to half its size of heap. */
+  private static final long MAX_DIRTY_BYTES =
+      Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 4);
+
+  final Table table;
+  final TimerWheel wheel;
+  final ColdTimers coldTimers;
+
+  private final MemoryBudget memory;
+  private final MemoryBudget.Account account;
+  private final LayerStack stack;
+  private final ReadTogether reads;
+  private final ArrayDeque<Flush> flushing = new ArrayDeque<>();
+  private final List<Miss> misses = new ArrayList<>();
+  private LayerStack.View view;
+  private Mode mode = Mode.COMPLETE;
+  private @Nullable WarmUp warmUp;
+  private long nextCheck;
+
+  Residency(StateEngine engine, StateSpec spec) {
+    memory = engine.memory;
+    account = memory.openAccount();
+    table = new Table(account);
+    wheel = new TimerWheel(account, table);
+    reads = new ReadTogether(engine.reads);
+    coldTimers = new ColdTimers(reads, this::fetchTimers);
+    stack = new LayerStack(engine, spec);
+    view = stack.view();
+    Layers layers = view.layers();
+    if (!layers.list().isEmpty()) {
+      boolean mayFit = layers.list().getLast().bytes() < memory.limit();
+      mode = mayFit ? Mode.WARMING : Mode.SPILLED;
+      warmUp = mayFit ? new WarmUp(engine.loads, layers, spec.range()) : null;
+      coldTimers.follow(layers, Timer.before(Long.MIN_VALUE, 0));
+    }
+  }
+
+  boolean isComplete() {
+    return mode == Mode.COMPLETE;
+  }
+
+  boolean isSpilled() {
+    return mode == Mode.SPILLED;
+  }
+
+  /** Notes a key that {@link #fetchWanted} should load, unless it has an entry. */
+  void want(byte[] key, int offset, int length, long hash) {
+    if (table.find(key, offset, length, hash) == Table.NONE) {
+      misses.add(new Miss(key, offset, length, hash));
+    }
+  }
+
+  void fetchWanted() throws IOException {
+    if (misses.isEmpty()) {
+      return;
+    }
+    Miss[] wanted = misses.toArray(Miss[]::new);
+    misses.clear();
+    Layers layers = view.layers();
+    var found = new @Nullable StoredCell[wanted.length];
+    reads.run(
+        wanted.length,
+        i -> {
+          Miss miss = wanted[i];
+          found[i] = layers.get(miss.hash, miss.key, miss.offset, miss.length);
+        });
+    for (int i = 0; i < wanted.length; i++) {
+      Miss miss = wanted[i];
+      if (table.find(miss.key, miss.offset, miss.length, miss.hash) == Table.NONE) {
+        load(found[i], miss.key, miss.offset, miss.length, miss.hash);
+      }
+    }
+  }
+
+  private void fetchTimers(List<Timer> timers) throws IOException {
+    table.touch(timers.stream().mapToLong(Timer::hash).toArray(), 0, timers.size());
+    timers.forEach(timer -> want(timer.key(), 0, timer.key().length, timer.hash()));
+    fetchWanted();
+  }
+
+  /** Reads a key that has no entry from the runs, and returns its new entry. */
+  int fetch(byte[] key, int offset, int length, long hash) throws IOException {
+    return load(view.layers().get(hash, key, offset, length), key, offset, length, hash);
+  }
+
+  private int load(@Nullable StoredCell cell, byte[] key, int offset, int length, long hash) {
+    return cell == null ? table.load(hash, key, offset, length, -1, NO_WAKE) : load(cell);
+  }
+
+  private int load(StoredCell cell) {
+    if (mode == Mode.WARMING && cell.wake() != NO_WAKE) {
+      wheel.add(cell.wake(), cell.hash());
+    }
+    return table.load(
+        cell.hash(), cell.bytes(), 0, cell.keyLength(), cell.valueLength(), cell.wake());
+  }
+
+  /** Whether {@link #maintain} should not wait for the next batch. */
+  boolean needsMaintenance() {
+    return table.bytesEverTaken() >= nextCheck;
+  }
+
+  /** Does a bounded amount of upkeep, and waits if the task is over its memory. Moves entries. */
+  void maintain() throws IOException {
+    boolean busy = upkeep();
+    long dirty = table.dirtyBytes();
+    if (dirty > MAX_DIRTY_BYTES
+        || (flushing.isEmpty()
+            && memory.isTight()
+            && dirty > Math.max(account.bytes() / 2, memory.limit() / 256))) {
+      spill();
+    }
+    while (!shed() && (!flushing.isEmpty() || table.dirtyBytes() > 0)) {
+      if (flushing.isEmpty()) {
+        spill();
+      }
+      awaitFlush();
+    }
+    nextCheck = busy ? 0 : table.bytesEverTaken() + GROWTH_BETWEEN_CHECKS;
+  }
+
+  /** Returns whether more is waiting. */
+  @SuppressWarnings("ReferenceEquality") // Each change makes a new view.
+  private boolean upkeep() throws IOException {
+    if (stack.view() != view) {
+      adopt();
+    }
+    if (warmUp != null) {
+      warm(warmUp);
+    }
+    if (wheel.isBloated()) {
+      requeue();
+    }
+    return table.tidy(PAGES_TIDIED_AT_ONCE, mode == Mode.WARMING);
+  }
+
+  private void adopt() {
+    long flushesBefore = view.flushes();
+    view = stack.adopt();
+    for (long i = flushesBefore; i < view.flushes(); i++) {
+      table.written(flushing.remove().generation);
+    }
+    if (mode != Mode.COMPLETE) {
+      coldTimers.follow(view.layers(), floor());
+    }
+    if (mode == Mode.SPILLED && view.flushes() > flushesBefore) {
+      requeue();
+    }
+  }
+
+  private void requeue() {
+    wheel.clear();
+    table.queueWakes(wheel, mode != Mode.SPILLED);
+  }
+
+  /** No key wakes before this. */
+  private Timer floor() {
+    Timer queued = Timer.before(wheel.first(Long.MIN_VALUE), wheel.firstHash());
+    Timer cold = coldTimers.lowerBound();
+    return cold != null && cold.compareTo(queued) < 0 ? cold : queued;
+  }
+
+  private void warm(WarmUp source) throws IOException {
+    List<StoredCell> cells;
+    try {
+      cells = source.poll(view.layers());
+    } catch (CompletionException e) {
+      throw new IOException("could not restore state: " + e.getCause(), e.getCause());
+    }
+    if (cells == null) {
+      return;
+    }
+    table.touch(cells.stream().mapToLong(StoredCell::hash).toArray(), 0, cells.size());
+    for (StoredCell cell : cells) {
+      if (table.find(cell.bytes(), 0, cell.keyLength(), cell.hash()) == Table.NONE) {
+        load(cell);
+      }
+    }
+    if (cells.isEmpty()) {
+      mode = Mode.COMPLETE;
+      warmUp = null;
+      coldTimers.clear();
+      view.layers().runs().forEach(RunReader::dropIndexes);
+    }
+  }
+
+  /** Evicts clean pages until the task is within its allowance, and says whether it now is. */
+  private boolean shed() {
+    long allowance = Math.min(account.allowance(), Table.MAX_BYTES);
+    if (account.bytes() > allowance && mode != Mode.SPILLED) {
+      coldTimers.follow(view.layers(), floor());
+      mode = Mode.SPILLED;
+      warmUp = null;
+      requeue();
+    }
+    while (account.bytes() > allowance) {
+      if (!table.evict()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Flushes in the middle of an epoch. */
+  private void spill() throws IOException {
+    try {
+      stack.awaitFewerLayers();
+    } catch (InterruptedException e) {
+      throw interrupted();
+    }
+    flush();
+  }
+
+  private void flush() {
+    Generation generation = table.freeze();
+    flushing.add(new Flush(generation, stack.flush(generation)));
+  }
+
+  private void awaitFlush() throws IOException {
+    try {
+      flushing.element().done.get();
+    } catch (InterruptedException e) {
+      throw interrupted();
+    } catch (ExecutionException e) {
+      throw new IOException("could not write state: " + e.getCause(), e.getCause());
+    }
+    adopt();
+  }
+
+  private static InterruptedIOException interrupted() {
+    Thread.currentThread().interrupt();
+    return new InterruptedIOException("interrupted while waiting for state to be written");
+  }
+
+  CompletableFuture<List<Run>> snapshot(long epoch) throws IOException {
+    // A task with no input gets no other chance to give memory back.
+    upkeep();
+    shed();
+    stack.enter(epoch);
+    if (table.dirtyBytes() > 0) {
+      flush();
+    }
+    stack.enter(epoch + 1);
+    return stack.snapshot(floor().time());
+  }
+
+  void close() {
+    wheel.clear();
+    account.close();
+    stack.close(table::release);
+  }
+}

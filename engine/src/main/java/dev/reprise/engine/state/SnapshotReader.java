@@ -1,0 +1,124 @@
+package dev.reprise.engine.state;
+
+import dev.reprise.engine.state.run.CellCursor;
+import dev.reprise.engine.state.run.HashRange;
+import dev.reprise.engine.state.run.IndexCache;
+import dev.reprise.engine.state.run.Layers;
+import dev.reprise.engine.state.run.RunReader;
+import dev.reprise.engine.state.run.RunSource;
+import dev.reprise.engine.state.run.StoredCell;
+import dev.reprise.engine.state.run.Timer;
+import dev.reprise.store.Parallel;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Run;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a snapshot where it lies, by ranges, with no task and no disk. Thread-safe. Damage gives
+ * {@link dev.reprise.store.Damaged}.
+ */
+public final class SnapshotReader implements Iterable<Cell> {
+  private static final long INDEX_BYTES = 64 << 20;
+
+  private static final Executor THREADS = Thread::startVirtualThread;
+
+  private final Layers layers;
+
+  /** {@code runs} are newest first, and may be those of several tasks. */
+  public SnapshotReader(Store store, int keyGroups, List<Run> runs) {
+    var indexes = new IndexCache(INDEX_BYTES, _ -> {});
+    layers =
+        Layers.of(
+            runs.stream()
+                .map(run ->
+                    new RunReader(run, keyGroups, RunSource.of(store, run.object()), indexes))
+                .toList());
+  }
+
+  /**
+   * A key's cell, or null if it has none. It takes three round trips, whatever the state's size.
+   */
+  public @Nullable Cell get(byte[] key) throws IOException {
+    long hash = Runs.hash(key);
+    List<Optional<StoredCell>> versions =
+        Parallel.map(
+            THREADS,
+            layers.list(),
+            layer -> Optional.ofNullable(layer.get(hash, key, 0, key.length)));
+    return versions.stream()
+        .flatMap(Optional::stream)
+        .findFirst()
+        .filter(cell -> !cell.isEmpty())
+        .map(Cell::of)
+        .orElse(null);
+  }
+
+  /** The cells of those keys that have one, in the keys' order. The reads overlap. */
+  public List<Cell> getAll(List<byte[]> keys) throws IOException {
+    List<Optional<StoredCell>> found =
+        Parallel.map(
+            THREADS,
+            keys,
+            key -> Optional.ofNullable(layers.get(Runs.hash(key), key, 0, key.length)));
+    return found.stream().flatMap(Optional::stream).map(Cell::of).toList();
+  }
+
+  /** The cells that wake at or before {@code upTo}, in the order in which they would. */
+  public List<Cell> due(long upTo) throws IOException {
+    var keys = new TreeSet<Timer>();
+    for (List<Timer> timers : Parallel.map(THREADS, layers.runs(), run -> timers(run, upTo))) {
+      timers.forEach(timer -> keys.add(new Timer(0, timer.hash(), timer.key())));
+    }
+    return getAll(keys.stream().map(Timer::key).toList()).stream()
+        .filter(cell -> cell.wake() <= upTo && cell.wake() != KeyedState.NO_WAKE)
+        .sorted(Comparator.comparingLong(Cell::wake))
+        .toList();
+  }
+
+  private static List<Timer> timers(RunReader run, long upTo) throws IOException {
+    var timers = new ArrayList<Timer>();
+    var cursor = run.timers(Timer.before(Long.MIN_VALUE, 0));
+    while (cursor.head().time() <= upTo && cursor.next() && cursor.head().time() <= upTo) {
+      timers.add(cursor.head());
+    }
+    return timers;
+  }
+
+  /** Every cell, in {@link Runs#ORDER}. A failed read throws {@link UncheckedIOException}. */
+  @Override
+  public Iterator<Cell> iterator() {
+    CellCursor cursor = layers.cells(HashRange.ALL, false);
+    return new Iterator<>() {
+      private boolean pending;
+
+      @Override
+      public boolean hasNext() {
+        try {
+          pending = pending || cursor.next();
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+        return pending;
+      }
+
+      @Override
+      public Cell next() {
+        if (!hasNext()) {
+          throw new NoSuchElementException();
+        }
+        pending = false;
+        return Cell.of(cursor.copy());
+      }
+    };
+  }
+}

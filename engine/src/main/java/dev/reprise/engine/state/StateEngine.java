@@ -1,0 +1,93 @@
+package dev.reprise.engine.state;
+
+import dev.reprise.engine.state.memory.MemoryBudget;
+import dev.reprise.engine.state.run.IndexCache;
+import dev.reprise.store.Store;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** What the keyed tasks of a node share: memory, a disk cache, and background threads. */
+public final class StateEngine implements AutoCloseable {
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+  private static final int READ_THREADS = 64;
+
+  final Store store;
+  final InstantSource clock;
+  final MemoryBudget memory;
+  final IndexCache indexes;
+  final DiskCache disk;
+
+  /** The size at which a flush or compaction starts another object. */
+  final long runBytes;
+
+  // These are platform threads: they compute or read files, and must not hold up tasks' carriers.
+  final ExecutorService flushes = pool("state-flush", Math.max(2, CORES));
+  final ExecutorService reads = pool("state-read", READ_THREADS);
+  final ExecutorService loads = pool("state-load", 4);
+  final ExecutorService compactions = Executors.newCachedThreadPool(threads("state-compact"));
+
+  /** Taken for one object at a time, so that a long compaction can't hold up short ones. */
+  final Semaphore compactionTurns = new Semaphore(Math.max(2, CORES / 2), true);
+
+  /**
+   * Starts no thread and takes no memory until a task needs them.
+   *
+   * @param cacheDir null for no disk cache; a failed read is then not tried again
+   */
+  public StateEngine(Store store, @Nullable Path cacheDir, long memoryBytes, long diskBytes) {
+    this(store, cacheDir, memoryBytes, diskBytes, InstantSource.system());
+  }
+
+  StateEngine(
+      Store store, @Nullable Path cacheDir, long memoryBytes, long diskBytes, InstantSource clock) {
+    this.store = store;
+    this.clock = clock;
+    memory = new MemoryBudget(memoryBytes);
+    long indexBytes = Math.min(memoryBytes / 5 * 2, Runtime.getRuntime().maxMemory() / 3);
+    indexes = new IndexCache(indexBytes, memory.shared()::charge);
+    disk = new DiskCache(store, cacheDir, diskBytes, pool("state-download", 2));
+    long roomy = Math.min(memoryBytes, Runtime.getRuntime().maxMemory()) / 32;
+    runBytes = Math.clamp(roomy, 64 << 10, 32 << 20);
+  }
+
+  private static ExecutorService pool(String name, int threads) {
+    var pool =
+        new ThreadPoolExecutor(
+            threads, threads, 30, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), threads(name));
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
+  }
+
+  private static ThreadFactory threads(String name) {
+    return Thread.ofPlatform().daemon().name(name + "-", 0).factory();
+  }
+
+  /** Returns at once: the runs are read as they are needed, and warmed up in the background. */
+  public KeyedState open(StateSpec spec) {
+    return new TaskState(this, spec);
+  }
+
+  /** The memory that state holds now. */
+  public long memoryBytes() {
+    return memory.used();
+  }
+
+  /** Memory is freed once every task's state is closed too, and its uploads have ended. */
+  @Override
+  public void close() {
+    flushes.shutdown();
+    reads.shutdown();
+    loads.shutdown();
+    compactions.shutdownNow();
+    disk.close();
+    memory.close();
+  }
+}

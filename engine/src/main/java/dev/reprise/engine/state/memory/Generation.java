@@ -1,0 +1,118 @@
+package dev.reprise.engine.state.memory;
+
+import dev.reprise.engine.state.run.CellCursor;
+import dev.reprise.engine.state.run.RadixSort;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/** The frozen changes between two flushes, which any one thread may read in a run's order. */
+public final class Generation {
+  private static final int TOUCH_AHEAD = 32;
+
+  private final List<Page> pages;
+
+  Generation(List<Page> pages) {
+    this.pages = pages;
+  }
+
+  List<Page> pages() {
+    return pages;
+  }
+
+  public CellCursor sorted() {
+    return new Sorted();
+  }
+
+  private final class Sorted extends CellCursor {
+    private final long[] bases = pages.stream().mapToLong(page -> page.address).toArray();
+
+    /** The high half of each entry's hash, over its place in {@link #bases}. */
+    private long[] order = new long[1024];
+
+    private int count;
+    private int next;
+
+    @SuppressWarnings("UnusedVariable") // Keeps loads alive whose purpose is to fill the cache.
+    private long touched;
+
+    Sorted() {
+      for (int i = 0; i < bases.length; i++) {
+        collect(i, pages.get(i).used);
+      }
+      order = RadixSort.sort(order, count, 32);
+      for (int from = 0, to; from < count; from = to) {
+        to = from + 1;
+        while (to < count && (order[to] ^ order[from]) >>> 32 == 0) {
+          to++;
+        }
+        if (to - from > 1) {
+          sortTies(from, to);
+        }
+      }
+    }
+
+    private void collect(int page, int used) {
+      if (order.length - count < used / 32) {
+        long expected = (count + used / 32L) * bases.length / (page + 1);
+        order = Arrays.copyOf(order, (int) Math.min(expected, 8L * (count + used / 32)));
+      }
+      for (int offset = 0; offset < used; ) {
+        long entry = bases[page] + offset;
+        long layout = Entry.layout(entry);
+        if (!Entry.has(layout, Entry.UNWRITTEN)
+            && !(Entry.has(layout, Entry.FRESH) && Entry.isEmpty(entry, layout))) {
+          order[count++] = (Entry.hash(entry) & -1L << 32) | (long) page << 13 | offset >>> 3;
+        }
+        offset += Entry.size(layout);
+      }
+    }
+
+    private long address(long item) {
+      return bases[Page.number((int) item)] + Page.offset((int) item);
+    }
+
+    private void sortTies(int from, int to) {
+      Comparator<Long> byHash =
+          Comparator.comparing(item -> Entry.hash(address(item)), Long::compareUnsigned);
+      Long[] ties = Arrays.stream(order, from, to).boxed().toArray(Long[]::new);
+      Arrays.sort(
+          ties, byHash.thenComparing(item -> Entry.key(address(item)), Arrays::compareUnsigned));
+      for (int i = from; i < to; i++) {
+        order[i] = ties[i - from];
+      }
+    }
+
+    @Override
+    public boolean next() {
+      if (next == count) {
+        return false;
+      }
+      if (next % TOUCH_AHEAD == 0) {
+        touch(Math.min(count, next + TOUCH_AHEAD));
+      }
+      long entry = address(order[next++]);
+      long layout = Entry.layout(entry);
+      hash = Entry.hash(entry);
+      wake = Entry.wake(entry);
+      keyLength = Entry.keyLength(layout);
+      valueLength = Entry.valueLength(layout);
+      int length = length();
+      if (length > bytes.length) {
+        bytes = new byte[length + length / 4];
+      }
+      Native.read(entry + Entry.HEADER_BYTES, bytes, 0, length);
+      return true;
+    }
+
+    private void touch(int to) {
+      long sum = 0;
+      for (int i = next; i < to; i++) {
+        long entry = address(order[i]);
+        int ahead = Math.min(64, PagePool.PAGE_BYTES - 8 - Page.offset((int) order[i]));
+        sum += Native.getLong(entry) + Native.getLong(entry + ahead);
+      }
+      touched = sum;
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package dev.reprise.engine.state.run;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** State as runs hold it: layers, newest first, of which the first to have a key decides. */
+public record Layers(List<Layer> list) {
+  public Layers {
+    list = List.copyOf(list);
+  }
+
+  /** Stacks runs, given newest first, each as low as it can lie above the older ones. */
+  public static Layers of(List<RunReader> runs) {
+    var stack = new ArrayList<TreeMap<Long, RunReader>>();
+    for (RunReader run : runs.reversed()) {
+      if (run.range().isEmpty()) {
+        continue;
+      }
+      int height = stack.size();
+      while (height > 0 && !overlaps(stack.get(height - 1), run.range())) {
+        height--;
+      }
+      if (height == stack.size()) {
+        stack.add(new TreeMap<>(Long::compareUnsigned));
+      }
+      stack.get(height).put(run.range().first(), run);
+    }
+    return new Layers(
+        stack.reversed().stream().map(layer -> new Layer(List.copyOf(layer.values()))).toList());
+  }
+
+  private static boolean overlaps(TreeMap<Long, RunReader> layer, HashRange range) {
+    Map.Entry<Long, RunReader> before = layer.floorEntry(range.last());
+    return before != null && before.getValue().range().overlaps(range);
+  }
+
+  /** Newest first. */
+  public List<RunReader> runs() {
+    return list.stream().flatMap(layer -> layer.runs().stream()).toList();
+  }
+
+  /** A key's cell, or null if it has none. */
+  public @Nullable StoredCell get(long hash, byte[] key, int offset, int length)
+      throws IOException {
+    for (int i = 0; i < list.size(); i++) {
+      StoredCell cell = list.get(i).get(hash, key, offset, length);
+      if (cell != null) {
+        return cell.isEmpty() ? null : cell;
+      }
+    }
+    return null;
+  }
+
+  /** Each key's newest cell. Removals are needed only if older layers lie under these. */
+  public CellCursor cells(HashRange range, boolean withRemovals) {
+    return new MergeCursor(list.stream().map(layer -> layer.cells(range)).toList(), withRemovals);
+  }
+}

@@ -1,0 +1,54 @@
+package dev.reprise.engine.state.run;
+
+import dev.reprise.engine.bytes.LittleEndian;
+import dev.reprise.engine.bytes.Malformed;
+
+/** Reads a partition's index where it lies. See {@link RunFormat}. */
+final class PartitionIndex {
+  private PartitionIndex() {}
+
+  /** Checks an index, so that the other methods can trust it. */
+  static byte[] verify(byte[] index, long offsetInRun, long cellBytes) {
+    RunFormat.verify(index, 0, index.length, offsetInRun);
+    if (index.length < 4 + RunFormat.CHECK_BYTES
+        || blocks(index) < 1
+        || blocks(index) > (index.length - 16) / RunFormat.INDEX_ROW_BYTES
+        || distance(index, 0) != cellBytes) {
+      throw new Malformed("the index at byte " + offsetInRun + " does not fit its partition");
+    }
+    for (int block = 0; block < blocks(index); block++) {
+      if (distance(index, block) <= distance(index, block + 1)) {
+        throw new Malformed("the index at byte " + offsetInRun + " is out of order");
+      }
+    }
+    return index;
+  }
+
+  static int blocks(byte[] index) {
+    return LittleEndian.getInt(index, 0);
+  }
+
+  static boolean mayHold(byte[] index, long hash) {
+    int filter = 4 + blocks(index) * RunFormat.INDEX_ROW_BYTES;
+    int word = RunFormat.filterWord(hash, (index.length - RunFormat.CHECK_BYTES - filter) >> 3);
+    long bits = RunFormat.filterBits(hash);
+    return (LittleEndian.getLong(index, filter + 8 * word) & bits) == bits;
+  }
+
+  /** The last block that starts at or before the hash, or else the first. */
+  static int blockOf(byte[] index, long hash) {
+    int low = 0;
+    for (int span = blocks(index); span > 1; span -= span / 2) {
+      long first = LittleEndian.getLong(index, 4 + (low + span / 2) * RunFormat.INDEX_ROW_BYTES);
+      low += Long.compareUnsigned(first, hash) <= 0 ? span / 2 : 0;
+    }
+    return low;
+  }
+
+  /** How far before the index a block starts, and the one before it ends. */
+  static int distance(byte[] index, int block) {
+    return block == blocks(index)
+        ? 0
+        : LittleEndian.getInt(index, 12 + block * RunFormat.INDEX_ROW_BYTES);
+  }
+}

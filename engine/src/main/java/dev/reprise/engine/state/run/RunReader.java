@@ -1,0 +1,306 @@
+package dev.reprise.engine.state.run;
+
+import dev.reprise.engine.bytes.ByteReader;
+import dev.reprise.engine.record.Keys;
+import dev.reprise.store.manifest.Run;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The part of one run that a snapshot uses, read lazily and by ranges. Thread-safe. */
+public final class RunReader {
+  private static final int MAX_READ_AHEAD_BYTES = 512 * 1024;
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Opened(Directory directory, IndexCache.Slot[] slots) {}
+
+  private final Run run;
+  private final int keyGroups;
+  private final HashRange range;
+  private final RunSource source;
+  private final IndexCache indexes;
+  private volatile @Nullable Opened opened;
+
+  public RunReader(Run run, int keyGroups, RunSource source, IndexCache indexes) {
+    this.run = run;
+    this.keyGroups = keyGroups;
+    this.source = source;
+    this.indexes = indexes;
+    range =
+        HashRange.ofGroups(run.firstKeyGroup(), run.lastKeyGroup(), keyGroups)
+            .intersect(new HashRange(run.firstHash(), run.lastHash()));
+  }
+
+  public Run run() {
+    return run;
+  }
+
+  public HashRange range() {
+    return range;
+  }
+
+  /** Whether the object also holds keys that a rescale gave to another task. */
+  public boolean isShared() {
+    return range.first() != run.firstHash() || range.last() != run.lastHash();
+  }
+
+  /** About how many of the object's bytes are in its range. */
+  public long bytes() {
+    double used = ((range.last() - range.first()) >>> 1) + 1.0;
+    return (long)
+        (run.object().length() * used / (((run.lastHash() - run.firstHash()) >>> 1) + 1.0));
+  }
+
+  /** Reads the directory, unless that has been done. */
+  public void open() throws IOException {
+    var _ = opened();
+  }
+
+  private Opened opened() throws IOException {
+    Opened known = opened;
+    if (known != null) {
+      return known;
+    }
+    synchronized (this) {
+      known = opened;
+      if (known == null) {
+        Directory directory = Directory.read(source, run.object().length(), keyGroups);
+        var slots = new IndexCache.Slot[directory.partitions()];
+        Arrays.setAll(slots, _ -> new IndexCache.Slot());
+        known = new Opened(directory, slots);
+        opened = known;
+      }
+      return known;
+    }
+  }
+
+  /** Gives back the memory of its cached indexes. */
+  public void dropIndexes() {
+    Opened known = opened;
+    if (known != null) {
+      indexes.drop(known.slots);
+    }
+  }
+
+  /** The run's cell for a key, which may mark a removal, or null if it has none. */
+  @Nullable StoredCell get(long hash, byte[] key, int offset, int length) throws IOException {
+    Opened run = opened();
+    int partition = run.directory.partitionOf(hash);
+    if (partition < 0) {
+      return null;
+    }
+    byte[] index = index(run, partition);
+    if (!PartitionIndex.mayHold(index, hash)) {
+      return null;
+    }
+    int block = PartitionIndex.blockOf(index, hash);
+    int distance = PartitionIndex.distance(index, block);
+    long start = run.directory.indexStart(partition) - distance;
+    BlockCursor cells =
+        source.read(
+            start,
+            distance - PartitionIndex.distance(index, block + 1),
+            bytes -> {
+              RunFormat.verify(bytes, 0, bytes.length, start);
+              return new BlockCursor().reset(bytes, 0, bytes.length);
+            });
+    while (cells.next()) {
+      int order = cells.compareTo(hash, key, offset, length);
+      if (order >= 0) {
+        return order == 0 ? cells.copy() : null;
+      }
+    }
+    return null;
+  }
+
+  private byte[] index(Opened run, int partition) throws IOException {
+    IndexCache.Slot slot = run.slots[partition];
+    byte[] index = slot.index;
+    if (index != null) {
+      slot.used = true;
+      return index;
+    }
+    long start = run.directory.indexStart(partition);
+    long cellBytes = start - run.directory.start(partition);
+    int length = (int) (run.directory.end(partition) - start);
+    index = source.read(start, length, bytes -> PartitionIndex.verify(bytes, start, cellBytes));
+    indexes.fill(slot, index);
+    return index;
+  }
+
+  /** The cells in a range, removals included. */
+  CellCursor cells(HashRange wanted) throws IOException {
+    return new Cells(opened(), range.intersect(wanted));
+  }
+
+  private final class Cells extends CellCursor {
+    private final Directory directory;
+    private final HashRange wanted;
+    private final BlockCursor block = new BlockCursor();
+    private final int lastPartition;
+    private int nextPartition;
+    private int readAhead;
+
+    /** The bytes last read, and the start and length of each cell block in them. */
+    private byte[] buffer = new byte[0];
+
+    private List<int[]> blocks = List.of();
+    private int nextBlock;
+
+    Cells(Opened run, HashRange wanted) throws IOException {
+      this.directory = run.directory;
+      this.wanted = wanted;
+      nextPartition = Math.max(0, directory.partitionOf(wanted.first()));
+      lastPartition = wanted.isEmpty() ? -1 : directory.partitionOf(wanted.last());
+      if (nextPartition == lastPartition) {
+        readBlocks(index(run, lastPartition), directory.indexStart(nextPartition++));
+      }
+    }
+
+    /** Reads only the blocks that a narrow range needs. */
+    private void readBlocks(byte[] index, long indexStart) throws IOException {
+      int first = PartitionIndex.blockOf(index, wanted.first());
+      int end = PartitionIndex.blockOf(index, wanted.last()) + 1;
+      int distance = PartitionIndex.distance(index, first);
+      blocks =
+          source.read(
+              indexStart - distance,
+              distance - PartitionIndex.distance(index, end),
+              read -> {
+                buffer = read;
+                return verify(index, first, end, indexStart, indexStart - distance);
+              });
+    }
+
+    private void readPartitions() throws IOException {
+      int first = nextPartition;
+      long start = directory.start(first);
+      do {
+        nextPartition++;
+      } while (nextPartition <= lastPartition && directory.end(nextPartition) - start <= readAhead);
+      int length = (int) (directory.end(nextPartition - 1) - start);
+      readAhead = (int) Math.min(MAX_READ_AHEAD_BYTES, 4L * length);
+      nextBlock = 0;
+      blocks =
+          source.read(
+              start,
+              length,
+              read -> {
+                buffer = read;
+                var found = new ArrayList<int[]>();
+                for (int partition = first; partition < nextPartition; partition++) {
+                  long indexStart = directory.indexStart(partition);
+                  int end = (int) (directory.end(partition) - start);
+                  byte[] index = Arrays.copyOfRange(read, (int) (indexStart - start), end);
+                  PartitionIndex.verify(index, indexStart, indexStart - directory.start(partition));
+                  found.addAll(verify(index, 0, PartitionIndex.blocks(index), indexStart, start));
+                }
+                return found;
+              });
+    }
+
+    private List<int[]> verify(byte[] index, int first, int end, long indexStart, long readStart) {
+      var found = new ArrayList<int[]>();
+      for (int i = first; i < end; i++) {
+        long start = indexStart - PartitionIndex.distance(index, i);
+        int length = PartitionIndex.distance(index, i) - PartitionIndex.distance(index, i + 1);
+        RunFormat.verify(buffer, (int) (start - readStart), length, start);
+        found.add(new int[] {(int) (start - readStart), length});
+      }
+      return found;
+    }
+
+    @Override
+    public boolean next() throws IOException {
+      while (true) {
+        if (block.next()) {
+          if (wanted.contains(block.hash)) {
+            pointAt(block);
+            return true;
+          }
+        } else if (nextBlock < blocks.size()) {
+          int[] place = blocks.get(nextBlock++);
+          block.reset(buffer, place[0], place[1]);
+        } else if (nextPartition <= lastPartition) {
+          readPartitions();
+        } else {
+          return false;
+        }
+      }
+    }
+  }
+
+  /** The timers from {@code from} on. Nothing is read until the cursor first moves. */
+  public TimerCursor timers(Timer from) {
+    return new TimerCursor(from.time() < run.wakesFrom() ? Timer.before(run.wakesFrom(), 0) : from);
+  }
+
+  /** A run's timers in order. A move that throws can be tried again. */
+  public final class TimerCursor {
+    private final ByteReader in = new ByteReader();
+    private Timer head;
+    private boolean started;
+    private int nextBlock = -1;
+    private long time;
+
+    private TimerCursor(Timer from) {
+      head = from;
+    }
+
+    public RunReader run() {
+      return RunReader.this;
+    }
+
+    /** The current timer; before the first move, a lower bound. */
+    public Timer head() {
+      return head;
+    }
+
+    public boolean isStarted() {
+      return started;
+    }
+
+    /** Moves to the next timer, if there is one. */
+    public boolean next() throws IOException {
+      while (in.remaining() > 0 || readBlock()) {
+        time += in.readVarint();
+        int from = in.skip(in.readVarint());
+        if (time >= head.time()) {
+          long hash = Keys.hash(in.array(), from, in.position() - from);
+          var timer = new Timer(time, hash, Arrays.copyOfRange(in.array(), from, in.position()));
+          if (range.contains(hash) && (started || timer.compareTo(head) >= 0)) {
+            head = timer;
+            started = true;
+            return true;
+          }
+        }
+      }
+      return false;
+    }
+
+    private boolean readBlock() throws IOException {
+      Directory directory = opened().directory;
+      if (nextBlock < 0) {
+        nextBlock = directory.timerBlockOf(head);
+      }
+      if (nextBlock == directory.timerBlocks()) {
+        return false;
+      }
+      long start = directory.timerStart(nextBlock);
+      byte[] block =
+          source.read(
+              start,
+              (int) (directory.timerStart(nextBlock + 1) - start),
+              bytes -> {
+                RunFormat.verify(bytes, 0, bytes.length, start);
+                return bytes;
+              });
+      in.reset(block, 0, block.length - RunFormat.CHECK_BYTES);
+      time = 0;
+      nextBlock++;
+      return true;
+    }
+  }
+}
