@@ -9,6 +9,7 @@ import dev.reprise.store.StoredObject;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.file.NoSuchFileException;
@@ -19,8 +20,10 @@ import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
@@ -30,6 +33,7 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3Configuration;
 import software.amazon.awssdk.services.s3.model.ChecksumMode;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
@@ -40,12 +44,17 @@ import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 
 /** A store under a prefix of an S3 bucket. The server checks every write against its CRC32C. */
 final class S3Store implements Store {
   /** How long the server may stay silent before a try fails. */
   static final Duration PATIENCE = Duration.ofSeconds(20);
 
+  /** A smaller body is not worth a connection of its own. */
+  static final int ZERO_COPY_BYTES = 256 << 10;
+
+  private static final Duration SIGNATURE_LIFE = Duration.ofMinutes(15);
   private static final int CREATE_TRIES = 10;
   private static final int CONFLICT = 409;
   private static final int PRECONDITION_FAILED = 412;
@@ -59,6 +68,8 @@ final class S3Store implements Store {
   private final S3Url url;
   private final Duration patience;
   private final S3Client client;
+  private volatile @Nullable S3Presigner zeroCopySigner;
+  private boolean probed;
 
   S3Store(S3Url url, Duration patience) {
     this.url = url;
@@ -75,10 +86,8 @@ final class S3Store implements Store {
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
     if (url.endpoint() != null) {
-      String region = SdkSystemSetting.AWS_REGION.getStringValue().orElse("us-east-1");
-      builder.endpointOverride(url.endpoint()).forcePathStyle(true).region(Region.of(region));
-    }
-    if (url.region() != null) {
+      builder.endpointOverride(url.endpoint()).forcePathStyle(true).region(endpointRegion());
+    } else if (url.region() != null) {
       builder.region(Region.of(url.region()));
     }
     try {
@@ -97,16 +106,37 @@ final class S3Store implements Store {
 
   @Override
   public void put(String name, ByteBuffer... content) throws IOException {
-    call(name, () -> client.putObject(putRequest(name, content).build(), body(content)));
+    put(Checked.describe(name, content), content);
+  }
+
+  @Override
+  public void put(StoredObject object, ByteBuffer... content) throws IOException {
+    try {
+      // Native calls would hold a virtual thread's carrier.
+      boolean worthIt = object.length() >= ZERO_COPY_BYTES && !Thread.currentThread().isVirtual();
+      S3Presigner signer = worthIt ? zeroCopySigner() : null;
+      if (signer != null) {
+        PutObjectRequest request = putRequest(object).contentLength(object.length()).build();
+        ZeroCopyPut.send(
+            signer.presignPutObject(
+                r -> r.putObjectRequest(request).signatureDuration(SIGNATURE_LIFE)),
+            patience,
+            content);
+      } else {
+        send(putRequest(object), content);
+      }
+    } catch (SdkException e) {
+      throw failure(object.name(), e);
+    }
   }
 
   @Override
   public boolean create(String name, byte[] content) throws IOException {
     var bytes = ByteBuffer.wrap(content);
-    PutObjectRequest request = putRequest(name, bytes).ifNoneMatch("*").build();
+    var request = putRequest(Checked.describe(name, bytes)).ifNoneMatch("*");
     for (int tries = 1; ; tries++) {
       try {
-        client.putObject(request, body(bytes));
+        send(request, bytes);
         return true;
       } catch (SdkException e) {
         if (status(e) == PRECONDITION_FAILED) {
@@ -209,6 +239,9 @@ final class S3Store implements Store {
 
   @Override
   public void close() {
+    if (zeroCopySigner != null) {
+      zeroCopySigner.close();
+    }
     client.close();
   }
 
@@ -231,14 +264,61 @@ final class S3Store implements Store {
     return url.prefix() + Names.check(name);
   }
 
-  private PutObjectRequest.Builder putRequest(String name, ByteBuffer... content) {
-    // A socket's timeout doesn't cover writes, so each try gets time for 100 bytes a millisecond.
-    Duration limit = patience.plusMillis(Checked.length(content) / 100);
+  private Region endpointRegion() {
+    String usual = SdkSystemSetting.AWS_REGION.getStringValue().orElse("us-east-1");
+    return Region.of(Objects.requireNonNullElse(url.region(), usual));
+  }
+
+  /** What signs requests for {@link ZeroCopyPut}, or null where that can't be used. */
+  private @Nullable S3Presigner zeroCopySigner() {
+    URI endpoint = url.endpoint();
+    if (endpoint == null || !"http".equals(endpoint.getScheme()) || !ZeroCopyPut.AVAILABLE) {
+      return null;
+    }
+    synchronized (this) {
+      if (!probed && refusesAWrongChecksum()) {
+        zeroCopySigner =
+            S3Presigner.builder()
+                .endpointOverride(endpoint)
+                .region(endpointRegion())
+                .serviceConfiguration(
+                    S3Configuration.builder().pathStyleAccessEnabled(true).build())
+                .build();
+      }
+      probed = true;
+      return zeroCopySigner;
+    }
+  }
+
+  private boolean refusesAWrongChecksum() {
+    var wrong = new StoredObject(".reprise-probe-" + UUID.randomUUID(), 1, 0);
+    try {
+      send(putRequest(wrong), ByteBuffer.allocate(1));
+    } catch (S3Exception e) {
+      if (errorCode(e).contains("BadDigest") || errorCode(e).contains("Checksum")) {
+        return true;
+      }
+      throw e;
+    }
+    client.deleteObject(request -> request.bucket(url.bucket()).key(key(wrong.name())));
+    return false;
+  }
+
+  private PutObjectRequest.Builder putRequest(StoredObject object) {
     return PutObjectRequest.builder()
         .bucket(url.bucket())
-        .key(key(name))
-        .checksumCRC32C(base64(Checked.crc32c(content)))
-        .overrideConfiguration(call -> call.apiCallAttemptTimeout(limit));
+        .key(key(object.name()))
+        .checksumCRC32C(base64(object.crc32c()));
+  }
+
+  private void send(PutObjectRequest.Builder request, ByteBuffer... content) {
+    long length = Checked.length(content);
+    // A socket's timeout doesn't cover writes, so each try gets time for 100 bytes a millisecond.
+    Duration limit = patience.plusMillis(length / 100);
+    client.putObject(
+        request.overrideConfiguration(call -> call.apiCallAttemptTimeout(limit)).build(),
+        RequestBody.fromContentProvider(
+            () -> new BufferStream(content), length, "application/octet-stream"));
   }
 
   private GetObjectRequest.Builder getRequest(String name) {
@@ -276,11 +356,6 @@ final class S3Store implements Store {
     return into.position();
   }
 
-  private static RequestBody body(ByteBuffer... content) {
-    return RequestBody.fromContentProvider(
-        () -> new BufferStream(content), Checked.length(content), "application/octet-stream");
-  }
-
   private static String base64(int crc32c) {
     byte[] bytes = new byte[Integer.BYTES];
     ByteBuffer.wrap(bytes).putInt(crc32c);
@@ -296,8 +371,12 @@ final class S3Store implements Store {
   }
 
   /** S3 itself never fills up. Other servers report a full disk or a spent quota. */
-  private static boolean meansFull(int status, String error) {
-    return status == INSUFFICIENT_STORAGE || error.contains("QuotaExceeded");
+  private static boolean meansFull(S3Exception e) {
+    return e.statusCode() == INSUFFICIENT_STORAGE || errorCode(e).contains("QuotaExceeded");
+  }
+
+  private static String errorCode(S3Exception e) {
+    return e.awsErrorDetails() == null ? "" : String.valueOf(e.awsErrorDetails().errorCode());
   }
 
   private static int status(SdkException e) {
@@ -309,8 +388,7 @@ final class S3Store implements Store {
       case NoSuchKeyException _ -> new NoSuchFileException(name + " in " + url);
       case NoSuchBucketException _ ->
           new IOException("the bucket of " + url + " does not exist; create it first", e);
-      case S3Exception reply
-          when meansFull(reply.statusCode(), String.valueOf(reply.awsErrorDetails())) ->
+      case S3Exception reply when meansFull(reply) ->
           new StoreFull(url(), String.valueOf(e.getMessage()));
       default -> new IOException("'" + name + "' in " + url + ": " + e.getMessage(), e);
     };

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
+import dev.reprise.store.StoredObject;
 import dev.reprise.store.Stores;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -19,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -122,6 +125,47 @@ class S3FaultsTest {
     replies(error(507, "XMinioStorageFull"), error(400, "XMinioAdminBucketQuotaExceeded"));
     assertThatThrownBy(() -> store.create("entry", MINE)).isInstanceOf(StoreFull.class);
     assertThatThrownBy(() -> store.create("entry", MINE)).isInstanceOf(StoreFull.class);
+  }
+
+  @Test
+  void aLargeWriteReportsEachFailure() throws IOException {
+    var content = ByteBuffer.allocateDirect(32 << 20);
+    StoredObject object = Checked.describe("object", content);
+    HttpHandler refuseAtOnce =
+        exchange -> {
+          exchange.sendResponseHeaders(507, -1);
+          exchange.close();
+        };
+    replies(error(400, "BadDigest"), refuseAtOnce, HANG_UP, error(403, "AccessDenied"));
+    assertThatThrownBy(() -> store.put(object, content)).isInstanceOf(StoreFull.class);
+    assertThatThrownBy(() -> store.put(object, content)).hasMessageContaining("hung up");
+    assertThatThrownBy(() -> store.put(object, content)).hasMessageContaining("AccessDenied");
+    replies(reply(200, ""));
+    store.put(object, content);
+    server.stop(0);
+    assertThatThrownBy(() -> store.put(object, content)).hasMessageContaining("refused");
+  }
+
+  @Test
+  void aLargeWriteToAServerThatStopsReadingTimesOut() {
+    replies(error(400, "BadDigest"), SILENCE);
+    try (Store impatient = open(Duration.ofSeconds(1))) {
+      assertThatThrownBy(() -> impatient.put("object", ByteBuffer.allocateDirect(32 << 20)))
+          .hasMessageContaining("timed out");
+    }
+  }
+
+  @Test
+  void buffersAreLentOnlyToAServerThatChecksThem() throws IOException {
+    var presigned = new AtomicBoolean(true);
+    HttpHandler note =
+        exchange -> {
+          presigned.set(exchange.getRequestURI().getQuery() != null);
+          reply(200, "").handle(exchange);
+        };
+    replies(reply(200, ""), reply(204, ""), note);
+    store.put("object", ByteBuffer.allocateDirect(S3Store.ZERO_COPY_BYTES));
+    assertThat(presigned).isFalse();
   }
 
   @Test

@@ -74,6 +74,19 @@ class StoreContractTest {
     Store open() {
       return Stores.open(minio.url("a prefix/" + UUID.randomUUID()));
     }
+
+    @Test
+    void theServerRefusesContentThatIsNotWhatWasSigned() throws IOException {
+      for (int length : new int[] {1, S3Store.ZERO_COPY_BYTES}) {
+        var content = ByteBuffer.allocateDirect(length);
+        StoredObject object = Checked.describe("a b/%41?é+", content);
+        store.put(object, content);
+        content.put(0, (byte) 1);
+        assertThatThrownBy(() -> store.put(object, content)).hasMessageContaining("400");
+        assertThat(Checked.read(store, object)).hasSize(length);
+        assertThat(store.list("", "")).hasSize(1);
+      }
+    }
   }
 
   abstract static class Contract {

@@ -23,6 +23,11 @@ public interface Store extends AutoCloseable {
   /** Writes the object, replacing any other of that name. */
   void put(String name, ByteBuffer... content) throws IOException;
 
+  /** As above, sparing the store a pass over content whose checksum the caller knows. */
+  default void put(StoredObject object, ByteBuffer... content) throws IOException {
+    put(object.name(), content);
+  }
+
   /**
    * Writes the object unless the name is taken.
    *

@@ -228,7 +228,7 @@ public final class UploadQueue implements AutoCloseable {
     while (!upload.withdrawn.await(pauseNanos, NANOSECONDS)) {
       long start = System.nanoTime();
       try {
-        store.put(upload.name, upload.content);
+        store.put(object, upload.content);
         landed(upload, start);
         upload.complete(object);
         return;

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(30)
 class UploadQueueTest {
   /** A write that has reached the store, and waits there for the test to decide its fate. */
-  private record Write(String name, CompletableFuture<Optional<Exception>> fate) {
+  private record Write(CompletableFuture<Optional<Exception>> fate) {
     void land() {
       fate.complete(Optional.empty());
     }
@@ -131,8 +131,8 @@ class UploadQueueTest {
         Proxy.newProxyInstance(
             Store.class.getClassLoader(),
             new Class<?>[] {Store.class},
-            (_, _, arguments) -> {
-              var write = new Write((String) arguments[0], new CompletableFuture<>());
+            (_, _, _) -> {
+              var write = new Write(new CompletableFuture<>());
               writes.add(write);
               Optional<Exception> failure = write.fate().join();
               if (failure.isPresent()) {
