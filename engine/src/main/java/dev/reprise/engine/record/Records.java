@@ -12,6 +12,9 @@ import dev.reprise.engine.bytes.ByteWriter;
  * </pre>
  */
 public final class Records {
+  /** The limit on an encoded record, and on a line of input. */
+  public static final int MAX_BYTES = 16 << 20;
+
   private final ByteReader in = new ByteReader();
   private int start;
   private int keyOffset;

@@ -1,0 +1,63 @@
+package dev.reprise.engine.graph;
+
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.store.manifest.Plan;
+import java.util.List;
+import java.util.Map;
+
+/** What one call of a pipeline's {@code define} built: its stages, with their functions. */
+public final class Dataflow {
+  /** The number of key groups, which is also the highest parallelism. */
+  public static final int KEY_GROUPS = 1024;
+
+  private final Class<?> definedBy;
+  private final List<Stage> stages;
+
+  private Dataflow(Class<?> definedBy, List<Stage> stages) {
+    this.definedBy = definedBy;
+    this.stages = stages;
+  }
+
+  public static Dataflow of(PipelineDefinition definition, Map<String, String> parameters) {
+    var builder = new DataflowBuilder(parameters);
+    definition.define(builder);
+    return new Dataflow(definition.getClass(), builder.finish());
+  }
+
+  public Class<?> definedBy() {
+    return definedBy;
+  }
+
+  /** Each stage comes after the one that feeds it. */
+  public List<Stage> stages() {
+    return stages;
+  }
+
+  public Stage stage(String name) {
+    return stages.stream()
+        .filter(stage -> stage.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "this code has no operator called '%s', only %s"
+                        .formatted(name, stages.stream().map(Stage::name).toList())));
+  }
+
+  /**
+   * Describes the dataflow without its classes.
+   *
+   * @param partitions each source's files
+   */
+  public Plan plan(int parallelism, Map<String, List<Plan.Partition>> partitions) {
+    if (parallelism < 1 || parallelism > KEY_GROUPS) {
+      throw new IllegalArgumentException(
+          "parallelism must be from 1 to " + KEY_GROUPS + ", not " + parallelism);
+    }
+    return new Plan(
+        KEY_GROUPS,
+        stages.stream()
+            .map(s -> s.describe(parallelism, partitions.getOrDefault(s.name(), List.of())))
+            .toList());
+  }
+}

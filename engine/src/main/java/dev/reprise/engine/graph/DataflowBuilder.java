@@ -1,0 +1,98 @@
+package dev.reprise.engine.graph;
+
+import dev.reprise.api.Flow;
+import dev.reprise.api.Input;
+import dev.reprise.api.Pipeline;
+import dev.reprise.engine.graph.Logic.EventTime;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link Pipeline} that a definition is given. */
+final class DataflowBuilder implements Pipeline {
+  /** Names go into object names, output ids and command lines. */
+  private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_-]{0,47}");
+
+  private final Map<String, String> parameters;
+  private final List<Stage> stages = new ArrayList<>();
+  private final Set<String> sourcesWithoutTime = new LinkedHashSet<>();
+
+  DataflowBuilder(Map<String, String> parameters) {
+    this.parameters = parameters;
+  }
+
+  @Override
+  public <T> Input<T> read(String name, Class<T> type) {
+    sourcesWithoutTime.add(name);
+    return new Input<>() {
+      @Override
+      public Flow<T> eventTime(ToLongFunction<? super T> timeMillis, Duration lag) {
+        if (lag.isNegative() || lag.toMillis() > Logic.MAX_TIME) {
+          throw new IllegalArgumentException(name + " can't have a watermark lag of " + lag);
+        }
+        return source(new EventTime<>(timeMillis, lag.toMillis()));
+      }
+
+      @Override
+      public Flow<T> untimed() {
+        return source(null);
+      }
+
+      private Flow<T> source(@Nullable EventTime<T> eventTime) {
+        sourcesWithoutTime.remove(name);
+        return add(name, new Logic.Source<>(type, eventTime), type);
+      }
+    };
+  }
+
+  @Override
+  public String parameter(String key) {
+    String value = parameters.get(key);
+    if (value == null) {
+      throw new IllegalArgumentException(
+          "the pipeline needs the parameter '%s': add --set %s=VALUE".formatted(key, key));
+    }
+    return value;
+  }
+
+  @Override
+  public String parameter(String key, String fallback) {
+    return parameters.getOrDefault(key, fallback);
+  }
+
+  /** Adds a stage, and returns its results. */
+  <R> Branch<R> add(String name, Logic logic, Class<R> resultType) {
+    checkName(name);
+    if (stages.stream().anyMatch(stage -> stage.name().equalsIgnoreCase(name))) {
+      throw new IllegalArgumentException("two operators are called '" + name + "'");
+    }
+    var stage = new Stage(name, logic);
+    stages.add(stage);
+    return new Branch<>(this, stage, resultType, stage.steps());
+  }
+
+  List<Stage> finish() {
+    if (!sourcesWithoutTime.isEmpty()) {
+      throw new IllegalArgumentException(
+          "call eventTime or untimed on the input of " + sourcesWithoutTime);
+    }
+    if (stages.isEmpty()) {
+      throw new IllegalArgumentException("the pipeline reads no input");
+    }
+    return List.copyOf(stages);
+  }
+
+  static void checkName(String name) {
+    if (!NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          "'%s' can't be a name: use a letter, then up to 47 letters, digits, '-' or '_'"
+              .formatted(name));
+    }
+  }
+}

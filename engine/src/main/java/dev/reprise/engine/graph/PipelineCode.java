@@ -1,0 +1,72 @@
+package dev.reprise.engine.graph;
+
+import dev.reprise.api.PipelineDefinition;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ServiceConfigurationError;
+import java.util.ServiceLoader;
+import java.util.function.Supplier;
+
+/**
+ * A pipeline's jar, in a class loader that sees the JDK and the API but none of Reprise's other
+ * libraries. Each {@link #get} makes a new instance of its definition.
+ */
+public final class PipelineCode implements Supplier<PipelineDefinition>, AutoCloseable {
+  private final URLClassLoader loader;
+  private final Supplier<PipelineDefinition> definition;
+
+  private PipelineCode(URLClassLoader loader, Supplier<PipelineDefinition> definition) {
+    this.loader = loader;
+    this.definition = definition;
+  }
+
+  public static PipelineCode load(Path jar) throws IOException {
+    if (!Files.exists(jar)) {
+      throw new NoSuchFileException(jar.toString());
+    }
+    var loader = new URLClassLoader("pipeline", new URL[] {jar.toUri().toURL()}, new ApiOnly());
+    try {
+      var found = ServiceLoader.load(PipelineDefinition.class, loader).stream().toList();
+      if (found.size() != 1) {
+        throw new IllegalArgumentException(
+            "%s must be a jar that names one class in META-INF/services/%s, but it names %d"
+                .formatted(jar, PipelineDefinition.class.getName(), found.size()));
+      }
+      return new PipelineCode(loader, found.getFirst());
+    } catch (IllegalArgumentException e) {
+      loader.close();
+      throw e;
+    } catch (ServiceConfigurationError | LinkageError e) {
+      loader.close();
+      throw new IllegalArgumentException("can't load the pipeline in " + jar + ": " + e, e);
+    }
+  }
+
+  @Override
+  public PipelineDefinition get() {
+    return definition.get();
+  }
+
+  @Override
+  public void close() throws IOException {
+    loader.close();
+  }
+
+  private static final class ApiOnly extends ClassLoader {
+    ApiOnly() {
+      super("api", ClassLoader.getPlatformClassLoader());
+    }
+
+    @Override
+    protected Class<?> findClass(String name) throws ClassNotFoundException {
+      if (name.startsWith("dev.reprise.api.") || name.startsWith("org.jspecify.annotations.")) {
+        return PipelineDefinition.class.getClassLoader().loadClass(name);
+      }
+      throw new ClassNotFoundException(name);
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.reprise.engine.graph;
+
+import dev.reprise.engine.codec.Codecs;
+import dev.reprise.store.manifest.Plan;
+import java.util.ArrayList;
+import java.util.List;
+
+/** An operator as the pipeline's code defined it: its logic, and the steps fused behind it. */
+public final class Stage {
+  private final String name;
+  private final Logic logic;
+  private final List<Step> steps = new ArrayList<>();
+  private final List<Plan.Port> ports = new ArrayList<>();
+
+  Stage(String name, Logic logic) {
+    this.name = name;
+    this.logic = logic;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public Logic logic() {
+    return logic;
+  }
+
+  /** The steps that take each of the logic's results, in order. */
+  public List<Step> steps() {
+    return steps;
+  }
+
+  /** Adds a port, and returns its number. */
+  int addPort(boolean sink, String target) {
+    DataflowBuilder.checkName(target);
+    ports.add(new Plan.Port(sink, target));
+    return ports.size() - 1;
+  }
+
+  Plan.Operator describe(int parallelism, List<Plan.Partition> partitions) {
+    Logic.Keyed keyed = logic instanceof Logic.Keyed it ? it : null;
+    return new Plan.Operator(
+        name,
+        switch (logic) {
+          case Logic.Source<?> _ -> Plan.Kind.SOURCE;
+          case Logic.Process<?, ?, ?, ?> _ -> Plan.Kind.PROCESS;
+          case Logic.Windowed<?, ?, ?> _ -> Plan.Kind.WINDOW;
+        },
+        parallelism,
+        Codecs.of(logic.inputType()).schema().toString(),
+        keyed == null ? null : Codecs.of(keyed.keyType()).schema().toString(),
+        keyed == null ? null : keyed.stateSchema().toString(),
+        List.copyOf(ports),
+        partitions);
+  }
+}

@@ -1,0 +1,105 @@
+package dev.reprise.engine.log;
+
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.store.Json;
+
+/**
+ * Writes log entries. An entry's payload goes to the sink as it is, with no copy here.
+ *
+ * <pre>
+ * entry   = kind: u8 | fields' length: varint | payload's length: varint | fields | payload
+ *
+ * kind      fields                                              payload
+ * Header    format version                                      JSON
+ * Lines     partition, offset, first line, last                 lines
+ * Input     channel, channel's watermark: i64, watermark: i64   records
+ * Timers    time: i64, key (the rest)                           fired timers
+ * Effects   watermark: i64                                      trace
+ * Aligned   channel
+ * Output    route                                               records
+ * Trailer   events, outputs, state digest: i64
+ * </pre>
+ *
+ * Other fields are varints. Checksums are on the blocks or the bundle that hold the log.
+ */
+public final class LogEncoder {
+  @FunctionalInterface
+  public interface Sink {
+    void write(byte[] bytes, int offset, int length);
+  }
+
+  static final int VERSION = 1;
+  static final int HEADER = 1;
+  static final int LINES = 2;
+  static final int INPUT = 3;
+  static final int TIMERS = 4;
+  static final int EFFECTS = 5;
+  static final int ALIGNED = 6;
+  static final int OUTPUT = 7;
+  static final int TRAILER = 8;
+
+  private final ByteWriter fields = new ByteWriter();
+  private final ByteWriter head = new ByteWriter();
+  private final Sink sink;
+
+  public LogEncoder(Sink sink) {
+    this.sink = sink;
+  }
+
+  public void append(LogEntry entry) {
+    fields.clear();
+    switch (entry) {
+      case LogEntry.Effects effects -> {
+        fields.writeFixedLong(effects.watermark());
+        write(EFFECTS, effects.trace());
+      }
+      case LogEntry.Input input -> {
+        fields.writeVarint(input.channel());
+        fields.writeFixedLong(input.channelWatermark());
+        fields.writeFixedLong(input.watermark());
+        write(INPUT, input.records());
+      }
+      case LogEntry.Lines lines -> {
+        fields.writeVarint(lines.partition());
+        fields.writeVarint(lines.offset());
+        fields.writeVarint(lines.firstLine());
+        fields.writeVarint(lines.last() ? 1 : 0);
+        write(LINES, lines.lines());
+      }
+      case LogEntry.Timers timers -> {
+        fields.writeFixedLong(timers.time());
+        fields.write(timers.key().array(), timers.key().from(), timers.key().length());
+        write(TIMERS, timers.fired());
+      }
+      case LogEntry.Aligned aligned -> {
+        fields.writeVarint(aligned.channel());
+        write(ALIGNED, Bytes.EMPTY);
+      }
+      case LogEntry.Output output -> {
+        fields.writeVarint(output.route());
+        write(OUTPUT, output.records());
+      }
+      case LogEntry.Header header -> {
+        fields.writeVarint(VERSION);
+        write(HEADER, Bytes.of(Json.bytes(header.header())));
+      }
+      case LogEntry.Trailer trailer -> {
+        fields.writeVarint(trailer.events());
+        fields.writeVarint(trailer.outputs());
+        fields.writeFixedLong(trailer.stateDigest());
+        write(TRAILER, Bytes.EMPTY);
+      }
+    }
+  }
+
+  private void write(int kind, Bytes payload) {
+    head.clear();
+    head.writeByte(kind);
+    head.writeVarint(fields.size());
+    head.writeVarint(payload.length());
+    head.write(fields.array(), 0, fields.size());
+    sink.write(head.array(), 0, head.size());
+    sink.write(payload.array(), payload.from(), payload.length());
+  }
+}

@@ -1,0 +1,67 @@
+package dev.reprise.engine.task;
+
+import dev.reprise.api.Emitter;
+import dev.reprise.engine.codec.Codecs;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.Stage;
+import dev.reprise.engine.graph.Step;
+import dev.reprise.engine.json.JsonLines;
+import dev.reprise.engine.log.LogHeader;
+import dev.reprise.store.manifest.Plan;
+import java.util.List;
+import java.util.Map;
+
+/** Turns a stage's tree of steps into emitters that end in one task's outbox. */
+final class Chain {
+  final Stage stage;
+  final Outbox outbox;
+  final Specialized specialized;
+  private final int keyGroups;
+
+  Chain(Dataflow dataflow, Plan recorded, LogHeader start) {
+    Plan plan = dataflow.plan(recorded.operator(start.operator()).parallelism(), Map.of());
+    this.stage = dataflow.stage(start.operator());
+    this.outbox = new Outbox(plan.routes(plan.tasks(stage.name()).get(start.task())));
+    this.specialized = new Specialized(dataflow.definedBy(), stage.name());
+    this.keyGroups = recorded.keyGroups();
+  }
+
+  /** An emitter that passes each record to all of the steps, in order. */
+  Emitter<Object> link(List<Step> steps) {
+    if (steps.isEmpty()) {
+      return record -> {};
+    }
+    Emitter<Object> first = link(steps.getFirst());
+    return steps.size() == 1
+        ? first
+        : specialized.create(ForkStep.class, first, link(steps.subList(1, steps.size())));
+  }
+
+  private Emitter<Object> link(Step step) {
+    return switch (step) {
+      case Step.Mapped<?, ?> map ->
+          specialized.create(MapStep.class, map.function(), link(map.next()));
+      case Step.Filtered<?> filter ->
+          specialized.create(FilterStep.class, filter.keep(), link(filter.next()));
+      case Step.FlatMapped<?, ?> flatMap ->
+          specialized.create(FlatMapStep.class, flatMap.function(), link(flatMap.next()));
+      case Step.ToEdge<?, ?> edge ->
+          specialized.create(
+              EdgeWriter.class,
+              edge.key(),
+              Codecs.of(edge.keyType()),
+              Codecs.of(edge.type()),
+              outbox,
+              firstRoute(edge.port()),
+              firstRoute(edge.port() + 1) - firstRoute(edge.port()),
+              keyGroups);
+      case Step.ToSink<?> sink ->
+          specialized.create(
+              SinkWriter.class, JsonLines.writer(sink.type()), outbox, firstRoute(sink.port()));
+    };
+  }
+
+  private int firstRoute(int port) {
+    return (int) outbox.routes().stream().filter(route -> route.port() < port).count();
+  }
+}

@@ -1,0 +1,67 @@
+package dev.reprise.engine.task;
+
+import dev.reprise.api.Emitter;
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.codec.Codec;
+import dev.reprise.engine.record.Keys;
+import dev.reprise.engine.record.Records;
+import java.util.Objects;
+import java.util.function.Function;
+
+/** Encodes each record onto the route of the task that owns its key. */
+final class EdgeWriter<K, T> implements Emitter<T> {
+  private final Function<T, K> keyOf;
+  private final Codec<K> keyCodec;
+  private final Codec<T> codec;
+  private final Outbox outbox;
+  private final int[] routeOfGroup;
+  private final ByteWriter key = new ByteWriter();
+
+  EdgeWriter(
+      Function<T, K> keyOf,
+      Codec<K> keyCodec,
+      Codec<T> codec,
+      Outbox outbox,
+      int firstRoute,
+      int consumers,
+      int keyGroups) {
+    this.keyOf = keyOf;
+    this.keyCodec = keyCodec;
+    this.codec = codec;
+    this.outbox = outbox;
+    this.routeOfGroup = new int[keyGroups];
+    for (int group = 0; group < keyGroups; group++) {
+      routeOfGroup[group] = firstRoute + Keys.owner(group, keyGroups, consumers);
+    }
+  }
+
+  @Override
+  public void emit(T record) {
+    key.clear();
+    keyCodec.write(Objects.requireNonNull(keyOf.apply(record), "keyBy gave a null key"), key);
+    if (key.size() > Keys.MAX_BYTES) {
+      throw tooLarge("key", key.size(), Keys.MAX_BYTES);
+    }
+    long hash = Keys.hash(key.array(), 0, key.size());
+    int route = routeOfGroup[Keys.group(hash, routeOfGroup.length)];
+    ByteWriter out = outbox.buffer(route);
+    int start = out.size();
+    try {
+      int value = Records.begin(out, key.array(), 0, key.size(), outbox.time());
+      codec.write(record, out);
+      if (out.size() - value > Records.MAX_BYTES) {
+        throw tooLarge("record", out.size() - value, Records.MAX_BYTES);
+      }
+      Records.finish(out, value);
+    } catch (RuntimeException | Error e) {
+      out.size(start); // The caller may catch this and carry on.
+      throw e;
+    }
+    outbox.wrote(route);
+  }
+
+  private static IllegalArgumentException tooLarge(String what, int bytes, int limit) {
+    return new IllegalArgumentException(
+        "a " + what + " takes " + bytes + " bytes, and the limit is " + limit);
+  }
+}

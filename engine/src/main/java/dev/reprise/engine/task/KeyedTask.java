@@ -1,0 +1,225 @@
+package dev.reprise.engine.task;
+
+import static dev.reprise.engine.state.KeyedState.NO_WAKE;
+
+import dev.reprise.engine.bytes.ByteReader;
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.Malformed;
+import dev.reprise.engine.codec.Codec;
+import dev.reprise.engine.codec.Codecs;
+import dev.reprise.engine.codec.SchemaJson;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.Logic;
+import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.log.LogHeader;
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.record.Keys;
+import dev.reprise.engine.record.Records;
+import dev.reprise.engine.state.KeyedState;
+import dev.reprise.store.manifest.Plan;
+import org.apache.avro.Schema;
+
+/** Runs a keyed operator's records and timers against its state. */
+public final class KeyedTask implements Task {
+  /** How many records' keys the state is told of ahead. */
+  private static final int AHEAD = 256;
+
+  private final KeyedState state;
+  private final Slot slot;
+  private final Outbox outbox;
+  private final KeyedLogic logic;
+  private final Schema inputSchema;
+  private final Schema keySchema;
+  private long emittedWatermark;
+  private boolean timersDue = true;
+
+  private final Records records = new Records();
+  private final ByteReader value = new ByteReader();
+  private final int[] keyOffsets = new int[AHEAD];
+  private final int[] keyLengths = new int[AHEAD];
+  private final long[] hashes = new long[AHEAD];
+  private final long[] times = new long[AHEAD];
+  private final int[] valueOffsets = new int[AHEAD];
+  private final int[] ends = new int[AHEAD];
+
+  private final ByteWriter dueKey = new ByteWriter();
+  private final ByteWriter fired = new ByteWriter();
+  private final TimerCursor cursor = new TimerCursor();
+
+  /**
+   * Starts a task whose input has the schema in {@code plan}, and whose state has the code's.
+   *
+   * @param state stays the caller's to snapshot and close
+   */
+  public KeyedTask(Dataflow dataflow, Plan plan, LogHeader start, KeyedState state) {
+    var chain = new Chain(dataflow, plan, start);
+    if (!(chain.stage.logic() instanceof Logic.Keyed keyed)) {
+      throw new IllegalArgumentException("in this code, " + start.operator() + " has no key");
+    }
+    this.state = state;
+    this.slot = new Slot(state);
+    this.outbox = chain.outbox;
+    this.inputSchema = new Schema.Parser().parse(plan.operator(start.operator()).inputSchema());
+    this.keySchema = Codecs.of(keyed.keyType()).schema();
+    this.logic = link(chain, keyed, Codecs.reading(keyed.inputType(), inputSchema));
+    this.slot.watermark = start.watermark();
+    this.emittedWatermark = start.emittedWatermark();
+  }
+
+  private KeyedLogic link(Chain chain, Logic.Keyed keyed, Codec<?> input) {
+    var out = chain.link(chain.stage.steps());
+    return switch (keyed) {
+      case Logic.Process<?, ?, ?, ?> process ->
+          chain.specialized.create(ProcessLogic.class, process, input, slot, outbox, out);
+      case Logic.Windowed<?, ?, ?> windowed ->
+          chain.specialized.create(
+              WindowLogic.class, windowed, input, slot, outbox, out, chain.link(windowed.lateSteps()));
+    };
+  }
+
+  @Override
+  public void apply(LogEntry.Cause cause) {
+    switch (cause) {
+      case LogEntry.Input input -> process(input);
+      case LogEntry.Timers timers -> {
+        cursor.moveTo(timers.time(), timers.key());
+        fire(0);
+      }
+      case LogEntry.Lines _ -> throw new Malformed("a keyed operator's log has a source's lines");
+    }
+  }
+
+  private void process(LogEntry.Input input) {
+    byte[] array = input.records().array();
+    records.reset(array, input.records().from(), input.records().to());
+    for (int count; (count = readAhead()) > 0; ) {
+      state.prefetch(array, keyOffsets, keyLengths, hashes, count);
+      for (int i = 0; i < count; i++) {
+        handle(input, array, i);
+      }
+    }
+    slot.watermark = Math.max(slot.watermark, input.watermark());
+    advance(state.firstDue(slot.watermark, dueKey));
+  }
+
+  private int readAhead() {
+    int count = 0;
+    for (; count < AHEAD && records.next(); count++) {
+      keyOffsets[count] = records.keyOffset();
+      keyLengths[count] = records.keyLength();
+      hashes[count] = records.keyHash();
+      times[count] = records.time();
+      valueOffsets[count] = records.valueOffset();
+      ends[count] = records.end();
+    }
+    return count;
+  }
+
+  private void handle(LogEntry.Input input, byte[] array, int i) {
+    slot.open(array, keyOffsets[i], keyLengths[i], hashes[i]);
+    outbox.time(times[i]);
+    try {
+      logic.onRecord(value.reset(array, valueOffsets[i], ends[i]));
+    } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
+      throw recordFailed(input, i, e);
+    }
+    endEvent();
+  }
+
+  private void endEvent() {
+    outbox.endEvent(outbox.tracing() ? slot.hash() : 0);
+    slot.commit();
+  }
+
+  /** Whether {@link #fireSlice} may have a timer to fire. */
+  public boolean timersDue() {
+    return timersDue;
+  }
+
+  /** Fires about {@code limit} due timers, and returns the cause that fires the same ones. */
+  public LogEntry.Timers fireSlice(int limit) {
+    cursor.moveTo(Long.MIN_VALUE, Bytes.EMPTY);
+    fire(limit);
+    return new LogEntry.Timers(cursor.time(), cursor.key(), fired());
+  }
+
+  /** The timers of the last slice, as records without values, if the outbox is tracing. */
+  public Bytes fired() {
+    return Bytes.of(fired);
+  }
+
+  /** Fires every timer up to the cursor, and moves the cursor on at most {@code moves} times. */
+  private void fire(int moves) {
+    fired.clear();
+    long due;
+    while ((due = state.firstDue(slot.watermark, dueKey)) != NO_WAKE) {
+      long hash = Keys.hash(dueKey.array(), 0, dueKey.size());
+      if (cursor.isBefore(due, hash, dueKey)) {
+        if (moves-- == 0) {
+          break;
+        }
+        cursor.moveTo(due, hash, dueKey);
+      }
+      fire(due, hash);
+    }
+    advance(due);
+  }
+
+  private void fire(long time, long hash) {
+    if (outbox.tracing()) {
+      Records.begin(fired, dueKey.array(), 0, dueKey.size(), time);
+    }
+    slot.open(dueKey.array(), 0, dueKey.size(), hash);
+    slot.wake = NO_WAKE;
+    outbox.time(time);
+    try {
+      logic.onTimer();
+    } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
+      throw timerFailed(time, e);
+    }
+    endEvent();
+  }
+
+  private void advance(long firstDue) {
+    timersDue = firstDue != NO_WAKE;
+    emittedWatermark = Math.max(emittedWatermark, timersDue ? firstDue - 1 : slot.watermark);
+  }
+
+  private EventFailed recordFailed(LogEntry.Input input, int i, Throwable thrown) {
+    byte[] array = input.records().array();
+    var record = new ByteWriter();
+    int valueOffset = Records.begin(record, array, keyOffsets[i], keyLengths[i], times[i]);
+    record.write(array, valueOffsets[i], ends[i] - valueOffsets[i]);
+    Records.finish(record, valueOffset);
+    return new EventFailed(
+        SchemaJson.print(inputSchema, value.reset(array, valueOffsets[i], ends[i])),
+        new LogEntry.Input(input.channel(), slot.watermark, slot.watermark, Bytes.of(record)),
+        slot.before(),
+        thrown);
+  }
+
+  private EventFailed timerFailed(long time, Throwable thrown) {
+    var timer = new ByteWriter();
+    Records.begin(timer, dueKey.array(), 0, dueKey.size(), time);
+    return new EventFailed(
+        "the timer of " + SchemaJson.print(keySchema, slot.key()) + " at " + time,
+        new LogEntry.Timers(time, Bytes.of(dueKey), Bytes.of(timer)),
+        slot.before(),
+        thrown);
+  }
+
+  @Override
+  public Outbox outbox() {
+    return outbox;
+  }
+
+  @Override
+  public long watermark() {
+    return slot.watermark;
+  }
+
+  @Override
+  public long emittedWatermark() {
+    return emittedWatermark;
+  }
+}

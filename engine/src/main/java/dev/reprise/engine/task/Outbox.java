@@ -1,0 +1,115 @@
+package dev.reprise.engine.task;
+
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.log.Trace;
+import dev.reprise.store.manifest.Plan;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/**
+ * Everything that a task does to the outside: the bytes on each route, and a {@link Trace}.
+ * Production ships and records them; replay compares them. Whoever takes bytes clears their writer.
+ */
+public final class Outbox {
+  private final List<Plan.Route> routes;
+  private final ByteWriter[] buffers;
+  private final long[] outputs;
+  private final ByteWriter trace = new ByteWriter();
+  private int fullBytes = Integer.MAX_VALUE;
+  private IntConsumer onFull = route -> {};
+  private boolean tracing = true;
+  private long time;
+  private long events;
+  private long late;
+  private long stateDigest;
+
+  Outbox(List<Plan.Route> routes) {
+    this.routes = routes;
+    this.outputs = new long[routes.size()];
+    this.buffers = routes.stream().map(route -> new ByteWriter()).toArray(ByteWriter[]::new);
+  }
+
+  /** The routes of the code that is running, which a fix may have changed. */
+  public List<Plan.Route> routes() {
+    return routes;
+  }
+
+  /** Whole records, or whole lines for a sink. */
+  public ByteWriter buffer(int route) {
+    return buffers[route];
+  }
+
+  public ByteWriter trace() {
+    return trace;
+  }
+
+  /** Has a route emptied whenever it holds {@code bytes}, even in the middle of an event. */
+  public void whenFull(int bytes, IntConsumer empty) {
+    fullBytes = bytes;
+    onFull = empty;
+  }
+
+  /** Resets the counts and the digest, and says whether to trace from here on. */
+  public void beginEpoch(boolean traced) {
+    tracing = traced;
+    events = 0;
+    late = 0;
+    stateDigest = 0;
+    java.util.Arrays.fill(outputs, 0);
+  }
+
+  /** The events that have ended in this epoch. */
+  public long events() {
+    return events;
+  }
+
+  public long late() {
+    return late;
+  }
+
+  /** The records written to a route in this epoch. */
+  public long outputs(int route) {
+    return outputs[route];
+  }
+
+  public LogEntry.Trailer trailer() {
+    return new LogEntry.Trailer(events, java.util.Arrays.stream(outputs).sum(), stateDigest);
+  }
+
+  boolean tracing() {
+    return tracing;
+  }
+
+  /** The event time that outputs take. */
+  long time() {
+    return time;
+  }
+
+  void time(long newTime) {
+    time = newTime;
+  }
+
+  void countLate() {
+    late++;
+  }
+
+  /** Notes one more record in a route's buffer. */
+  void wrote(int route) {
+    outputs[route]++;
+    if (tracing) {
+      Trace.writeOutput(trace, route);
+    }
+    if (buffers[route].size() >= fullBytes) {
+      onFull.accept(route);
+    }
+  }
+
+  void endEvent(long stateHash) {
+    events++;
+    if (tracing) {
+      stateDigest = stateDigest * 0x9E3779B97F4A7C15L + stateHash;
+      Trace.writeEnd(trace, (int) (stateHash >>> 48));
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package dev.reprise.engine.task;
+
+import dev.reprise.api.Emitter;
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.json.LineWriter;
+
+/** Encodes each record as a line on a sink's route. */
+record SinkWriter<T>(LineWriter<T> writer, Outbox outbox, int route) implements Emitter<T> {
+  @Override
+  public void emit(T record) {
+    ByteWriter out = outbox.buffer(route);
+    int start = out.size();
+    try {
+      writer.write(record, out);
+    } catch (RuntimeException | Error e) {
+      out.size(start); // The caller may catch this and carry on.
+      throw e;
+    }
+    outbox.wrote(route);
+  }
+}

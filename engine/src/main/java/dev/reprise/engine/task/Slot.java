@@ -1,0 +1,110 @@
+package dev.reprise.engine.task;
+
+import dev.reprise.engine.bytes.ByteReader;
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.record.Keys;
+import dev.reprise.engine.state.Cell;
+import dev.reprise.engine.state.KeyedState;
+import java.util.Arrays;
+
+/**
+ * The current event's key and state. Changes reach the task's state only when the event ends, so a
+ * failed event leaves the state that a crash bundle needs, and the pipeline's code can never catch
+ * a failure of the store.
+ */
+final class Slot {
+  private final KeyedState state;
+  private final ByteReader key = new ByteReader();
+  private final ByteReader stored = new ByteReader();
+  private final ByteWriter written = new ByteWriter();
+  private int keyOffset;
+  private int storedOffset;
+  private long keyHash;
+  private long storedWake;
+  private boolean wasPresent;
+  private boolean present;
+  private boolean changed;
+
+  /** The key's wake time, as the event will leave it. */
+  long wake;
+
+  /** The operator's input watermark. */
+  long watermark;
+
+  Slot(KeyedState state) {
+    this.state = state;
+  }
+
+  void open(byte[] keys, int offset, int length, long hash) {
+    state.select(keys, offset, length, hash);
+    key.reset(keys, offset, offset + length);
+    keyOffset = offset;
+    keyHash = hash;
+    present = wasPresent = state.read(stored);
+    storedOffset = stored.position();
+    wake = storedWake = state.wake();
+    changed = false;
+  }
+
+  ByteReader key() {
+    key.position(keyOffset);
+    return key;
+  }
+
+  /** Whether the key had a value before this event. */
+  boolean hadValue() {
+    return wasPresent;
+  }
+
+  /** The value from before this event. */
+  ByteReader stored() {
+    stored.position(storedOffset);
+    return stored;
+  }
+
+  /** An empty writer for the key's new value. */
+  ByteWriter replace() {
+    changed = true;
+    present = true;
+    written.clear();
+    return written;
+  }
+
+  void remove() {
+    changed = true;
+    present = false;
+  }
+
+  /** A hash of the key and of the state that the event leaves. Call it before {@link #commit}. */
+  long hash() {
+    long value;
+    if (!present) {
+      value = 0;
+    } else if (changed) {
+      value = Keys.hash(written.array(), 0, written.size());
+    } else {
+      value = Keys.hash(stored.array(), storedOffset, stored.limit() - storedOffset);
+    }
+    long mixed = (value ^ keyHash) * 0xBF58476D1CE4E5B9L + wake;
+    return (mixed ^ (mixed >>> 31)) * 0x94D049BB133111EBL;
+  }
+
+  void commit() {
+    if (changed && present) {
+      state.write(written.array(), 0, written.size());
+    } else if (changed && wasPresent) {
+      state.remove();
+    }
+    if (wake != storedWake) {
+      state.wake(wake);
+    }
+  }
+
+  /** The key's state before this event. */
+  Cell before() {
+    return new Cell(
+        Arrays.copyOfRange(key.array(), keyOffset, key.limit()),
+        wasPresent ? Arrays.copyOfRange(stored.array(), storedOffset, stored.limit()) : null,
+        storedWake);
+  }
+}

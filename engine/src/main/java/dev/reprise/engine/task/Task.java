@@ -1,0 +1,24 @@
+package dev.reprise.engine.task;
+
+import dev.reprise.engine.log.LogEntry;
+
+/**
+ * The deterministic core of a task, which production and replay both drive. What it puts in its
+ * outbox is a function of its starting snapshot and the causes that it is given.
+ */
+public sealed interface Task permits SourceTask, KeyedTask {
+  /**
+   * Handles each event of the cause.
+   *
+   * @throws EventFailed if the pipeline's code throws, or a line can't be decoded
+   */
+  void apply(LogEntry.Cause cause);
+
+  Outbox outbox();
+
+  /** The watermark of the task's input. */
+  long watermark();
+
+  /** The watermark of the task's output, which stays behind its unfired timers. */
+  long emittedWatermark();
+}

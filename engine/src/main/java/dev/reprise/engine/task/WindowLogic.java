@@ -1,0 +1,199 @@
+package dev.reprise.engine.task;
+
+import dev.reprise.api.Emitter;
+import dev.reprise.api.Window;
+import dev.reprise.api.WindowedFlow;
+import dev.reprise.engine.bytes.ByteReader;
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.codec.Codec;
+import dev.reprise.engine.codec.Codecs;
+import dev.reprise.engine.graph.Logic;
+import dev.reprise.engine.state.KeyedState;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Aggregates by pane, the longest span that no window's edge divides, so that a record updates one
+ * total however many windows hold it. A key's value is its panes, newest first, as an Avro array;
+ * its timer is the last instant of its first window that has yet to fire.
+ */
+final class WindowLogic<K, T, R> implements KeyedLogic {
+  private final long size;
+  private final long slide;
+  private final long paneSize;
+  private final Function<T, Object>[] ofOne;
+  private final BinaryOperator<Object>[] merge;
+  private final Codec<Object>[] totalCodecs;
+  private final WindowedFlow.Result<K, List<Object>, R> result;
+  private final Codec<K> keyCodec;
+  private final Codec<T> inputCodec;
+  private final Slot slot;
+  private final Outbox outbox;
+  private final Emitter<R> out;
+  private final Emitter<T> late;
+
+  // The last record's pane and the end of its first window, which spares most records a division.
+  private long paneStart = Long.MAX_VALUE;
+  private long paneFirstEnd;
+
+  @SuppressWarnings({"unchecked", "rawtypes"})
+  WindowLogic(
+      Logic.Windowed<K, T, R> windowed,
+      Codec<T> inputCodec,
+      Slot slot,
+      Outbox outbox,
+      Emitter<R> out,
+      Emitter<T> late) {
+    this.size = windowed.windows().sizeMillis();
+    this.slide = windowed.windows().slideMillis();
+    this.paneSize = BigInteger.valueOf(size).gcd(BigInteger.valueOf(slide)).longValue();
+    int count = windowed.aggregates().size();
+    this.ofOne = new Function[count];
+    this.merge = new BinaryOperator[count];
+    this.totalCodecs = new Codec[count];
+    for (int i = 0; i < count; i++) {
+      ofOne[i] = (Function) windowed.aggregates().get(i).ofOne();
+      merge[i] = (BinaryOperator) windowed.aggregates().get(i).merge();
+      totalCodecs[i] = (Codec) Codecs.of(windowed.aggregates().get(i).type());
+    }
+    this.result = windowed.result();
+    this.keyCodec = Codecs.of(windowed.keyType());
+    this.inputCodec = inputCodec;
+    this.slot = slot;
+    this.outbox = outbox;
+    this.out = out;
+    this.late = late;
+  }
+
+  @Override
+  public void onRecord(ByteReader bytes) {
+    T record = inputCodec.read(bytes);
+    long time = outbox.time();
+    if (time < paneStart || time >= paneStart + paneSize) {
+      if (time > Logic.MAX_TIME || time < -Logic.MAX_TIME) {
+        throw new IllegalArgumentException("no window can hold the event time " + time);
+      }
+      paneStart = Math.floorDiv(time, paneSize) * paneSize;
+      paneFirstEnd = firstEndAfter(time);
+    }
+    ByteReader panes = slot.hadValue() ? slot.stored() : null;
+    if (paneFirstEnd - 1 <= slot.watermark) {
+      onLate(record, time, panes);
+      return;
+    }
+    add(record, panes);
+    slot.wake = Math.min(slot.wake, paneFirstEnd - 1);
+  }
+
+  /** Closed windows that have yet to fire do so first, so that they never count the record. */
+  private void onLate(T record, long time, @Nullable ByteReader panes) {
+    while (panes != null && slot.wake <= slot.watermark) {
+      ByteWriter left = fire(slot.wake + 1, panes);
+      panes = left == null ? null : new ByteReader(left.toArray());
+    }
+    outbox.time(time);
+    outbox.countLate();
+    late.emit(record);
+    long lastEnd = Math.floorDiv(time, slide) * slide + size;
+    if (lastEnd - 1 > slot.watermark) {
+      add(record, panes);
+      slot.wake = Math.min(slot.wake, firstEndAfter(slot.watermark + 1) - 1);
+    }
+  }
+
+  /** Rewrites the panes with the record in its own, copying the others' bytes. */
+  private void add(T record, @Nullable ByteReader panes) {
+    ByteWriter to = slot.replace();
+    if (panes == null) {
+      to.writeZigzag(1);
+      writePane(record, null, to);
+      to.writeByte(0);
+      return;
+    }
+    long count = panes.readZigzag();
+    int first = panes.position();
+    int own = first;
+    boolean exists = false;
+    for (long i = 0; i < count; i++) {
+      long start = panes.readZigzag();
+      if (start <= paneStart) {
+        exists = start == paneStart;
+        break;
+      }
+      skipTotals(panes);
+      own = panes.position();
+    }
+    to.writeZigzag(exists ? count : count + 1);
+    to.write(panes.array(), first, own - first);
+    writePane(record, exists ? panes : null, to);
+    int rest = exists ? panes.position() : own;
+    to.write(panes.array(), rest, panes.limit() - rest);
+  }
+
+  private void writePane(T record, @Nullable ByteReader totals, ByteWriter to) {
+    to.writeZigzag(paneStart);
+    for (int i = 0; i < ofOne.length; i++) {
+      Object one = ofOne[i].apply(record);
+      totalCodecs[i].write(
+          totals == null ? one : merge[i].apply(totalCodecs[i].read(totals), one), to);
+    }
+  }
+
+  private void skipTotals(ByteReader panes) {
+    for (Codec<Object> codec : totalCodecs) {
+      codec.read(panes);
+    }
+  }
+
+  @Override
+  public void onTimer() {
+    fire(outbox.time() + 1, slot.stored());
+  }
+
+  /** Emits the window that ends at {@code end}, and returns the panes that later windows need. */
+  private @Nullable ByteWriter fire(long end, ByteReader panes) {
+    long count = panes.readZigzag();
+    int first = panes.position();
+    Object[] totals = new Object[ofOne.length];
+    int keptEnd = first;
+    long kept = 0;
+    long oldestKept = 0;
+    for (long i = 0; i < count; i++) {
+      long start = panes.readZigzag();
+      for (int t = 0; t < totals.length; t++) {
+        Object earlier = totalCodecs[t].read(panes);
+        if (start < end) {
+          totals[t] = totals[t] == null ? earlier : merge[t].apply(earlier, totals[t]);
+        }
+      }
+      if (start >= end - size + slide) {
+        kept++;
+        keptEnd = panes.position();
+        oldestKept = start;
+      }
+    }
+    outbox.time(end - 1);
+    K key = keyCodec.read(slot.key());
+    out.emit(result.of(key, new Window(end - size, end), Arrays.asList(totals)));
+    if (kept == 0) {
+      slot.remove();
+      slot.wake = KeyedState.NO_WAKE;
+      return null;
+    }
+    ByteWriter to = slot.replace();
+    to.writeZigzag(kept);
+    to.write(panes.array(), first, keptEnd - first);
+    to.writeByte(0);
+    slot.wake = Math.max(end + slide, firstEndAfter(oldestKept)) - 1;
+    return to;
+  }
+
+  /** The end of the first window that holds {@code time}. */
+  private long firstEndAfter(long time) {
+    return (Math.floorDiv(time - size, slide) + 1) * slide + size;
+  }
+}
