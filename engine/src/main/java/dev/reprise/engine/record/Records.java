@@ -1,5 +1,6 @@
 package dev.reprise.engine.record;
 
+import java.util.Arrays;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
 
@@ -93,7 +94,7 @@ public final class Records {
   }
 
   private static void widenLength(ByteWriter out, int valueOffset, int length) {
-    byte[] value = java.util.Arrays.copyOfRange(out.array(), valueOffset, out.size());
+    byte[] value = Arrays.copyOfRange(out.array(), valueOffset, out.size());
     out.size(valueOffset - 1);
     out.writeVarint(length);
     out.write(value);

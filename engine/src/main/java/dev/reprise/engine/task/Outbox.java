@@ -1,5 +1,6 @@
 package dev.reprise.engine.task;
 
+import java.util.Arrays;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.Trace;
@@ -56,7 +57,7 @@ public final class Outbox {
     events = 0;
     late = 0;
     stateDigest = 0;
-    java.util.Arrays.fill(outputs, 0);
+    Arrays.fill(outputs, 0);
   }
 
   /** The events that have ended in this epoch. */
@@ -74,7 +75,7 @@ public final class Outbox {
   }
 
   public LogEntry.Trailer trailer() {
-    return new LogEntry.Trailer(events, java.util.Arrays.stream(outputs).sum(), stateDigest);
+    return new LogEntry.Trailer(events, Arrays.stream(outputs).sum(), stateDigest);
   }
 
   boolean tracing() {

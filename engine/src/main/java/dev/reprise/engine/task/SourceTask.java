@@ -1,5 +1,7 @@
 package dev.reprise.engine.task;
 
+import java.util.Objects;
+import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.engine.bytes.ByteReader;
@@ -29,7 +31,7 @@ public final class SourceTask implements Task {
   private final Map<Integer, Position> positions = new TreeMap<>();
   private final NavigableSet<Position> furthestBehindFirst =
       new TreeSet<>(
-          java.util.Comparator.comparingLong(Position::watermark)
+          Comparator.comparingLong(Position::watermark)
               .thenComparingLong(Position::offset)
               .thenComparingInt(Position::partition));
   private final Outbox outbox;
@@ -90,7 +92,7 @@ public final class SourceTask implements Task {
   }
 
   private Position position(int partition) {
-    return java.util.Objects.requireNonNull(positions.get(partition));
+    return Objects.requireNonNull(positions.get(partition));
   }
 
   private EventFailed failed(LogEntry.Lines chunk, int start, long line, Throwable thrown) {

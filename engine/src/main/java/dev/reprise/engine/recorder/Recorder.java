@@ -1,0 +1,26 @@
+package dev.reprise.engine.recorder;
+
+import dev.reprise.engine.buffer.ChunkPool;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * A node's means of recording: bounded memory, and one thread that packs logs into objects. A task
+ * never waits for either; when the memory runs out, its log is abandoned.
+ */
+public final class Recorder implements AutoCloseable {
+  final ChunkPool chunks;
+  final BlockCompressor compressor = new BlockCompressor();
+  final ExecutorService packer =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("recorder").factory());
+
+  public Recorder(long memoryBytes) {
+    this.chunks = new ChunkPool(memoryBytes);
+  }
+
+  @Override
+  public void close() {
+    packer.close();
+    compressor.close();
+  }
+}

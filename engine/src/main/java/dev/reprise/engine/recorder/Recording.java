@@ -1,0 +1,206 @@
+package dev.reprise.engine.recorder;
+
+import dev.reprise.engine.buffer.ChunkPool;
+import dev.reprise.engine.log.LogIndex;
+import dev.reprise.engine.upload.Uploads;
+import dev.reprise.store.Checked;
+import dev.reprise.store.Extent;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.TaskLog;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The logs of one node's tasks, in one epoch of one attempt. Their blocks share objects, which
+ * upload all through the epoch; the last object also holds each log's index.
+ */
+public final class Recording {
+  /** The logs that are whole and durable, and why the others are not. */
+  public record Result(
+      List<TaskLog> logs, List<StoredObject> objects, Map<String, String> abandoned) {}
+
+  record Sealed(LogWriter log, int number, ByteBuffer chunk, int crc32c) {}
+
+  private static final int CHUNKS_AN_OBJECT = 32;
+  private static final int LEAST_CHUNKS_AN_OBJECT = 4;
+  private static final double SHORT_OF_MEMORY = 0.5;
+  private static final double SPARE_MEMORY = 0.25;
+
+  private final Recorder recorder;
+  private final Uploads uploads;
+  private final Supplier<String> names;
+  private final BooleanSupplier behind;
+  private final Map<String, String> abandoned = new ConcurrentHashMap<>();
+  private final CompletableFuture<Result> result = new CompletableFuture<>();
+
+  // Guarded by this.
+  private final List<LogWriter> finished = new ArrayList<>();
+  private List<Sealed> unpacked = new ArrayList<>();
+  private int unfinished;
+  private boolean discarded;
+
+  // Only the packer's thread touches these.
+  private final List<CompletableFuture<StoredObject>> objects = new ArrayList<>();
+  private final List<TaskLog> logs = new ArrayList<>();
+
+  /**
+   * Starts an epoch's recording.
+   *
+   * @param logCount how many logs will be opened
+   * @param names gives a fresh object name each time
+   * @param behind whether the pipeline has a backlog, and so no time for compression
+   */
+  public Recording(
+      Recorder recorder,
+      int logCount,
+      Uploads uploads,
+      Supplier<String> names,
+      BooleanSupplier behind) {
+    this.recorder = recorder;
+    this.unfinished = logCount;
+    this.uploads = uploads;
+    this.names = names;
+    this.behind = behind;
+  }
+
+  public LogWriter open(String operator, int task, boolean source) {
+    return new LogWriter(this, operator, task, source);
+  }
+
+  /** Completes once every log has finished and all that is kept of them is durable. */
+  public CompletableFuture<Result> result() {
+    return result;
+  }
+
+  /** A chunk, or null if the operator's logs are abandoned for this epoch. */
+  @Nullable ByteBuffer takeChunk(String operator, double memoryShare) {
+    if (abandoned.containsKey(operator)) {
+      return null;
+    }
+    ByteBuffer chunk = recorder.chunks.takeBelow(memoryShare);
+    if (chunk == null) {
+      abandoned.put(operator, "the recorder's memory filled faster than the store took it");
+    }
+    return chunk;
+  }
+
+  void giveChunk(ByteBuffer chunk) {
+    recorder.chunks.give(chunk);
+  }
+
+  synchronized void add(Sealed block) {
+    if (discarded) {
+      giveChunk(block.chunk);
+      return;
+    }
+    unpacked.add(block);
+    boolean hurry = recorder.chunks.used() > SHORT_OF_MEMORY;
+    if (unpacked.size() >= (hurry ? LEAST_CHUNKS_AN_OBJECT : CHUNKS_AN_OBJECT)) {
+      handOver(List.of());
+    }
+  }
+
+  synchronized void finished(LogWriter log) {
+    finished.add(log);
+    if (--unfinished == 0) {
+      handOver(finished);
+    }
+  }
+
+  /** Frees what has not been packed, since one of the logs will never finish. */
+  public synchronized void discard() {
+    discarded = true;
+    unpacked.forEach(block -> giveChunk(block.chunk));
+    unpacked.clear();
+  }
+
+  private void handOver(List<LogWriter> ended) {
+    List<Sealed> blocks = unpacked;
+    unpacked = new ArrayList<>();
+    recorder.packer.execute(() -> pack(blocks, ended));
+  }
+
+  /** Uploads the blocks as one object, followed by the indexes of the logs that have ended. */
+  private void pack(List<Sealed> blocks, List<LogWriter> ended) {
+    String name = names.get();
+    boolean compress = !behind.getAsBoolean() && recorder.chunks.used() < SPARE_MEMORY;
+    // Whole chunks go first, so that they stay aligned for direct writes.
+    blocks.sort(Comparator.comparing(block -> block.chunk.remaining() < ChunkPool.CHUNK_BYTES));
+    List<ByteBuffer> content = new ArrayList<>();
+    long offset = 0;
+    for (Sealed block : blocks) {
+      if (!abandoned.containsKey(block.log.operator)) {
+        place(block, name, offset, compress);
+        content.add(block.chunk);
+        offset += block.chunk.remaining();
+      }
+    }
+    for (LogWriter log : ended) {
+      if (!abandoned.containsKey(log.operator)) {
+        ByteBuffer index = index(log, name, offset);
+        content.add(index);
+        offset += index.remaining();
+      }
+    }
+    Runnable free = () -> blocks.forEach(block -> giveChunk(block.chunk));
+    if (content.isEmpty()) {
+      free.run();
+    } else {
+      objects.add(
+          uploads
+              .put(Uploads.Priority.CAPTURE, name, content.toArray(ByteBuffer[]::new))
+              .whenComplete((_, _) -> free.run()));
+    }
+    if (!ended.isEmpty()) {
+      var _ =
+          CompletableFuture.allOf(objects.toArray(CompletableFuture<?>[]::new))
+              .whenComplete((_, failure) -> result.complete(outcome(ended, failure)));
+    }
+  }
+
+  private void place(Sealed block, String object, long offset, boolean compress) {
+    int rawLength = block.chunk.remaining();
+    boolean compressed = compress && recorder.compressor.compress(block.chunk);
+    int crc = compressed ? Checked.crc32c(block.chunk) : block.crc32c;
+    while (block.log.stored.size() <= block.number) {
+      block.log.stored.add(null);
+    }
+    block.log.stored.set(
+        block.number,
+        new LogIndex.Block(
+            new Extent(object, offset, block.chunk.remaining(), crc),
+            compressed ? LogIndex.Compression.ZSTD : LogIndex.Compression.NONE,
+            rawLength));
+  }
+
+  private ByteBuffer index(LogWriter log, String object, long offset) {
+    List<LogIndex.Block> blocks = new ArrayList<>();
+    log.stored.forEach(block -> blocks.add(Objects.requireNonNull(block)));
+    ByteBuffer index = ByteBuffer.wrap(new LogIndex(blocks).encode());
+    var extent = new Extent(object, offset, index.remaining(), Checked.crc32c(index));
+    long rawBytes = blocks.stream().mapToLong(LogIndex.Block::rawLength).sum();
+    logs.add(new TaskLog(log.operator, log.task, extent, rawBytes));
+    return index;
+  }
+
+  private Result outcome(List<LogWriter> ended, @Nullable Throwable failure) {
+    if (failure == null) {
+      return new Result(
+          List.copyOf(logs),
+          objects.stream().map(CompletableFuture::join).toList(),
+          Map.copyOf(abandoned));
+    }
+    String reason = Objects.requireNonNullElse(failure.getCause(), failure).getMessage();
+    ended.forEach(log -> abandoned.putIfAbsent(log.operator, "a log's upload failed: " + reason));
+    return new Result(List.of(), List.of(), Map.copyOf(abandoned));
+  }
+}

@@ -1,0 +1,108 @@
+package dev.reprise.engine.run;
+
+import dev.reprise.engine.exchange.Barrier;
+import dev.reprise.engine.exchange.Batch;
+import dev.reprise.engine.exchange.Inbox;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.record.Keys;
+import dev.reprise.engine.state.KeyedState;
+import dev.reprise.engine.state.Runs;
+import dev.reprise.engine.state.StateSpec;
+import dev.reprise.engine.task.KeyedTask;
+import dev.reprise.engine.task.Task;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Position;
+import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Feeds a keyed task a batch and a slice of timers in turn, so neither holds the other up. */
+final class KeyedRunner extends TaskRunner {
+  private static final int TIMERS_A_SLICE = 2048;
+
+  private final Inbox inbox;
+  private @Nullable KeyedState state;
+
+  @SuppressWarnings("NullAway.Init") // The task's own thread sets it first.
+  private KeyedTask task;
+
+  KeyedRunner(RunningTasks owner, Plan.Task self) {
+    super(owner, self);
+    long watermark =
+        restored().stream().mapToLong(TaskSnapshot::watermark).max().orElse(Long.MIN_VALUE);
+    this.inbox = new Inbox(owner.assignment.plan().channels(self), owner::peerOf, watermark);
+  }
+
+  @Override
+  Task open(Dataflow dataflow) {
+    Plan plan = owner.assignment.plan();
+    int groups = plan.keyGroups();
+    int first = Keys.firstGroup(self.index(), groups, self.operator().parallelism());
+    int last = Keys.firstGroup(self.index() + 1, groups, self.operator().parallelism()) - 1;
+    state =
+        owner.worker.state.open(
+            new StateSpec(
+                groups,
+                first,
+                last,
+                Runs.forTask(restored(), first, last),
+                owner.uploads,
+                epoch -> owner.objectName(epoch, Layout.Kind.STATE)));
+    task =
+        new KeyedTask(dataflow, plan, header(inbox.watermark(), Long.MIN_VALUE, List.of()), state);
+    return task;
+  }
+
+  void deliver(int channel, Batch batch) {
+    inbox.add(channel, batch);
+    wake();
+  }
+
+  @Override
+  long step(long now) {
+    boolean firing = task.timersDue();
+    if (firing) {
+      applied(task.fireSlice(TIMERS_A_SLICE));
+    }
+    Inbox.Arrival arrival = inbox.poll();
+    if (arrival == null) {
+      return firing ? 0 : Long.MAX_VALUE;
+    }
+    Batch batch = arrival.batch();
+    apply(
+        new LogEntry.Input(
+            arrival.channel(), batch.watermark(), inbox.watermark(), Bytes.of(batch.records())));
+    Barrier barrier = batch.barrier();
+    if (barrier != null) {
+      record(new LogEntry.Aligned(arrival.channel()));
+      if (inbox.allAligned()) {
+        endEpoch(barrier);
+        inbox.beginEpoch();
+      }
+    }
+    return 0;
+  }
+
+  @Override
+  List<Position> positions() {
+    return List.of();
+  }
+
+  @Override
+  CompletableFuture<List<Run>> snapshotState(long endedEpoch) {
+    return Objects.requireNonNull(state).snapshot(endedEpoch);
+  }
+
+  @Override
+  void release() {
+    if (state != null) {
+      state.close();
+    }
+  }
+}

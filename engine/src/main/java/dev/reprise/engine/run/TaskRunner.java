@@ -1,0 +1,334 @@
+package dev.reprise.engine.run;
+
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.exchange.Barrier;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.log.Crash;
+import dev.reprise.engine.log.LogEncoder;
+import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.log.LogHeader;
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.recorder.LogWriter;
+import dev.reprise.engine.state.Cell;
+import dev.reprise.engine.state.KeyedState;
+import dev.reprise.engine.task.EventFailed;
+import dev.reprise.engine.task.Outbox;
+import dev.reprise.engine.task.Task;
+import dev.reprise.engine.upload.Uploads;
+import dev.reprise.store.Json;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Position;
+import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives one {@link Task} in production, on a virtual thread. All that is not deterministic is
+ * decided here, by the choice of the next cause, and each cause is recorded as it is applied.
+ */
+abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
+  private static final Logger LOG = LoggerFactory.getLogger(TaskRunner.class);
+  private static final long TURN_NANOS = 2_000_000;
+
+  final RunningTasks owner;
+  final Plan.Task self;
+  private final Thread thread;
+  private volatile @Nullable Shipper granting;
+  private volatile long events;
+
+  @SuppressWarnings("NullAway.Init") // The task's own thread sets it first.
+  Shipper shipper;
+
+  @SuppressWarnings("NullAway.Init") // Likewise.
+  private Task task;
+
+  /** Background work reads it, to name its objects. */
+  private volatile long epoch;
+
+  private Set<String> captured;
+  private @Nullable LogWriter log;
+  private long eventsBefore;
+  private boolean drained;
+
+  TaskRunner(RunningTasks owner, Plan.Task self) {
+    this.owner = owner;
+    this.self = self;
+    this.epoch = owner.assignment.firstEpoch();
+    this.captured = owner.assignment.capture();
+    this.thread =
+        Thread.ofVirtual()
+            .name(owner.assignment.submission().name() + "/" + self)
+            .unstarted(this::run);
+  }
+
+  /** Builds the task from the last committed snapshot. */
+  abstract Task open(Dataflow dataflow) throws IOException;
+
+  /**
+   * Does a bounded piece of work.
+   *
+   * @return 0 if it did any, or else the nanoseconds that it may sleep unless it is woken
+   */
+  abstract long step(long now) throws IOException;
+
+  abstract List<Position> positions();
+
+  abstract CompletableFuture<List<Run>> snapshotState(long endedEpoch);
+
+  /** Frees whatever {@link #open} got as far as taking. */
+  abstract void release();
+
+  private void run() {
+    try {
+      var definition = owner.code.get();
+      thread.setContextClassLoader(definition.getClass().getClassLoader());
+      task = open(Dataflow.of(definition, owner.assignment.submission().parameters()));
+      granting = shipper = new Shipper(this, task);
+      beginEpoch();
+      loop();
+    } catch (EventFailed e) {
+      crashed(e);
+    } catch (Throwable e) {
+      failed(epoch, e);
+    } finally {
+      if (log != null) {
+        log.discard();
+      }
+      if (granting != null) {
+        shipper.discard();
+      }
+      release();
+    }
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck") // Virtual threads are never preempted.
+  private void loop() throws IOException {
+    long turnStart = System.nanoTime();
+    long now = turnStart;
+    while (!owner.closed()) {
+      long sleep = step(now);
+      now = System.nanoTime();
+      if (!drained && task.emittedWatermark() == Long.MAX_VALUE) {
+        drained = true;
+        shipper.flush(now);
+        owner.epochs.drained();
+      }
+      if (sleep > 0) {
+        // Waiting for credit uses up wake-ups, so work is looked for again after any sending.
+        long linger = shipper.flushIfIdle(now);
+        if (linger > 0) {
+          park(Math.min(sleep, linger));
+          turnStart = now = System.nanoTime();
+        }
+      } else {
+        shipper.flushIfOverdue(now);
+        if (now - turnStart > TURN_NANOS) {
+          Thread.yield();
+          turnStart = now = System.nanoTime();
+        }
+      }
+    }
+  }
+
+  /** Sleeps until woken, or for about {@code nanos}; {@link Long#MAX_VALUE} is no limit. */
+  final void park(long nanos) {
+    if (nanos == Long.MAX_VALUE) {
+      LockSupport.park();
+    } else {
+      LockSupport.parkNanos(nanos);
+    }
+    if (owner.closed()) {
+      throw new Stopped();
+    }
+    // Only closing may interrupt a task. A flag left by the pipeline's code would make it spin.
+    Thread.interrupted();
+  }
+
+  /** Applies a cause, and records it. */
+  final void apply(LogEntry.Cause cause) {
+    task.apply(cause);
+    applied(cause);
+  }
+
+  /** Records a cause that the task has just handled. */
+  final void applied(LogEntry.Cause cause) {
+    Outbox outbox = task.outbox();
+    if (log != null) {
+      log.append(cause);
+      log.append(new LogEntry.Effects(task.emittedWatermark(), Bytes.of(outbox.trace())));
+      outbox.trace().clear();
+    }
+    events = eventsBefore + outbox.events();
+  }
+
+  final void record(LogEntry entry) {
+    if (log != null) {
+      log.append(entry);
+    }
+  }
+
+  /** Whether this task must record its own output to the operator, which won't. */
+  final boolean mustRecordOutputTo(String operator) {
+    return log != null && !captured.contains(operator);
+  }
+
+  private void beginEpoch() {
+    var recording = owner.epochs.begin(epoch, captured);
+    Plan.Operator operator = self.operator();
+    if (captured.contains(operator.name())) {
+      log = recording.open(operator.name(), self.index(), operator.kind() == Plan.Kind.SOURCE);
+      log.append(new LogEntry.Header(header()));
+    }
+    eventsBefore = events;
+    task.outbox().beginEpoch(log != null);
+  }
+
+  /** Passes the barrier on, starts the snapshot's upload, and enters the next epoch. */
+  final void endEpoch(Barrier barrier) {
+    long ended = epoch;
+    if (barrier.epoch() != ended) {
+      throw new IllegalStateException("barrier " + barrier.epoch() + " came in epoch " + ended);
+    }
+    var staged = shipper.endEpoch(barrier);
+    if (log != null) {
+      log.append(task.outbox().trailer());
+      log.finish();
+      log = null;
+    }
+    long watermark = task.watermark();
+    List<Position> positions = positions();
+    long handled = task.outbox().events();
+    long late = task.outbox().late();
+    boolean done = task.emittedWatermark() == Long.MAX_VALUE;
+    String name = self.operator().name();
+    var _ =
+        snapshotState(ended)
+            .thenCombine(
+                staged,
+                (runs, parts) ->
+                    new TaskSnapshot(
+                        name, self.index(), watermark, positions, runs, parts, handled, late, done))
+            .thenAccept(snapshot -> owner.epochs.durable(ended, snapshot))
+            .exceptionally(e -> failed(ended, e));
+    epoch = ended + 1;
+    captured = barrier.captureNext();
+    beginEpoch();
+  }
+
+  private LogHeader header() {
+    return header(task.watermark(), task.emittedWatermark(), positions());
+  }
+
+  final LogHeader header(long watermark, long emittedWatermark, List<Position> positions) {
+    Assignment assignment = owner.assignment;
+    return new LogHeader(
+        assignment.submission().name(),
+        assignment.attempt(),
+        epoch,
+        self.operator().name(),
+        self.index(),
+        assignment.submission().code(),
+        assignment.submission().parameters(),
+        watermark,
+        emittedWatermark,
+        positions,
+        captured,
+        Environment.current());
+  }
+
+  /** The last committed snapshots of this task's operator. */
+  final List<TaskSnapshot> restored() {
+    return owner.assignment.restore().stream()
+        .filter(snapshot -> snapshot.operator().equals(self.operator().name()))
+        .toList();
+  }
+
+  final String objectName(Layout.Kind kind) {
+    return owner.objectName(epoch, kind);
+  }
+
+  /** Saves the evidence, and reports the failure once that is durable or has failed too. */
+  private void crashed(EventFailed failure) {
+    if (owner.closed()) {
+      return;
+    }
+    Throwable thrown = failure.thrown();
+    LOG.warn("{} failed on {}", thread.getName(), failure.event(), thrown);
+    var cause = new ByteWriter();
+    new LogEncoder(cause::write).append(failure.alone());
+    Cell before = failure.before();
+    var crash =
+        new Crash(
+            Crash.VERSION,
+            header(),
+            cause.toArray(),
+            before == null ? null : before.key(),
+            before == null ? null : before.value(),
+            before == null ? KeyedState.NO_WAKE : before.wake(),
+            thrown.getClass().getName(),
+            thrown.getMessage());
+    ByteBuffer evidence = ByteBuffer.wrap(Json.bytes(crash));
+    var _ =
+        owner
+            .uploads
+            .put(Uploads.Priority.CHECKPOINT, objectName(Layout.Kind.CRASH), evidence)
+            .whenComplete((stored, _) -> report(epoch, thrown, failure.event(), stored));
+  }
+
+  private @Nullable Void failed(long inEpoch, Throwable thrown) {
+    if (!owner.closed()) {
+      LOG.warn("{} failed", thread.getName(), thrown);
+      report(inEpoch, thrown, null, null);
+    }
+    return null;
+  }
+
+  private void report(
+      long inEpoch, Throwable thrown, @Nullable String event, @Nullable StoredObject crash) {
+    owner.report(
+        new Report.Failed(
+            inEpoch, self.operator().name(), self.index(), thrown.toString(), event, crash));
+  }
+
+  /** Credit only comes back for batches that were sent, so the shipper exists by then. */
+  final void granted(int route, int bytes, long consumerWatermark) {
+    Shipper target = granting;
+    if (target != null && target.granted(route, bytes, consumerWatermark)) {
+      wake();
+    }
+  }
+
+  final long events() {
+    return events;
+  }
+
+  final void start() {
+    thread.start();
+  }
+
+  final void wake() {
+    LockSupport.unpark(thread);
+  }
+
+  final void interrupt() {
+    thread.interrupt();
+  }
+
+  final void join() {
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

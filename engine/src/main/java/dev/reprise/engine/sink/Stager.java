@@ -1,0 +1,106 @@
+package dev.reprise.engine.sink;
+
+import dev.reprise.engine.buffer.ChunkPool;
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.upload.Uploads;
+import dev.reprise.store.manifest.StagedPart;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+
+/** Stages one route's lines in the store, as parts that each become one file of the output. */
+public final class Stager {
+  /**
+   * What the sinks of one deployment share.
+   *
+   * @param partBytes a part is cut at the first line's end after this
+   * @param uploading holds a permit for each part that may be on its way to the store
+   */
+  public record Shared(ChunkPool chunks, Uploads uploads, int partBytes, Semaphore uploading) {
+    private static final int HELD_BYTES = 128 << 20;
+    private static final int UPLOADING_BYTES = 64 << 20;
+
+    public static Shared among(int sinks, ChunkPool chunks, Uploads uploads) {
+      int partBytes = Math.clamp(HELD_BYTES / Math.max(1, sinks), 1 << 20, 16 << 20);
+      return new Shared(chunks, uploads, partBytes, new Semaphore(UPLOADING_BYTES / partBytes));
+    }
+  }
+
+  private final Shared shared;
+  private final String output;
+  private final int route;
+  private final Supplier<String> names;
+  private List<CompletableFuture<StagedPart>> parts = new ArrayList<>();
+  private List<ByteBuffer> chunks = new ArrayList<>();
+  private long bytes;
+  private long linesStaged;
+
+  /** {@code names} gives a fresh object name in the task's current epoch. */
+  public Stager(Shared shared, String output, int route, Supplier<String> names) {
+    this.shared = shared;
+    this.output = output;
+    this.route = route;
+    this.names = names;
+  }
+
+  /**
+   * Takes whole lines, and waits if the store is behind.
+   *
+   * @param linesInEpoch the route's count, these lines included
+   */
+  public void append(ByteWriter lines, long linesInEpoch) throws InterruptedException {
+    for (int at = 0; at < lines.size(); ) {
+      if (chunks.isEmpty() || !chunks.getLast().hasRemaining()) {
+        chunks.add(shared.chunks.take());
+      }
+      int count = Math.min(lines.size() - at, chunks.getLast().remaining());
+      chunks.getLast().put(lines.array(), at, count);
+      at += count;
+    }
+    bytes += lines.size();
+    if (bytes >= shared.partBytes) {
+      cut(linesInEpoch);
+    }
+  }
+
+  /** Returns the epoch's parts in order, each of which completes once it is durable. */
+  public List<CompletableFuture<StagedPart>> endEpoch(long linesInEpoch)
+      throws InterruptedException {
+    if (bytes > 0) {
+      cut(linesInEpoch);
+    }
+    List<CompletableFuture<StagedPart>> ended = parts;
+    parts = new ArrayList<>();
+    linesStaged = 0;
+    return ended;
+  }
+
+  private void cut(long linesInEpoch) throws InterruptedException {
+    shared.uploading.acquire();
+    List<ByteBuffer> content = chunks;
+    long lines = linesInEpoch - linesStaged;
+    chunks = new ArrayList<>();
+    bytes = 0;
+    linesStaged = linesInEpoch;
+    content.forEach(ByteBuffer::flip);
+    parts.add(
+        shared
+            .uploads
+            .put(Uploads.Priority.CHECKPOINT, names.get(), content.toArray(ByteBuffer[]::new))
+            .whenComplete(
+                (_, _) -> {
+                  content.forEach(shared.chunks::give);
+                  shared.uploading.release();
+                })
+            .thenApply(object -> new StagedPart(output, route, object, lines)));
+  }
+
+  /** Frees lines that will never be staged. */
+  public void discard() {
+    chunks.forEach(shared.chunks::give);
+    chunks.clear();
+  }
+}
