@@ -37,11 +37,10 @@ public final class Dataflow {
     return stages.stream()
         .filter(stage -> stage.name().equals(name))
         .findFirst()
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException(
-                    "this code has no operator called '%s', only %s"
-                        .formatted(name, stages.stream().map(Stage::name).toList())));
+        .orElseThrow(() ->
+            new IllegalArgumentException(
+                "this code has no operator called '%s', only %s"
+                    .formatted(name, stages.stream().map(Stage::name).toList())));
   }
 
   /**

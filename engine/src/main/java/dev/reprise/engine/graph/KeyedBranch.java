@@ -17,7 +17,9 @@ record KeyedBranch<K, T>(Branch<T> from, Class<K> keyType, Function<? super T, ?
       OnRecord<T, S, R> onRecord,
       OnTimer<K, S, R> onTimer) {
     return feed(
-        name, new Logic.Process<>(keyType, from.type(), stateType, onRecord, onTimer), resultType);
+        name,
+        new Logic.Processed<>(keyType, from.type(), stateType, onRecord, onTimer),
+        resultType);
   }
 
   @Override
@@ -29,7 +31,8 @@ record KeyedBranch<K, T>(Branch<T> from, Class<K> keyType, Function<? super T, ?
   }
 
   <R> Branch<R> feed(String name, Logic logic, Class<R> resultType) {
-    from.steps().add(new Step.ToEdge<>(from.stage().addPort(false, name), keyType, key, from.type()));
+    from.steps()
+        .add(new Step.ToEdge<>(from.stage().addPort(false, name), keyType, key, from.type()));
     return from.builder().add(name, logic, resultType);
   }
 }

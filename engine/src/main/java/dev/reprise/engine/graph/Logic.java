@@ -28,7 +28,7 @@ public sealed interface Logic {
     Schema stateSchema();
   }
 
-  record Process<K, T, S, R>(
+  record Processed<K, T, S, R>(
       Class<K> keyType,
       Class<T> inputType,
       Class<S> stateType,

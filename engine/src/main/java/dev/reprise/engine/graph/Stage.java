@@ -43,7 +43,7 @@ public final class Stage {
         name,
         switch (logic) {
           case Logic.Source<?> _ -> Plan.Kind.SOURCE;
-          case Logic.Process<?, ?, ?, ?> _ -> Plan.Kind.PROCESS;
+          case Logic.Processed<?, ?, ?, ?> _ -> Plan.Kind.PROCESS;
           case Logic.Windowed<?, ?, ?> _ -> Plan.Kind.WINDOW;
         },
         parallelism,

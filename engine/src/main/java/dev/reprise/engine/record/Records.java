@@ -1,8 +1,8 @@
 package dev.reprise.engine.record;
 
-import java.util.Arrays;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
+import java.util.Arrays;
 
 /**
  * A cursor over keyed records, as they cross an edge and stand in a log. A record's bytes don't

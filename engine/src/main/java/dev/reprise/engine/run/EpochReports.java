@@ -42,11 +42,10 @@ final class EpochReports {
     var _ =
         recording
             .result()
-            .thenAccept(
-                result ->
-                    owner.report(
-                        new Report.Recorded(
-                            epoch, result.logs(), result.objects(), result.abandoned())));
+            .thenAccept(result ->
+                owner.report(
+                    new Report.Recorded(
+                        epoch, result.logs(), result.objects(), result.abandoned())));
     return new Open(recording, logs > 0, new ArrayList<>());
   }
 

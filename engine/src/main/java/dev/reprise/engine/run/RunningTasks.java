@@ -138,16 +138,15 @@ final class RunningTasks implements Deployment {
     }
     closed = true;
     runners.forEach(TaskRunner::interrupt);
-    Thread.startVirtualThread(
-        () -> {
-          try {
-            uploads.close();
-            runners.forEach(TaskRunner::join);
-            epochs.discard();
-          } finally {
-            worker.running.remove(this);
-            stopped.complete(null);
-          }
-        });
+    Thread.startVirtualThread(() -> {
+      try {
+        uploads.close();
+        runners.forEach(TaskRunner::join);
+        epochs.discard();
+      } finally {
+        worker.running.remove(this);
+        stopped.complete(null);
+      }
+    });
   }
 }

@@ -189,7 +189,8 @@ final class Shipper {
 
   /** Takes a grant, on any thread, and returns whether the task should wake for it. */
   boolean granted(int route, int bytes, long consumerWatermark) {
-    boolean rose = consumersWatermark.getAndAccumulate(consumerWatermark, Math::max) < consumerWatermark;
+    boolean rose =
+        consumersWatermark.getAndAccumulate(consumerWatermark, Math::max) < consumerWatermark;
     boolean answers = rose && asked;
     if (answers) {
       asked = false;

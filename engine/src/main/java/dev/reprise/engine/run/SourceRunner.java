@@ -129,11 +129,11 @@ final class SourceRunner extends TaskRunner {
 
   /** Whether it has been a while since the task ran out of input. */
   boolean behind() {
-    return !positionsAreEmpty() && System.nanoTime() - caughtUpAt >= BEHIND_AFTER_NANOS;
+    return hasPartitions() && System.nanoTime() - caughtUpAt >= BEHIND_AFTER_NANOS;
   }
 
-  private boolean positionsAreEmpty() {
-    return self.index() >= self.operator().partitions().size();
+  private boolean hasPartitions() {
+    return self.index() < self.operator().partitions().size();
   }
 
   @Override

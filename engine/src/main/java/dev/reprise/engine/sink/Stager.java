@@ -90,11 +90,10 @@ public final class Stager {
         shared
             .uploads
             .put(Uploads.Priority.CHECKPOINT, names.get(), content.toArray(ByteBuffer[]::new))
-            .whenComplete(
-                (_, _) -> {
-                  content.forEach(shared.chunks::give);
-                  shared.uploading.release();
-                })
+            .whenComplete((_, _) -> {
+              content.forEach(shared.chunks::give);
+              shared.uploading.release();
+            })
             .thenApply(object -> new StagedPart(output, route, object, lines)));
   }
 

@@ -69,7 +69,8 @@ public final class FolderReader {
     if (buffer.length < wanted) {
       buffer = new byte[wanted];
     }
-    int got = wanted == 0 ? 0 : folder.read(file.name(), offset, ByteBuffer.wrap(buffer, 0, wanted));
+    int got =
+        wanted == 0 ? 0 : folder.read(file.name(), offset, ByteBuffer.wrap(buffer, 0, wanted));
     if (got < wanted && !follow) {
       throw new IOException(
           "%s in %s is shorter than the %d bytes that it had when the pipeline was submitted"

@@ -16,7 +16,7 @@ public record InputUrl(String folder, long rate, boolean follow) {
     long rate = 0;
     boolean follow = false;
     String folder = url;
-    for (Matcher option; (option = OPTION.matcher(folder)).find(); ) {
+    for (Matcher option = OPTION.matcher(folder); option.find(); option.reset(folder)) {
       String value = option.group(2);
       if (option.group(1).equals("rate") && value.matches("[1-9][0-9]{0,9}")) {
         rate = Long.parseLong(value);
@@ -27,7 +27,8 @@ public record InputUrl(String folder, long rate, boolean follow) {
             url + " has a bad option: rate takes lines a second, and follow takes true or false");
       }
       boolean more = !option.group(3).isEmpty();
-      folder = folder.substring(0, option.start() + (more ? 1 : 0)) + folder.substring(option.end());
+      folder =
+          folder.substring(0, option.start() + (more ? 1 : 0)) + folder.substring(option.end());
     }
     return new InputUrl(folder, rate, follow);
   }

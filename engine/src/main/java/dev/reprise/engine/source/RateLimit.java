@@ -19,7 +19,7 @@ public final class RateLimit {
     if (nanosALine == 0) {
       return Integer.MAX_VALUE;
     }
-    nextNanos = Math.max(nextNanos, now - origin - CATCH_UP_NANOS);
+    nextNanos = Math.max(nextNanos, (double) (now - origin - CATCH_UP_NANOS));
     double due = now - origin - nextNanos;
     return due < Math.max(STEP_NANOS, nanosALine) ? 0 : (int) (due / nanosALine);
   }

@@ -4,7 +4,15 @@ import dev.reprise.api.Emitter;
 import java.util.Objects;
 import java.util.function.Predicate;
 
-record FilterStep<T>(Predicate<T> keep, Emitter<T> next) implements Emitter<T> {
+final class FilterStep<T> implements Emitter<T> {
+  private final Predicate<T> keep;
+  private final Emitter<T> next;
+
+  FilterStep(Predicate<T> keep, Emitter<T> next) {
+    this.keep = keep;
+    this.next = next;
+  }
+
   @Override
   public void emit(T record) {
     if (keep.test(Objects.requireNonNull(record, "a function gave null for a record"))) {

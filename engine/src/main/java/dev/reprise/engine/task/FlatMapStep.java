@@ -3,8 +3,15 @@ package dev.reprise.engine.task;
 import dev.reprise.api.Emitter;
 import java.util.function.BiConsumer;
 
-record FlatMapStep<T, R>(BiConsumer<T, Emitter<R>> function, Emitter<R> next)
-    implements Emitter<T> {
+final class FlatMapStep<T, R> implements Emitter<T> {
+  private final BiConsumer<T, Emitter<R>> function;
+  private final Emitter<R> next;
+
+  FlatMapStep(BiConsumer<T, Emitter<R>> function, Emitter<R> next) {
+    this.function = function;
+    this.next = next;
+  }
+
   @Override
   public void emit(T record) {
     function.accept(record, next);

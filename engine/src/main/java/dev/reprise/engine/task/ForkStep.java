@@ -2,7 +2,15 @@ package dev.reprise.engine.task;
 
 import dev.reprise.api.Emitter;
 
-record ForkStep<T>(Emitter<T> first, Emitter<T> second) implements Emitter<T> {
+final class ForkStep<T> implements Emitter<T> {
+  private final Emitter<T> first;
+  private final Emitter<T> second;
+
+  ForkStep(Emitter<T> first, Emitter<T> second) {
+    this.first = first;
+    this.second = second;
+  }
+
   @Override
   public void emit(T record) {
     first.emit(record);

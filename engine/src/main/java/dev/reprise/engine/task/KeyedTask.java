@@ -7,9 +7,9 @@ import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.codec.Codec;
 import dev.reprise.engine.codec.Codecs;
-import dev.reprise.engine.codec.SchemaJson;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Logic;
+import dev.reprise.engine.json.SchemaJson;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.LogHeader;
 import dev.reprise.engine.record.Bytes;
@@ -69,11 +69,17 @@ public final class KeyedTask implements Task {
   private KeyedLogic link(Chain chain, Logic.Keyed keyed, Codec<?> input) {
     var out = chain.link(chain.stage.steps());
     return switch (keyed) {
-      case Logic.Process<?, ?, ?, ?> process ->
+      case Logic.Processed<?, ?, ?, ?> process ->
           chain.specialized.create(ProcessLogic.class, process, input, slot, outbox, out);
       case Logic.Windowed<?, ?, ?> windowed ->
           chain.specialized.create(
-              WindowLogic.class, windowed, input, slot, outbox, out, chain.link(windowed.lateSteps()));
+              WindowLogic.class,
+              windowed,
+              input,
+              slot,
+              outbox,
+              out,
+              chain.link(windowed.lateSteps()));
     };
   }
 

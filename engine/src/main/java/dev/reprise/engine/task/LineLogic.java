@@ -7,9 +7,20 @@ import dev.reprise.engine.json.LineReader;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes a line, gives it its event time, and emits it. */
-record LineLogic<T>(
-    LineReader<T> reader, Logic.@Nullable EventTime<T> eventTime, Outbox outbox, Emitter<T> out)
-    implements SourceTask.LineHandler {
+final class LineLogic<T> implements SourceTask.LineHandler {
+  private final LineReader<T> reader;
+  private final Logic.@Nullable EventTime<T> eventTime;
+  private final Outbox outbox;
+  private final Emitter<T> out;
+
+  LineLogic(
+      LineReader<T> reader, Logic.@Nullable EventTime<T> eventTime, Outbox outbox, Emitter<T> out) {
+    this.reader = reader;
+    this.eventTime = eventTime;
+    this.outbox = outbox;
+    this.out = out;
+  }
+
   @Override
   public long handle(ByteReader line) {
     T record = reader.read(line);

@@ -1,10 +1,10 @@
 package dev.reprise.engine.task;
 
-import java.util.Arrays;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.Trace;
 import dev.reprise.store.manifest.Plan;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 

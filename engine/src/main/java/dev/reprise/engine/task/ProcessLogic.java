@@ -25,7 +25,7 @@ final class ProcessLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   private boolean changed;
 
   ProcessLogic(
-      Logic.Process<K, T, S, R> process,
+      Logic.Processed<K, T, S, R> process,
       Codec<T> inputCodec,
       Slot slot,
       Outbox outbox,

@@ -5,7 +5,17 @@ import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.json.LineWriter;
 
 /** Encodes each record as a line on a sink's route. */
-record SinkWriter<T>(LineWriter<T> writer, Outbox outbox, int route) implements Emitter<T> {
+final class SinkWriter<T> implements Emitter<T> {
+  private final LineWriter<T> writer;
+  private final Outbox outbox;
+  private final int route;
+
+  SinkWriter(LineWriter<T> writer, Outbox outbox, int route) {
+    this.writer = writer;
+    this.outbox = outbox;
+    this.route = route;
+  }
+
   @Override
   public void emit(T record) {
     ByteWriter out = outbox.buffer(route);

@@ -1,7 +1,5 @@
 package dev.reprise.engine.task;
 
-import java.util.Objects;
-import java.util.Comparator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.engine.bytes.ByteReader;
@@ -14,9 +12,11 @@ import dev.reprise.engine.log.LogHeader;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * class, its calls would see every user function and inline none. With a copy for each step, a
  * stage's decoder, functions and encoders compile into one piece. Tasks of one stage share copies.
  *
- * <p>A template has one constructor, and no lambdas, nested classes or members of its own type.
+ * <p>A template has one constructor and never names its own type, so it is no record and has no
+ * lambdas or nested classes.
  */
 final class Specialized {
   private static final ClassValue<Map<String, Constructor<?>>> COPIES =
