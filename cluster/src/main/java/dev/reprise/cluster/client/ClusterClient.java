@@ -5,6 +5,8 @@ import dev.reprise.cluster.control.PipelineStatus;
 import dev.reprise.cluster.control.Reply;
 import dev.reprise.cluster.control.Request;
 import dev.reprise.cluster.net.Secret;
+import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.engine.run.Planner;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
@@ -168,7 +170,9 @@ public final class ClusterClient implements AutoCloseable {
   }
 
   private static Plan plan(Job job, int parallelism) throws IOException {
-    throw new IOException("the engine can't plan " + job.name() + " at " + parallelism + " yet");
+    try (PipelineCode code = PipelineCode.load(job.jar())) {
+      return Planner.plan(code, job.parameters(), job.inputs(), job.outputs(), parallelism);
+    }
   }
 
   /** A task for each core, counting once the cores of nodes that share a host. */

@@ -156,20 +156,23 @@ public final class Transport implements AutoCloseable {
   /** Connects on a thread of its own, because looking a host's name up blocks. */
   void call(Link link) {
     Member remote = link.remote();
-    Thread.startVirtualThread(() -> {
-      ChannelFuture connected =
-          new Bootstrap()
-              .group(loops)
-              .channel(NioSocketChannel.class)
-              .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-              .disableResolver()
-              .handler(onNewSocket(socket -> Connection.call(this, socket, link)))
-              .connect(new InetSocketAddress(remote.host(), remote.port()))
-              .awaitUninterruptibly();
-      if (!connected.isSuccess()) {
-        link.close(String.valueOf(connected.cause().getMessage()));
-      }
-    });
+    Thread.ofPlatform()
+        .name("reprise-call")
+        .daemon()
+        .start(() -> {
+          ChannelFuture connected =
+              new Bootstrap()
+                  .group(loops)
+                  .channel(NioSocketChannel.class)
+                  .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                  .disableResolver()
+                  .handler(onNewSocket(socket -> Connection.call(this, socket, link)))
+                  .connect(new InetSocketAddress(remote.host(), remote.port()))
+                  .awaitUninterruptibly();
+          if (!connected.isSuccess()) {
+            link.close(String.valueOf(connected.cause().getMessage()));
+          }
+        });
   }
 
   private static ChannelInitializer<Channel> onNewSocket(Consumer<Channel> action) {

@@ -1,18 +1,36 @@
 package dev.reprise.cluster.node;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.reprise.cluster.control.Member;
+import dev.reprise.cluster.net.Secret;
+import dev.reprise.engine.run.Worker;
+import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One member of a cluster. */
+/** One member of a cluster: it runs tasks, and may be elected controller or lead pipelines. */
 public final class Node implements AutoCloseable {
   /**
+   * How a node runs.
+   *
    * @param dir the node's caches, which no other node may use
    * @param advertisedHost how others reach this node, if not by the address that it listens on
-   * @param memoryBytes for state, logs and uploads, outside the heap; 0 for the default
+   * @param memoryBytes for state and logs, outside the heap; 0 for the default
    * @param diskBytes for cached state; 0 for the default
    */
   public record Options(
@@ -30,24 +48,129 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  /** What to close, last opened first. */
+  private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+
+  private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final Member member;
 
-  private Node(Member member) {
-    this.member = member;
+  private Node(Options options) throws IOException {
+    try {
+      member = open(options);
+    } catch (IOException | RuntimeException e) {
+      closeParts();
+      throw e;
+    }
+  }
+
+  /** Returns once the node is listening. It joins the cluster a moment later. */
+  public static Node start(Options options) throws IOException {
+    return new Node(options);
+  }
+
+  private synchronized Member open(Options options) throws IOException {
+    String host = advertisedHost(options);
+    Path dir = Files.createDirectories(options.dir());
+    Worker.Limits limits = Budget.of(options);
+    lock(dir);
+    Store store = own(Stores.open(options.store()));
+    Stores.probe(store);
+    Secret secret = Secret.readOrCreate(store);
+    JarCache jars = new JarCache(store, dir.resolve("code"));
+    Worker worker = own(new Worker(store, dir.resolve("state"), limits));
+    Member self =
+        own(new LiveEnvironment(store, secret, worker, jars, this::crash))
+            .join(options.listen(), host);
+    LOG.info(
+        "Node {} is listening on {} with {} cores, {} MiB for state, {} MiB for logs and {} MiB of"
+            + " disk; its store is {}",
+        self.id(),
+        self,
+        self.cores(),
+        limits.stateBytes() >> 20,
+        limits.recorderBytes() >> 20,
+        limits.diskBytes() >> 20,
+        store.url());
+    if (!options.listen().getAddress().isLoopbackAddress()) {
+      LOG.warn("Traffic between nodes is not encrypted, so keep it on a network that you trust");
+    }
+    return self;
   }
 
   public Member member() {
     return member;
   }
 
-  /** Returns once the node is listening. */
-  public static Node start(Options options) throws IOException {
-    throw new IOException("the engine has no worker to run on " + options.store() + " yet");
+  /** Waits until the node is closed, and throws if it stopped of its own accord. */
+  public void awaitStop() throws IOException, InterruptedException {
+    try {
+      stopped.get();
+    } catch (ExecutionException e) {
+      throw new IOException("the node stopped after an internal error: " + e.getCause(), e);
+    }
   }
 
-  /** Waits until the node is closed, and throws if it stopped of its own accord. */
-  public void awaitStop() throws IOException, InterruptedException {}
-
+  /** Leaves the cluster, which restarts this node's pipelines from their last commits. */
   @Override
-  public void close() {}
+  public void close() {
+    closeParts();
+    if (stopped.complete(null)) {
+      LOG.info("Node {} has stopped", member.id());
+    }
+  }
+
+  private void crash(Throwable cause) {
+    LOG.error("Stopping, because the control plane failed", cause);
+    Thread.ofPlatform()
+        .name("reprise-stop")
+        .start(() -> {
+          closeParts();
+          stopped.completeExceptionally(cause);
+        });
+  }
+
+  private synchronized void closeParts() {
+    while (!parts.isEmpty()) {
+      try {
+        parts.pop().close();
+      } catch (Exception e) {
+        LOG.warn("Part of the node did not close", e);
+      }
+    }
+  }
+
+  private <T extends AutoCloseable> T own(T part) {
+    parts.push(part);
+    return part;
+  }
+
+  private void lock(Path dir) throws IOException {
+    FileChannel file = own(FileChannel.open(dir.resolve("lock"), CREATE, WRITE));
+    String taken = "another node is using " + dir + "; give each node a folder of its own";
+    try {
+      if (file.tryLock() == null) {
+        throw new IOException(taken);
+      }
+    } catch (OverlappingFileLockException inThisProcess) {
+      throw new IOException(taken, inThisProcess);
+    }
+  }
+
+  private static String advertisedHost(Options options) {
+    InetSocketAddress listen = options.listen();
+    if (listen.isUnresolved()) {
+      throw new IllegalArgumentException("can't find the host " + listen.getHostString());
+    }
+    if (options.advertisedHost() != null) {
+      return options.advertisedHost();
+    }
+    if (listen.getAddress().isAnyLocalAddress()) {
+      throw new IllegalArgumentException(
+          "a node that listens on every interface must advertise the host by which others reach"
+              + " it");
+    }
+    return listen.getAddress().getHostAddress();
+  }
 }

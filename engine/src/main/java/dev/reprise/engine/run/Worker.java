@@ -51,6 +51,10 @@ public final class Worker implements AutoCloseable {
     return tasks;
   }
 
+  public UploadQueue.Pressure pressure() {
+    return uploads.pressure();
+  }
+
   /** Closes every deployment, and waits for its tasks to stop. */
   @Override
   public void close() {

@@ -1,0 +1,41 @@
+package dev.reprise.cluster.node;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.reprise.engine.run.Worker;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+
+/** Divides a node's memory. The defaults leave room for several nodes on one machine. */
+final class Budget {
+  private static final long LEAST_BYTES = 32L << 20;
+  private static final long MOST_DEFAULT_MEMORY_BYTES = 8L << 30;
+  private static final long MOST_DEFAULT_DISK_BYTES = 64L << 30;
+  private static final long MOST_RECORDER_BYTES = 1L << 30;
+
+  private Budget() {}
+
+  static Worker.Limits of(Node.Options options) throws IOException {
+    long memory = options.memoryBytes() == 0 ? defaultMemory() : options.memoryBytes();
+    if (memory < LEAST_BYTES) {
+      throw new IllegalArgumentException(
+          "a node needs at least " + (LEAST_BYTES >> 20) + " MiB of memory");
+    }
+    long disk = options.diskBytes();
+    if (disk < 0) {
+      throw new IllegalArgumentException("a node's disk limit can't be negative");
+    } else if (disk == 0) {
+      long free = Files.getFileStore(options.dir()).getUsableSpace();
+      disk = Math.min(free / 8, MOST_DEFAULT_DISK_BYTES);
+    }
+    long recorder = Math.min(memory / 4, MOST_RECORDER_BYTES);
+    return new Worker.Limits(memory - recorder, recorder, disk);
+  }
+
+  /** An eighth of the machine's memory, or of the container's. */
+  private static long defaultMemory() {
+    long total =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return Math.clamp(total / 8, LEAST_BYTES, MOST_DEFAULT_MEMORY_BYTES);
+  }
+}

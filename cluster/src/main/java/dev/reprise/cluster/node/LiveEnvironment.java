@@ -1,0 +1,197 @@
+package dev.reprise.cluster.node;
+
+import dev.reprise.cluster.control.ControlPlane;
+import dev.reprise.cluster.control.Environment;
+import dev.reprise.cluster.control.Member;
+import dev.reprise.cluster.control.Message;
+import dev.reprise.cluster.net.Messages;
+import dev.reprise.cluster.net.Secret;
+import dev.reprise.cluster.net.Transport;
+import dev.reprise.engine.run.Assignment;
+import dev.reprise.engine.run.Deployment;
+import dev.reprise.engine.run.Report;
+import dev.reprise.engine.run.Worker;
+import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the control plane on real clocks, threads and sockets. */
+final class LiveEnvironment implements Environment, Transport.Listener, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LiveEnvironment.class);
+  private static final int CORES_A_NETWORK_THREAD = 8;
+
+  private final Store store;
+  private final Worker worker;
+  private final Deployer deployer;
+  private final ControlThread control;
+  private final Transport transport;
+
+  /** Platform threads: tasks that never yield would keep virtual ones from committing an epoch. */
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("reprise-io-", 0).daemon().factory());
+
+  /** Null until the node has joined. Only the control thread uses it. */
+  private @Nullable ControlPlane plane;
+
+  LiveEnvironment(
+      Store store, Secret secret, Worker worker, JarCache jars, Consumer<Throwable> onCrash) {
+    this.store = store;
+    this.worker = worker;
+    this.control = new ControlThread(onCrash);
+    int cores = Runtime.getRuntime().availableProcessors();
+    this.transport = new Transport(secret, Math.ceilDiv(cores, CORES_A_NETWORK_THREAD), this);
+    this.deployer = new Deployer(worker, jars, transport, threads);
+  }
+
+  Member join(InetSocketAddress listen, String advertisedHost) throws IOException {
+    Member self = transport.listen(listen, advertisedHost);
+    control.execute(() -> {
+      plane = new ControlPlane(self, this);
+      plane.start();
+    });
+    return self;
+  }
+
+  @Override
+  public long wallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public long monotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  @Override
+  public void schedule(long delayMillis, Runnable action) {
+    control.schedule(delayMillis, action);
+  }
+
+  @Override
+  public void send(Member to, Message message) {
+    if (to.equals(transport.self())) {
+      tell(plane -> plane.receive(to, message));
+    } else {
+      transport.send(to, Messages.encode(message));
+    }
+  }
+
+  /** Decodes on the control thread, so that a long message holds up no batches. */
+  @Override
+  public void received(Member from, byte[] bytes) {
+    tell(plane -> {
+      try {
+        plane.receive(from, Messages.decode(bytes));
+      } catch (IOException e) {
+        LOG.warn("Dropped a message from {} that can't be read: {}", from, e.getMessage());
+      }
+    });
+  }
+
+  @Override
+  public void disconnected(Member peer, String reason) {
+    LOG.debug("No connection to {}: {}", peer, reason);
+    tell(plane -> plane.disconnected(peer));
+  }
+
+  private void tell(Consumer<ControlPlane> news) {
+    control.execute(() -> {
+      if (plane != null) {
+        news.accept(plane);
+      }
+    });
+  }
+
+  @Override
+  public Store store() {
+    return store;
+  }
+
+  @Override
+  public Store open(String url) {
+    return Stores.open(url);
+  }
+
+  @Override
+  public <T> void io(Work<T> work, Consumer<T> done, Consumer<Exception> failed) {
+    threads.execute(() -> {
+      try {
+        T result = work.run();
+        control.execute(() -> done.accept(result));
+      } catch (Exception e) {
+        control.execute(() -> failed.accept(e));
+      } catch (Error e) {
+        control.execute(() -> failed.accept(new ExecutionException(e)));
+      }
+    });
+  }
+
+  @Override
+  public Executor threads() {
+    return threads;
+  }
+
+  @Override
+  public Pressure pressure() {
+    return switch (worker.pressure()) {
+      case NONE -> Pressure.NONE;
+      case SLOW -> Pressure.SLOW;
+      case FULL -> Pressure.FULL;
+    };
+  }
+
+  @Override
+  public void deploy(
+      Assignment assignment,
+      List<Member> nodeOfTask,
+      Consumer<Report> reports,
+      Consumer<Deployment> ready,
+      Consumer<Exception> failed) {
+    var lost = new CompletableFuture<String>();
+    Consumer<Report> reportsHere = report -> control.execute(() -> reports.accept(report));
+    io(
+        () -> deployer.deploy(assignment, nodeOfTask, reportsHere, lost::complete),
+        tasks -> {
+          ready.accept(tasks);
+          var unused =
+              lost.thenAccept(why ->
+                  control.execute(() -> {
+                    if (!tasks.closed()) {
+                      failed.accept(new IOException(why));
+                    }
+                  }));
+        },
+        failed);
+  }
+
+  @Override
+  public void close() {
+    control.finishWith(() -> {
+      if (plane != null) {
+        plane.stop();
+      }
+    });
+    control.close();
+    transport.close();
+    threads.shutdownNow();
+    try {
+      if (!threads.awaitTermination(5, TimeUnit.SECONDS)) {
+        LOG.warn("Stopping although calls to the store are still under way");
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package dev.reprise.cluster.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class JobTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"", ".", "..", "a/b", "../private", "-x", "two words", "größe", "a\n"})
+  void aNameThatIsUnsafeInAPathIsRefused(String name) {
+    assertThatIllegalArgumentException().isThrownBy(() -> job(name, "/in"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "s3://key:hunter2@bucket/in",
+        "s3://key:hunter2/x@bucket/in",
+        "s3://bucket/in?endpoint=https://key:hunter2@host",
+        "s3://bucket/in?endpoint=https%3A%2F%2Fkey%3Ahunter2%40host",
+        "s3://bucket/in?rate=1&secretKey=hunter2",
+        "s3://bucket/in?X-Amz-Signature=hunter2"
+      })
+  void credentialsAreRefusedAndNotRepeated(String url) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> job("p", url))
+        .withMessageContaining("input 'in' holds credentials")
+        .withMessageNotContaining("hunter2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"/in?rate=5", "file:/in", "s3://bucket/me@home/keys?endpoint=http://host:9000"})
+  void anAbsoluteUrlIsLeftAlone(String url) {
+    assertThat(job("parcel-eta_v1.2", url).inputs()).containsEntry("in", url);
+  }
+
+  @Test
+  void aRelativePathMeansTheSameOnEveryNode() {
+    assertThat(job("p", "./data/in?follow=true").inputs())
+        .containsEntry("in", Path.of("").toAbsolutePath() + "/data/in?follow=true");
+  }
+
+  private static Job job(String name, String input) {
+    return new Job(
+        name,
+        Path.of("p.jar"),
+        Map.of(),
+        Map.of("in", input),
+        Map.of(),
+        1,
+        Duration.ofSeconds(1),
+        null);
+  }
+}

@@ -1,0 +1,41 @@
+package dev.reprise.cluster.client;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.reprise.cluster.control.Member;
+import dev.reprise.cluster.control.Term;
+import dev.reprise.cluster.net.Secret;
+import dev.reprise.store.MemoryStore;
+import dev.reprise.store.manifest.Envelope;
+import dev.reprise.store.manifest.Layout;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import org.junit.jupiter.api.Test;
+
+class RouterTest {
+  @Test
+  void aClusterThatStoppedLongAgoIsReportedAfterOneTry() throws Exception {
+    MemoryStore store = new MemoryStore();
+    Secret.readOrCreate(store);
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    try (var successor = new ServerSocket(0, 1, loopback);
+        var client = ClusterClient.connect(store)) {
+      Member gone = new Member("gone", loopback.getHostAddress(), successor.getLocalPort(), 1);
+      store.create("cluster/terms/" + Layout.number(1), Envelope.seal(new Term(1, gone, 60_000)));
+      Thread.startVirtualThread(() -> hangUpOnce(successor));
+
+      assertThatThrownBy(() -> client.await("p"))
+          .isInstanceOf(NoCluster.class)
+          .hasMessageContaining("the last node was alive at 1970-01-01T00:01:00Z");
+    }
+  }
+
+  private static void hangUpOnce(ServerSocket server) {
+    try {
+      server.accept().close();
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package dev.reprise.cluster.node;
+
+import static dev.reprise.cluster.node.TestCluster.counts;
+import static dev.reprise.cluster.node.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.cluster.control.PipelineStatus;
+import dev.reprise.cluster.control.PipelineStatus.State;
+import dev.reprise.cluster.pipelines.Counting;
+import dev.reprise.cluster.pipelines.Versions;
+import dev.reprise.cluster.pipelines.Watched;
+import java.lang.ref.WeakReference;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class ClusterTest {
+  private TestCluster cluster;
+  private ClusterClient client;
+  private Path counting;
+
+  @BeforeEach
+  void start(@TempDir Path dir) throws Exception {
+    cluster = new TestCluster(dir, 3);
+    client = cluster.client;
+    counting = cluster.jar(Counting.class);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aPipelineRunsAcrossTheNodesWithEveryEpochListed() throws Exception {
+    client.submit(cluster.job("words", counting, 6, 50_000, 100_000));
+
+    PipelineStatus end = client.await("words");
+
+    assertThat(end.state()).isEqualTo(State.FINISHED);
+    assertThat(end.nodes()).hasSizeGreaterThan(1);
+    assertThat(end.attempt()).isEqualTo(1);
+    assertThat(end.listed()).isEqualTo(end.epoch());
+    assertThat(cluster.output("words")).isEqualTo(counts(50_000));
+    assertThat(client.status()).extracting(PipelineStatus::name).containsExactly("words");
+  }
+
+  @Test
+  void outputIsExactlyOnceThroughTheLossOfItsLeaderAndThenOfEveryNode() throws Exception {
+    client.submit(cluster.job("words", counting, 6, 60_000, 20_000));
+    var waiting = new FutureTask<>(() -> client.await("words"));
+    Thread.startVirtualThread(waiting);
+
+    cluster.stop(afterAnotherCommit("words").leader());
+    afterAnotherCommit("words");
+    List.copyOf(cluster.nodes).forEach(node -> cluster.stop(node.member().address()));
+    cluster.addNode();
+
+    assertThat(waiting.get().state()).isEqualTo(State.FINISHED);
+    assertThat(waiting.get().attempt()).isGreaterThanOrEqualTo(3);
+    assertThat(cluster.output("words")).isEqualTo(counts(60_000));
+  }
+
+  @Test
+  void aPipelineWithNoTaskOnALostNodeDoesNotNotice() throws Exception {
+    client.submit(cluster.job("small", counting, 1, 40_000, 20_000));
+    client.submit(cluster.job("wide", counting, 6, 40_000, 20_000));
+    PipelineStatus small = afterAnotherCommit("small");
+    List<String> others = new ArrayList<>(afterAnotherCommit("wide").nodes());
+    others.removeAll(small.nodes());
+    others.remove(small.leader());
+
+    cluster.stop(others.getFirst());
+
+    assertThat(client.await("wide").attempt()).isGreaterThan(1);
+    assertThat(client.await("small").attempt()).isEqualTo(1);
+    assertThat(client.status("small").gaps()).isZero();
+    assertThat(cluster.output("small")).isEqualTo(counts(40_000));
+    assertThat(cluster.output("wide")).isEqualTo(counts(40_000));
+  }
+
+  @Test
+  void rescalingKeepsEveryKeysState() throws Exception {
+    client.submit(cluster.job("words", counting, 2, 30_000, 20_000));
+    afterAnotherCommit("words");
+
+    assertThat(client.rescale("words", 5).parallelism()).isEqualTo(5);
+
+    client.await("words");
+    assertThat(cluster.output("words")).isEqualTo(counts(30_000));
+  }
+
+  @Test
+  void aPipelineSeesItsOwnJacksonAndNetty() throws Exception {
+    Path jar = cluster.jar(Versions.class, Path.of("target/other-versions"));
+    client.submit(cluster.job("versions", jar, 3, 4, 1_000));
+
+    client.await("versions");
+
+    assertThat(cluster.output("versions"))
+        .hasSize(4)
+        .containsOnly("{\"jackson\":\"2.15.4\",\"netty\":\"4.1.118.Final\"}");
+  }
+
+  @Test
+  void aCancelledPipelinesClassesAreReleased() throws Exception {
+    List<WeakReference<?>> loaders = new CopyOnWriteArrayList<>();
+    System.getProperties().put(Watched.LOADERS, loaders);
+    try {
+      client.submit(cluster.job("watched", cluster.jar(Watched.class), 3, 10_000, 1_000));
+      afterAnotherCommit("watched");
+      assertThat(client.cancel("watched").state()).isEqualTo(State.CANCELLED);
+    } finally {
+      System.getProperties().remove(Watched.LOADERS);
+    }
+
+    assertThat(loaders).as("the client's loader, and the nodes'").hasSizeGreaterThan(1);
+    eventually(() -> {
+      System.gc();
+      return loaders.stream().allMatch(loader -> loader.get() == null);
+    });
+  }
+
+  @Test
+  void aRequestThatCannotBeMetIsRefusedInWords() throws Exception {
+    client.submit(cluster.job("words", counting, 1, 10_000, 1_000));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.submit(cluster.job("words", counting, 2, 10_000, 1_000)))
+        .withMessageContaining("words");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.submit(cluster.job("other", Path.of("none.jar"), 1, 4, 1)))
+        .withMessageContaining("none.jar is not a file");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.cancel("wrods"))
+        .withMessageContaining("no pipeline is called 'wrods'");
+    assertThatIllegalArgumentException().isThrownBy(() -> client.rescale("words", 0));
+    assertThat(client.status("words").parallelism()).isEqualTo(1);
+  }
+
+  private PipelineStatus afterAnotherCommit(String name) throws Exception {
+    long before = client.status(name).epoch();
+    eventually(() -> client.status(name).epoch() > before);
+    return client.status(name);
+  }
+}

@@ -1,0 +1,73 @@
+package dev.reprise.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.cluster.client.NoCluster;
+import dev.reprise.cluster.net.Secret;
+import dev.reprise.store.Stores;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeTest {
+  @TempDir private Path dir;
+
+  @Test
+  void byDefaultItListensOnLoopbackWithASecretOnlyItsOwnerCanRead() throws Exception {
+    try (Node node = Node.start(options("node"))) {
+      assertThat(InetAddress.getByName(node.member().host()).isLoopbackAddress()).isTrue();
+      assertThat(Files.getPosixFilePermissions(dir.resolve("store").resolve(Secret.OBJECT)))
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+  }
+
+  @Test
+  void aFolderServesOneNodeAtATimeAndEachStartIsANewMember() throws Exception {
+    String firstId;
+    try (Node first = Node.start(options("node"))) {
+      firstId = first.member().id();
+      assertThatIOException()
+          .isThrownBy(() -> Node.start(options("node")))
+          .withMessageContaining("another node is using");
+    }
+    try (Node second = Node.start(options("node"))) {
+      assertThat(second.member().id()).isNotEqualTo(firstId);
+    }
+  }
+
+  @Test
+  void aStartThatFailsSaysWhyAndLeavesTheFolderFree() throws Exception {
+    try (Node first = Node.start(options("first"))) {
+      var taken = new InetSocketAddress(first.member().host(), first.member().port());
+      var clash = new Node.Options(store(), dir.resolve("second"), taken, null, 0, 0);
+
+      assertThatIOException()
+          .isThrownBy(() -> Node.start(clash))
+          .withMessageContaining("cannot listen on " + first.member().address());
+      Node.start(options("second")).close();
+    }
+  }
+
+  @Test
+  void aClientSaysSoWhenNoNodeHasEverRun() {
+    assertThatThrownBy(() -> ClusterClient.connect(Stores.open(store())))
+        .isInstanceOf(NoCluster.class)
+        .hasMessageContaining("no cluster is up");
+    assertThat(dir).isEmptyDirectory();
+  }
+
+  private Node.Options options(String folder) {
+    return Node.Options.local(store(), dir.resolve(folder));
+  }
+
+  private String store() {
+    return dir.resolve("store").toString();
+  }
+}

@@ -1,0 +1,149 @@
+package dev.reprise.cluster.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.fail;
+
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.cluster.client.Job;
+import dev.reprise.cluster.client.NoCluster;
+import dev.reprise.cluster.pipelines.Counting;
+import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Nodes in this JVM, with real sockets and a directory store. */
+final class TestCluster implements AutoCloseable {
+  private static final int WORDS = 101;
+
+  final List<Node> nodes = new ArrayList<>();
+  final Store store;
+  final ClusterClient client;
+  private final Path dir;
+  private int started;
+
+  TestCluster(Path dir, int size) throws Exception {
+    this.dir = dir;
+    store = Stores.open(dir.resolve("store").toString());
+    for (int i = 0; i < size; i++) {
+      addNode();
+    }
+    client = ClusterClient.connect(store);
+    eventually(() -> liveNodes() == size);
+  }
+
+  static void eventually(Callable<Boolean> condition) throws Exception {
+    for (int tries = 0; !condition.call(); tries++) {
+      if (tries == 3_000) {
+        fail("the condition never came to hold");
+      }
+      Thread.sleep(20);
+    }
+  }
+
+  void addNode() throws IOException {
+    nodes.add(Node.start(Node.Options.local(store.url(), dir.resolve("node-" + started++))));
+  }
+
+  void stop(String address) {
+    Node node =
+        nodes.stream().filter(n -> n.member().address().equals(address)).findAny().orElseThrow();
+    nodes.remove(node);
+    node.close();
+  }
+
+  /** A job that reads {@code records} words at {@code rate} a second, from four partitions. */
+  Job job(String name, Path jar, int parallelism, int records, int rate) throws IOException {
+    Path in = Files.createDirectories(dir.resolve("in-" + records));
+    for (int partition = 0; partition < 4; partition++) {
+      List<String> lines = new ArrayList<>();
+      for (int i = partition; i < records; i += 4) {
+        lines.add("{\"word\":\"w" + i % WORDS + "\"}");
+      }
+      Path file = in.resolve(partition + ".jsonl");
+      if (!Files.exists(file)) {
+        Files.write(file, lines);
+      }
+    }
+    return new Job(
+        name,
+        jar,
+        Map.of(),
+        Map.of("words", in + "?rate=" + rate),
+        Map.of("counts", dir.resolve("out-" + name).toString()),
+        parallelism,
+        Duration.ofMillis(200),
+        null);
+  }
+
+  /** What {@link Counting} makes of that input, sorted. */
+  static List<String> counts(int records) {
+    return IntStream.range(0, records)
+        .mapToObj(i -> "{\"word\":\"w" + i % WORDS + "\",\"n\":" + (i / WORDS + 1) + "}")
+        .sorted()
+        .toList();
+  }
+
+  /** A pipeline's published lines, sorted. */
+  List<String> output(String name) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (Path file : filesUnder(dir.resolve("out-" + name))) {
+      lines.addAll(Files.readAllLines(file));
+    }
+    return lines.stream().sorted().toList();
+  }
+
+  /** A jar of the test pipelines, which names {@code definition}, with any unpacked libraries. */
+  Path jar(Class<? extends PipelineDefinition> definition, Path... libraries) throws Exception {
+    Path classes = Path.of(definition.getProtectionDomain().getCodeSource().getLocation().toURI());
+    Path jar = Files.createTempFile(dir, definition.getSimpleName(), ".jar");
+    try (var out = new JarOutputStream(Files.newOutputStream(jar))) {
+      out.putNextEntry(new JarEntry("META-INF/services/" + PipelineDefinition.class.getName()));
+      out.write(definition.getName().getBytes(UTF_8));
+      pack(classes, classes.resolve(definition.getPackageName().replace('.', '/')), out);
+      for (Path library : libraries) {
+        pack(library, library, out);
+      }
+    }
+    return jar;
+  }
+
+  private static void pack(Path root, Path folder, JarOutputStream out) throws IOException {
+    for (Path file : filesUnder(folder)) {
+      out.putNextEntry(new JarEntry(root.relativize(file).toString()));
+      Files.copy(file, out);
+    }
+  }
+
+  static List<Path> filesUnder(Path folder) throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
+      return files.filter(Files::isRegularFile).toList();
+    }
+  }
+
+  private int liveNodes() throws IOException {
+    try {
+      return client.nodes().size();
+    } catch (NoCluster notElectedYet) {
+      return 0;
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    nodes.forEach(Node::close);
+    store.close();
+  }
+}

@@ -1,0 +1,23 @@
+package dev.reprise.cluster.pipelines;
+
+import dev.reprise.api.Pipeline;
+import dev.reprise.api.PipelineDefinition;
+import java.lang.ref.WeakReference;
+import java.util.Collection;
+
+/** {@link Counting}, which also tells a test in the same JVM of each class loader that it is in. */
+public final class Watched implements PipelineDefinition {
+  /** A system property whose value is a collection of weak references. */
+  public static final String LOADERS = "reprise.test.loaders";
+
+  static {
+    @SuppressWarnings("unchecked")
+    var loaders = (Collection<WeakReference<?>>) System.getProperties().get(LOADERS);
+    loaders.add(new WeakReference<>(Watched.class.getClassLoader()));
+  }
+
+  @Override
+  public void define(Pipeline pipeline) {
+    new Counting().define(pipeline);
+  }
+}
