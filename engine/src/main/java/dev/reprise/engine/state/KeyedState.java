@@ -5,12 +5,14 @@ import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.store.manifest.Run;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One task's state: for each key, an optional value and an optional wake time. What it returns
- * depends on the data alone. Only the task's thread calls it; a call may block on a cold read, and
- * throws {@link java.io.UncheckedIOException} if that fails or is interrupted, after which the
- * state must be closed. No key is current after a prefetch or a snapshot.
+ * One task's state: for each key, an optional value, an optional wake time, and numbered parts for
+ * what is too large to rewrite whole. What it returns depends on the data alone. Only the task's
+ * thread calls it; a call may block on a cold read, and throws {@link java.io.UncheckedIOException}
+ * if that fails or is interrupted, after which the state must be closed. No key is current after a
+ * prefetch or a snapshot.
  */
 public interface KeyedState extends AutoCloseable {
   long NO_WAKE = Long.MAX_VALUE;
@@ -25,7 +27,7 @@ public interface KeyedState extends AutoCloseable {
   /** Makes a key current. The caller leaves its bytes alone until it selects another. */
   void select(byte[] key, int offset, int length, long hash);
 
-  /** Points {@code value} at the current key's value, until the next call; false if it has none. */
+  /** Points {@code value} at the current key's value, until the next read; false if it has none. */
   boolean read(ByteReader value);
 
   /** Throws {@link IllegalArgumentException} past {@link #MAX_VALUE_BYTES}. */
@@ -37,6 +39,18 @@ public interface KeyedState extends AutoCloseable {
   long wake();
 
   void wake(long time);
+
+  /** A copy of one of the current key's parts, or null. A key with no value must have none. */
+  byte @Nullable [] readPart(long id);
+
+  /** Sets one of the current key's parts, or with null removes it, without reading it. */
+  void writePart(long id, byte @Nullable [] bytes);
+
+  /**
+   * All that the current key holds, leaving out the parts beyond about {@code maxPartBytes}. This
+   * passes over all of the task's memory, so it is for crashes and single keys.
+   */
+  Cell cell(long maxPartBytes);
 
   /**
    * Finds the first key to wake, in order of time, unsigned key hash and unsigned key bytes. It

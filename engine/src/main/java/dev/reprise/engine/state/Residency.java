@@ -7,6 +7,7 @@ import dev.reprise.engine.state.memory.MemoryBudget;
 import dev.reprise.engine.state.memory.Table;
 import dev.reprise.engine.state.memory.TimerWheel;
 import dev.reprise.engine.state.run.Layers;
+import dev.reprise.engine.state.run.PartKeys;
 import dev.reprise.engine.state.run.RunReader;
 import dev.reprise.engine.state.run.StoredCell;
 import dev.reprise.engine.state.run.Timer;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,6 +147,34 @@ final class Residency {
     }
     return table.load(
         cell.hash(), cell.bytes(), 0, cell.keyLength(), cell.valueLength(), cell.wake());
+  }
+
+  /** The parts of the key with this hash, and perhaps of others, up to about {@code maxBytes}. */
+  List<StoredCell> parts(long ownerHash, long maxBytes) throws IOException {
+    var parts = new ArrayList<StoredCell>();
+    long[] room = {maxBytes};
+    Predicate<StoredCell> take =
+        cell -> {
+          if (room[0] > 0 && !cell.isEmpty() && PartKeys.isPart(cell)) {
+            parts.add(cell);
+            room[0] -= cell.bytes().length;
+          }
+          return room[0] > 0;
+        };
+    table.forEach(
+        PartKeys.range(ownerHash),
+        entry -> {
+          var _ = take.test(table.copy(entry));
+        });
+    if (mode != Mode.COMPLETE) {
+      view.layers()
+          .parts(
+              ownerHash,
+              cell ->
+                  table.find(cell.bytes(), 0, cell.keyLength(), cell.hash()) != Table.NONE
+                      || take.test(cell));
+    }
+    return parts;
   }
 
   /** Whether {@link #maintain} should not wait for the next batch. */

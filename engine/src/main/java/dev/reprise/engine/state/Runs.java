@@ -2,7 +2,9 @@ package dev.reprise.engine.state;
 
 import dev.reprise.engine.record.Keys;
 import dev.reprise.engine.state.run.CellCursor;
+import dev.reprise.engine.state.run.PartKeys;
 import dev.reprise.engine.state.run.RunWriter;
+import dev.reprise.engine.state.run.StoredCell;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.ByteArrayOutputStream;
@@ -11,6 +13,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -56,41 +59,30 @@ public final class Runs {
   public static void encode(int keyGroups, Iterator<Cell> cells, OutputStream out)
       throws IOException {
     var writer = new RunWriter(out, keyGroups);
-    for (var cursor = new GivenCells(cells); cursor.next(); ) {
-      writer.add(cursor);
+    // Cells that share the high half of a hash, whose parts are interleaved.
+    var neighbours = new ArrayList<StoredCell>();
+    Cell previous = null;
+    while (cells.hasNext()) {
+      Cell cell = cells.next();
+      if (previous != null && ORDER.compare(previous, cell) >= 0) {
+        throw new IllegalArgumentException("cells are repeated or out of order at " + cell);
+      }
+      previous = cell;
+      long hash = hash(cell.key());
+      if (!neighbours.isEmpty() && !PartKeys.range(hash).contains(neighbours.getFirst().hash())) {
+        write(neighbours, writer);
+      }
+      cell.split(hash, neighbours);
     }
+    write(neighbours, writer);
     writer.finish();
   }
 
-  private static final class GivenCells extends CellCursor {
-    private final Iterator<Cell> cells;
-    private boolean started;
-
-    GivenCells(Iterator<Cell> cells) {
-      this.cells = cells;
+  private static void write(List<StoredCell> cells, RunWriter writer) throws IOException {
+    Collections.sort(cells);
+    for (CellCursor cursor = CellCursor.over(cells.iterator()); cursor.next(); ) {
+      writer.add(cursor);
     }
-
-    @Override
-    public boolean next() {
-      if (!cells.hasNext()) {
-        return false;
-      }
-      Cell cell = cells.next();
-      byte[] key = cell.key();
-      byte[] value = cell.value();
-      if (started && compareTo(hash(key), key, 0, key.length) >= 0) {
-        throw new IllegalArgumentException("cells are repeated or out of order at " + cell);
-      }
-      started = true;
-      hash = hash(key);
-      wake = cell.wake();
-      keyLength = key.length;
-      valueLength = value == null ? -1 : value.length;
-      bytes = Arrays.copyOf(key, length());
-      if (value != null) {
-        System.arraycopy(value, 0, bytes, keyLength, valueLength);
-      }
-      return true;
-    }
+    cells.clear();
   }
 }

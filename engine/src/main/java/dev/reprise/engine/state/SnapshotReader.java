@@ -4,6 +4,7 @@ import dev.reprise.engine.state.run.CellCursor;
 import dev.reprise.engine.state.run.HashRange;
 import dev.reprise.engine.state.run.IndexCache;
 import dev.reprise.engine.state.run.Layers;
+import dev.reprise.engine.state.run.PartKeys;
 import dev.reprise.engine.state.run.RunReader;
 import dev.reprise.engine.state.run.RunSource;
 import dev.reprise.engine.state.run.StoredCell;
@@ -13,6 +14,7 @@ import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Run;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -55,22 +57,32 @@ public final class SnapshotReader implements Iterable<Cell> {
             THREADS,
             layers.list(),
             layer -> Optional.ofNullable(layer.get(hash, key, 0, key.length)));
-    return versions.stream()
-        .flatMap(Optional::stream)
-        .findFirst()
-        .filter(cell -> !cell.isEmpty())
-        .map(Cell::of)
-        .orElse(null);
+    return withParts(
+        key, hash, versions.stream().flatMap(Optional::stream).findFirst().orElse(null));
+  }
+
+  private @Nullable Cell withParts(byte[] key, long hash, @Nullable StoredCell own)
+      throws IOException {
+    var stored = new ArrayList<StoredCell>();
+    layers.parts(hash, stored::add);
+    if (own != null && !own.isEmpty()) {
+      stored.add(own);
+    }
+    return Cell.join(key, stored);
   }
 
   /** The cells of those keys that have one, in the keys' order. The reads overlap. */
   public List<Cell> getAll(List<byte[]> keys) throws IOException {
-    List<Optional<StoredCell>> found =
+    List<Optional<Cell>> found =
         Parallel.map(
             THREADS,
             keys,
-            key -> Optional.ofNullable(layers.get(Runs.hash(key), key, 0, key.length)));
-    return found.stream().flatMap(Optional::stream).map(Cell::of).toList();
+            key -> {
+              long hash = Runs.hash(key);
+              return Optional.ofNullable(
+                  withParts(key, hash, layers.get(hash, key, 0, key.length)));
+            });
+    return found.stream().flatMap(Optional::stream).toList();
   }
 
   /** The cells that wake at or before {@code upTo}, in the order in which they would. */
@@ -99,16 +111,33 @@ public final class SnapshotReader implements Iterable<Cell> {
   public Iterator<Cell> iterator() {
     CellCursor cursor = layers.cells(HashRange.ALL, false);
     return new Iterator<>() {
-      private boolean pending;
+      private final ArrayDeque<Cell> ready = new ArrayDeque<>();
+      private boolean started;
+      private boolean more;
 
       @Override
       public boolean hasNext() {
         try {
-          pending = pending || cursor.next();
+          if (!started) {
+            more = cursor.next();
+            started = true;
+          }
+          if (ready.isEmpty() && more) {
+            readNeighbours();
+          }
         } catch (IOException e) {
           throw new UncheckedIOException(e);
         }
-        return pending;
+        return !ready.isEmpty();
+      }
+
+      private void readNeighbours() throws IOException {
+        var stored = new ArrayList<StoredCell>();
+        for (HashRange near = PartKeys.range(cursor.hash); more && near.contains(cursor.hash); ) {
+          stored.add(cursor.copy());
+          more = cursor.next();
+        }
+        ready.addAll(Cell.join(stored));
       }
 
       @Override
@@ -116,8 +145,7 @@ public final class SnapshotReader implements Iterable<Cell> {
         if (!hasNext()) {
           throw new NoSuchElementException();
         }
-        pending = false;
-        return Cell.of(cursor.copy());
+        return ready.remove();
       }
     };
   }

@@ -4,12 +4,17 @@ import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.state.memory.Table;
 import dev.reprise.engine.state.memory.TimerWheel;
+import dev.reprise.engine.state.run.PartKeys;
+import dev.reprise.engine.state.run.StoredCell;
 import dev.reprise.engine.state.run.Timer;
 import dev.reprise.store.manifest.Run;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A task's way to its cells. Timers are lazy: moving a wake time later changes only the cell, and
@@ -97,16 +102,21 @@ final class TaskState implements KeyedState {
 
   @Override
   public void write(byte[] value, int offset, int length) {
-    if (length > MAX_VALUE_BYTES) {
-      throw new IllegalArgumentException(
-          "a key's state is %,d bytes, and the most is %,d".formatted(length, MAX_VALUE_BYTES));
-    }
+    checkSize(length);
     if (entry == Table.NONE) {
-      entry = table.create(key, keyOffset, keyLength, hash, length);
+      entry = table.create(key, keyOffset, keyLength, hash, length, true);
     } else {
       coverWake();
     }
     entry = table.write(entry, value, offset, length);
+  }
+
+  private static void checkSize(int length) {
+    if (length > MAX_VALUE_BYTES) {
+      throw new IllegalArgumentException(
+          "a value in state is %,d bytes, and the most is %,d; keep it in a list or map"
+              .formatted(length, MAX_VALUE_BYTES));
+    }
   }
 
   /** The run that covers a clean entry's wake time can't be relied on once the entry changes. */
@@ -136,7 +146,7 @@ final class TaskState implements KeyedState {
       return;
     }
     if (entry == Table.NONE) {
-      entry = table.create(key, keyOffset, keyLength, hash, 0);
+      entry = table.create(key, keyOffset, keyLength, hash, 0, true);
     }
     if (time < before || (residency.isSpilled() && !table.isDirty(entry) && time != NO_WAKE)) {
       wheel.add(time, hash);
@@ -145,6 +155,54 @@ final class TaskState implements KeyedState {
     if (time == NO_WAKE) {
       entry = table.emptied(entry, residency.isComplete());
     }
+  }
+
+  @Override
+  public byte @Nullable [] readPart(long id) {
+    byte[] partKey = partKey(id);
+    int part = find(partKey, 0, partKey.length, PartKeys.hash(hash, partKey));
+    return part == Table.NONE ? null : table.copy(part).value();
+  }
+
+  @Override
+  public void writePart(long id, byte @Nullable [] bytes) {
+    int length = bytes == null ? 0 : bytes.length;
+    checkSize(length);
+    byte[] partKey = partKey(id);
+    long partHash = PartKeys.hash(hash, partKey);
+    boolean complete = residency.isComplete();
+    int part = table.find(partKey, 0, partKey.length, partHash);
+    if (part == Table.NONE) {
+      part = table.create(partKey, 0, partKey.length, partHash, length, complete);
+    }
+    if (bytes == null) {
+      table.emptied(table.write(part, NO_BYTES, 0, -1), complete);
+    } else {
+      table.write(part, bytes, 0, length);
+    }
+  }
+
+  /** One event may go through more parts than memory holds, so this is a chance to evict. */
+  private byte[] partKey(long id) {
+    if (residency.needsMaintenance()) {
+      select(key, keyOffset, keyLength, hash);
+    }
+    return PartKeys.key(key, keyOffset, keyLength, id);
+  }
+
+  @Override
+  public Cell cell(long maxPartBytes) {
+    byte[] own = Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength);
+    List<StoredCell> stored;
+    try {
+      stored = residency.parts(hash, maxPartBytes);
+    } catch (IOException e) {
+      throw failure(e);
+    }
+    if (entry != Table.NONE) {
+      stored.add(table.copy(entry));
+    }
+    return Objects.requireNonNullElse(Cell.join(own, stored), new Cell(own, null, NO_WAKE));
   }
 
   @Override

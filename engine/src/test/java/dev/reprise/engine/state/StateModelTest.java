@@ -6,15 +6,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertIterableEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.bytes.LittleEndian;
 import dev.reprise.engine.record.Keys;
+import dev.reprise.store.Checked;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -114,9 +118,7 @@ class StateModelTest {
         }
       }
       snapshot();
-      cells
-          .values()
-          .forEach(cell -> assertEquals(cell, StateRig.get(owner(cell.key()), cell.key())));
+      cells.values().forEach(this::verify);
       fire(Long.MAX_VALUE, Integer.MAX_VALUE);
       close();
       check(saved.get(random.nextInt(saved.size())));
@@ -193,23 +195,52 @@ class StateModelTest {
     void change(byte[] key) {
       KeyedState state = owner(key);
       Cell cell = expected(key);
-      assertEquals(cell, StateRig.get(state, key));
+      verify(cell);
+      if (random.nextInt(12) == 0) {
+        cell = changePart(state, cell);
+      }
       for (int changes = random.nextInt(4); changes > 0; changes--) {
         int choice = random.nextInt(10);
         if (choice < 4) {
           var value = new byte[random.nextInt(random.nextInt(2000) == 0 ? 150_000 : valueBytes)];
           random.nextBytes(value);
           state.write(value, 0, value.length);
-          cell = new Cell(key, value, cell.wake());
+          cell = new Cell(key, value, cell.wake(), cell.parts());
         } else if (choice < 5) {
           state.remove();
-          cell = new Cell(key, null, cell.wake());
+          cell = new Cell(key, null, cell.wake(), cell.parts());
         } else {
-          cell = new Cell(key, cell.value(), choice < 9 ? wakeTime() : NO_WAKE);
+          cell = new Cell(key, cell.value(), choice < 9 ? wakeTime() : NO_WAKE, cell.parts());
           state.wake(cell.wake());
         }
       }
       remember(cell);
+    }
+
+    /** Leaves the cell's key current. */
+    void verify(Cell cell) {
+      KeyedState state = owner(cell.key());
+      assertEquals(
+          new Cell(cell.key(), cell.value(), cell.wake()), StateRig.get(state, cell.key()));
+      cell.parts().forEach(part -> assertArrayEquals(part.bytes(), state.readPart(part.id())));
+      if (random.nextInt(500) == 0) {
+        assertEquals(cell, state.cell(Long.MAX_VALUE));
+      }
+    }
+
+    Cell changePart(KeyedState state, Cell cell) {
+      long id = random.nextLong(4);
+      var parts = new ArrayList<>(cell.parts());
+      if (!parts.removeIf(part -> part.id() == id) && random.nextBoolean()) {
+        assertNull(state.readPart(id));
+      }
+      byte[] bytes = random.nextInt(3) == 0 ? null : new byte[random.nextInt(900)];
+      if (bytes != null) {
+        random.nextBytes(bytes);
+        parts.add(new Cell.Part(id, bytes));
+      }
+      state.writePart(id, bytes);
+      return new Cell(cell.key(), cell.value(), cell.wake(), parts);
     }
 
     long wakeTime() {
@@ -227,7 +258,7 @@ class StateModelTest {
       TreeSet<Cell> queue = timers.get(task(cell.key()));
       queue.remove(expected(cell.key()));
       cells.remove(cell.key());
-      if (cell.value() != null || cell.wake() != NO_WAKE) {
+      if (cell.value() != null || cell.wake() != NO_WAKE || !cell.parts().isEmpty()) {
         cells.put(cell.key(), cell);
       }
       if (cell.wake() != NO_WAKE) {
@@ -251,7 +282,11 @@ class StateModelTest {
             change(first.key());
           } else {
             var cleared =
-                new Cell(first.key(), random.nextBoolean() ? null : first.value(), NO_WAKE);
+                new Cell(
+                    first.key(),
+                    random.nextBoolean() ? null : first.value(),
+                    NO_WAKE,
+                    first.parts());
             StateRig.put(tasks.get(task), cleared);
             remember(cleared);
           }
@@ -273,6 +308,10 @@ class StateModelTest {
       var stored = new ArrayList<Cell>();
       reader.forEach(stored::add);
       assertEquals(snapshot.cells.values().stream().sorted(Runs.ORDER).toList(), stored);
+      store.put("copy", ByteBuffer.wrap(Runs.encode(KEY_GROUPS, stored)));
+      var copy =
+          new Run(Checked.describe("copy", ByteBuffer.wrap(store.read("copy"))), 0, KEY_GROUPS - 1);
+      assertIterableEquals(stored, new SnapshotReader(store, KEY_GROUPS, List.of(copy)));
       long upTo = stored.isEmpty() ? 0 : stored.get(random.nextInt(stored.size())).wake();
       assertEquals(
           stored.stream()

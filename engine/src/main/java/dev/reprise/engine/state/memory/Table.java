@@ -5,9 +5,12 @@ import static dev.reprise.engine.state.KeyedState.NO_WAKE;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.state.memory.Page.Phase;
+import dev.reprise.engine.state.run.HashRange;
+import dev.reprise.engine.state.run.StoredCell;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.function.IntConsumer;
 
 /**
  * The cells of one task that are in memory: a hash index over a log of entries. The first change to
@@ -158,6 +161,19 @@ public final class Table {
     return true;
   }
 
+  public StoredCell copy(int reference) {
+    long entry = log.address(reference);
+    long layout = Entry.layout(entry);
+    var bytes = new byte[Entry.keyLength(layout) + Math.max(Entry.valueLength(layout), 0)];
+    Native.read(entry + Entry.HEADER_BYTES, bytes, 0, bytes.length);
+    return new StoredCell(
+        Entry.hash(entry),
+        bytes,
+        Entry.keyLength(layout),
+        Entry.valueLength(layout),
+        Entry.wake(entry));
+  }
+
   /** Adds a cell as the runs have it. Its value follows its key in {@code bytes}. */
   public int load(long hash, byte[] bytes, int offset, int keyLength, int valueLength, long wake) {
     int reference = append(hash, keyLength, valueLength, 0, wake, 0, false);
@@ -167,9 +183,13 @@ public final class Table {
     return reference;
   }
 
-  /** Adds an empty, dirty entry with room for a value, for a key that no run has a cell for. */
-  public int create(byte[] key, int offset, int length, long hash, int valueBytes) {
-    int reference = append(hash, length, -1, valueBytes, NO_WAKE, Entry.FRESH, true);
+  /**
+   * Adds an empty, dirty entry with room for a value.
+   *
+   * @param fresh whether it is known that no run has a cell for the key
+   */
+  public int create(byte[] key, int offset, int length, long hash, int valueBytes, boolean fresh) {
+    int reference = append(hash, length, -1, valueBytes, NO_WAKE, fresh ? Entry.FRESH : 0, true);
     Native.write(log.address(reference) + Entry.HEADER_BYTES, key, offset, length);
     index.add((int) hash, reference);
     return reference;
@@ -368,14 +388,39 @@ public final class Table {
   /** Queues every entry's wake time, or only those that are in no run yet. */
   public void queueWakes(TimerWheel timers, boolean cleanToo) {
     for (Page page : log.allPages()) {
-      for (int offset = 0; offset < page.used && (cleanToo || page.phase != Phase.CLEAN); ) {
-        long entry = page.address + offset;
-        long layout = Entry.layout(entry);
-        if (!Entry.has(layout, Entry.DEAD) && Entry.wake(entry) != NO_WAKE) {
-          timers.add(Entry.wake(entry), Entry.hash(entry));
-        }
-        offset += Entry.size(layout);
+      if (cleanToo || page.phase != Phase.CLEAN) {
+        forEach(
+            page,
+            reference -> {
+              long entry = log.address(reference);
+              if (Entry.wake(entry) != NO_WAKE) {
+                timers.add(Entry.wake(entry), Entry.hash(entry));
+              }
+            });
       }
+    }
+  }
+
+  /** Gives each entry whose hash is in a range, by passing over all of them. */
+  public void forEach(HashRange range, IntConsumer action) {
+    for (Page page : log.allPages()) {
+      forEach(
+          page,
+          reference -> {
+            if (range.contains(Entry.hash(log.address(reference)))) {
+              action.accept(reference);
+            }
+          });
+    }
+  }
+
+  private static void forEach(Page page, IntConsumer action) {
+    for (int offset = 0; offset < page.used; ) {
+      long layout = Entry.layout(page.address + offset);
+      if (!Entry.has(layout, Entry.DEAD)) {
+        action.accept(page.reference(offset));
+      }
+      offset += Entry.size(layout);
     }
   }
 

@@ -38,6 +38,15 @@ public final class Layer {
     return run != null && run.range().contains(hash) ? run.get(hash, key, offset, length) : null;
   }
 
+  boolean mayHaveParts(long ownerHash) throws IOException {
+    for (RunReader run : runs) {
+      if (run.mayHaveParts(ownerHash)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   CellCursor cells(HashRange range) {
     Iterator<RunReader> rest = runs.stream().filter(run -> run.range().overlaps(range)).iterator();
     return new CellCursor() {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** State as runs hold it: layers, newest first, of which the first to have a key decides. */
@@ -53,6 +54,22 @@ public record Layers(List<Layer> list) {
       }
     }
     return null;
+  }
+
+  /** Gives the parts of the key with this hash, and perhaps of others, until it is told to stop. */
+  public void parts(long ownerHash, Predicate<StoredCell> more) throws IOException {
+    var holding = new ArrayList<Layer>();
+    for (Layer layer : list) {
+      if (layer.mayHaveParts(ownerHash)) {
+        holding.add(layer);
+      }
+    }
+    for (var cells = new Layers(holding).cells(PartKeys.range(ownerHash), false); cells.next(); ) {
+      StoredCell cell = cells.copy();
+      if (PartKeys.isPart(cell) && !more.test(cell)) {
+        return;
+      }
+    }
   }
 
   /** Each key's newest cell. Removals are needed only if older layers lie under these. */

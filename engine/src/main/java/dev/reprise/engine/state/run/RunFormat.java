@@ -25,7 +25,7 @@ import java.util.zip.CRC32C;
  * </pre>
  *
  * A cell with no value and no wake time marks a removal. One key takes three small reads at most:
- * the directory, an index, and a block.
+ * the directory, an index, and a block. {@link PartKeys} has the form of a key's parts.
  */
 final class RunFormat {
   static final int VERSION = 1;

@@ -115,6 +115,22 @@ public final class RunReader {
     return null;
   }
 
+  /** False only if the run has no part, nor removal of one, for the key with this hash. */
+  boolean mayHaveParts(long ownerHash) throws IOException {
+    HashRange wanted = PartKeys.range(ownerHash);
+    if (!range.overlaps(wanted)) {
+      return false;
+    }
+    Opened run = opened();
+    int last = run.directory.partitionOf(wanted.last());
+    for (int i = Math.max(0, run.directory.partitionOf(wanted.first())); i <= last; i++) {
+      if (PartitionIndex.mayHold(index(run, i), PartKeys.filterMark(ownerHash))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private byte[] index(Opened run, int partition) throws IOException {
     IndexCache.Slot slot = run.slots[partition];
     byte[] index = slot.index;

@@ -23,7 +23,9 @@ public final class RunWriter {
   private int blockStart;
   private int partitions;
 
+  /** What goes into the partition's filter. */
   private long[] hashes = new long[64];
+
   private int cells;
   private long lastHash;
 
@@ -61,10 +63,13 @@ public final class RunWriter {
         || (buffer.size() - blockStart + length > BLOCK_BYTES && cell.hash != lastHash)) {
       startBlock(cell.hash, length);
     }
-    if (cells == hashes.length) {
+    if (cells + 2 > hashes.length) {
       hashes = Arrays.copyOf(hashes, cells * 2);
     }
     hashes[cells++] = cell.hash;
+    if (PartKeys.mayBePart(cell.bytes, cell.offset, cell.keyLength)) {
+      hashes[cells++] = PartKeys.filterMark(cell.hash);
+    }
     lastHash = cell.hash;
     boolean wakes = cell.wake != NO_WAKE;
     buffer.writeFixedLong(cell.hash);
