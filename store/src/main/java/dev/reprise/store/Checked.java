@@ -9,6 +9,8 @@ public final class Checked {
   /** A longer extent is allocated only once the store has shown that it holds that much. */
   private static final int TRUSTED_LENGTH = 16 << 20;
 
+  private static final int CASTAGNOLI = 0x82f63b78;
+
   private Checked() {}
 
   public static byte[] read(Store store, StoredObject object) throws IOException {
@@ -66,6 +68,30 @@ public final class Checked {
       crc.update(buffer.duplicate());
     }
     return (int) crc.getValue();
+  }
+
+  /** The checksum of two pieces one after the other, from theirs, without reading either. */
+  public static int concatenate(int firstCrc32c, int secondCrc32c, long secondLength) {
+    // Appending n bytes multiplies the first checksum by x^(8n), modulo the CRC's polynomial.
+    int shifted = firstCrc32c;
+    int power = Integer.MIN_VALUE >>> 8;
+    for (long n = secondLength; n != 0; n >>>= 1) {
+      if ((n & 1) != 0) {
+        shifted = multiply(shifted, power);
+      }
+      power = multiply(power, power);
+    }
+    return shifted ^ secondCrc32c;
+  }
+
+  /** In a CRC's bit order, where the highest bit stands for x^0. */
+  private static int multiply(int a, int b) {
+    int product = 0;
+    for (; a != 0; a <<= 1) {
+      product ^= b & (a >> 31);
+      b = (b >>> 1) ^ (CASTAGNOLI & -(b & 1));
+    }
+    return product;
   }
 
   public static void checkLength(StoredObject object, long actual) throws Damaged {

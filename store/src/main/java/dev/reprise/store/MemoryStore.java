@@ -27,6 +27,15 @@ public final class MemoryStore implements Store {
     objects.put(Names.check(name), bytes);
   }
 
+  /** Refuses a wrong checksum, as an S3 server does. */
+  @Override
+  public void put(StoredObject object, ByteBuffer... content) {
+    if (!object.equals(Checked.describe(object.name(), content))) {
+      throw new IllegalArgumentException(object + " does not describe its content");
+    }
+    put(object.name(), content);
+  }
+
   @Override
   public boolean create(String name, byte[] content) {
     return Arrays.equals(objects.computeIfAbsent(Names.check(name), _ -> content.clone()), content);

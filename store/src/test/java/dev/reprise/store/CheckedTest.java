@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class CheckedTest {
@@ -47,6 +48,21 @@ class CheckedTest {
             new Extent("o", -1, 1, 0),
             new Extent("o", Long.MAX_VALUE, 1, 0))) {
       assertThatThrownBy(() -> Checked.read(store, wrong)).isInstanceOf(Damaged.class);
+    }
+  }
+
+  @Test
+  void checksumsConcatenate() {
+    var random = new Random(1);
+    for (int round = 0; round < 200; round++) {
+      byte[] all = new byte[random.nextInt(1 << random.nextInt(21))];
+      random.nextBytes(all);
+      int cut = random.nextInt(all.length + 1);
+      int rest = all.length - cut;
+      assertThat(
+              Checked.concatenate(
+                  Checked.crc32c(all, 0, cut), Checked.crc32c(all, cut, rest), rest))
+          .isEqualTo(Checked.crc32c(all));
     }
   }
 

@@ -109,6 +109,12 @@ public final class Bench implements Callable<Integer> {
   StoreKind store = StoreKind.DIR;
 
   @Option(
+      names = "--store-limit",
+      paramLabel = "MB/S",
+      description = "Let the nodes together upload no more than this to MinIO.")
+  @Nullable Double storeLimit;
+
+  @Option(
       names = "--capture",
       paramLabel = "all|none|OP,OP",
       description = "The operators to record.")
@@ -171,6 +177,9 @@ public final class Bench implements Callable<Integer> {
     Cores cores = Cores.parse(coreList);
     if (killAfter != null && nodes < 2) {
       throw new IllegalArgumentException("--kill-after needs --nodes 2 or more");
+    }
+    if (storeLimit != null && (store != StoreKind.MINIO || !(storeLimit > 0))) {
+      throw new IllegalArgumentException("--store-limit needs --store minio, and to be above 0");
     }
     var work = new Workspace(parent, keep);
     Path in = input == null ? generate(work.dir().resolve("in")) : input.toAbsolutePath();

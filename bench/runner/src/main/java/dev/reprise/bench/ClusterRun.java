@@ -7,6 +7,7 @@ import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.Job;
 import dev.reprise.cluster.control.PipelineStatus;
 import dev.reprise.fixtures.Minio;
+import dev.reprise.fixtures.Throttle;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.Epoch;
@@ -55,7 +56,13 @@ final class ClusterRun {
     try (var minio =
         Minio.start(
             work.dir().resolve("minio"), cores.others().pin(List.of()).toArray(String[]::new))) {
-      return run(in, minio.url("store"));
+      if (options.storeLimit == null) {
+        return run(in, minio.url("store"));
+      }
+      try (var link = new Throttle(minio.port())) {
+        link.limit(options.storeLimit * 1e6);
+        return run(in, Minio.url("store", link.port()));
+      }
     }
   }
 

@@ -137,9 +137,11 @@ public final class Recording {
     blocks.sort(Comparator.comparing(block -> block.chunk.remaining() < ChunkPool.CHUNK_BYTES));
     List<ByteBuffer> content = new ArrayList<>();
     long offset = 0;
+    int crc = 0;
     for (Sealed block : blocks) {
       if (!abandoned.containsKey(block.log.operator)) {
-        place(block, name, offset, compress);
+        Extent extent = place(block, name, offset, compress);
+        crc = Checked.concatenate(crc, extent.crc32c(), extent.length());
         content.add(block.chunk);
         offset += block.chunk.remaining();
       }
@@ -147,6 +149,7 @@ public final class Recording {
     for (LogWriter log : ended) {
       if (!abandoned.containsKey(log.operator)) {
         ByteBuffer index = index(log, name, offset);
+        crc = Checked.concatenate(crc, Checked.crc32c(index), index.remaining());
         content.add(index);
         offset += index.remaining();
       }
@@ -157,7 +160,10 @@ public final class Recording {
     } else {
       objects.add(
           uploads
-              .put(Uploads.Priority.CAPTURE, name, content.toArray(ByteBuffer[]::new))
+              .put(
+                  Uploads.Priority.CAPTURE,
+                  new StoredObject(name, offset, crc),
+                  content.toArray(ByteBuffer[]::new))
               .whenComplete((_, _) -> free.run()));
     }
     if (!ended.isEmpty()) {
@@ -167,19 +173,19 @@ public final class Recording {
     }
   }
 
-  private void place(Sealed block, String object, long offset, boolean compress) {
+  private Extent place(Sealed block, String object, long offset, boolean compress) {
     int rawLength = block.chunk.remaining();
     boolean compressed = compress && recorder.compressor.compress(block.chunk);
     int crc = compressed ? Checked.crc32c(block.chunk) : block.crc32c;
     while (block.log.stored.size() <= block.number) {
       block.log.stored.add(null);
     }
+    var extent = new Extent(object, offset, block.chunk.remaining(), crc);
     block.log.stored.set(
         block.number,
         new LogIndex.Block(
-            new Extent(object, offset, block.chunk.remaining(), crc),
-            compressed ? LogIndex.Compression.ZSTD : LogIndex.Compression.NONE,
-            rawLength));
+            extent, compressed ? LogIndex.Compression.ZSTD : LogIndex.Compression.NONE, rawLength));
+    return extent;
   }
 
   private ByteBuffer index(LogWriter log, String object, long offset) {

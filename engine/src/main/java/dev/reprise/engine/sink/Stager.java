@@ -3,6 +3,7 @@ package dev.reprise.engine.sink;
 import dev.reprise.engine.buffer.ChunkPool;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.upload.Uploads;
+import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.StagedPart;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import java.util.zip.CRC32C;
 
 /** Stages one route's lines in the store, as parts that each become one file of the output. */
 public final class Stager {
@@ -35,6 +37,7 @@ public final class Stager {
   private final Supplier<String> names;
   private List<CompletableFuture<StagedPart>> parts = new ArrayList<>();
   private List<ByteBuffer> chunks = new ArrayList<>();
+  private final CRC32C checksum = new CRC32C();
   private long bytes;
   private long linesStaged;
 
@@ -60,6 +63,7 @@ public final class Stager {
       chunks.getLast().put(lines.array(), at, count);
       at += count;
     }
+    checksum.update(lines.array(), 0, lines.size());
     bytes += lines.size();
     if (bytes >= shared.partBytes) {
       cut(linesInEpoch);
@@ -82,6 +86,8 @@ public final class Stager {
     shared.uploading.acquire();
     List<ByteBuffer> content = chunks;
     long lines = linesInEpoch - linesStaged;
+    var part = new StoredObject(names.get(), bytes, (int) checksum.getValue());
+    checksum.reset();
     chunks = new ArrayList<>();
     bytes = 0;
     linesStaged = linesInEpoch;
@@ -89,7 +95,7 @@ public final class Stager {
     parts.add(
         shared
             .uploads
-            .put(Uploads.Priority.CHECKPOINT, names.get(), content.toArray(ByteBuffer[]::new))
+            .put(Uploads.Priority.CHECKPOINT, part, content.toArray(ByteBuffer[]::new))
             .whenComplete((_, _) -> {
               content.forEach(shared.chunks::give);
               shared.uploading.release();

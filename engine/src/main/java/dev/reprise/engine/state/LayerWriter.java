@@ -77,7 +77,7 @@ final class LayerWriter {
               writer.firstWake(),
               engine.clock.millis());
       nextHash = lastHash + 1;
-      upload = spec.uploads().put(priority, object.name(), content);
+      upload = spec.uploads().put(priority, object, content);
       DiskCache.Handle handle = engine.disk.open(object);
       handle.put(buffer.content(), priority == Priority.CHECKPOINT);
       runs.add(open.add(run, handle, false));

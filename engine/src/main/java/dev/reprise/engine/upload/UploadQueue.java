@@ -26,6 +26,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -83,12 +84,22 @@ public final class UploadQueue implements AutoCloseable {
     @Override
     public CompletableFuture<StoredObject> put(
         Priority priority, String name, ByteBuffer... content) {
-      var upload = new Upload(this, priority, name, content.clone());
+      return queue(
+          new Upload(this, priority, name, () -> Checked.describe(name, content), content));
+    }
+
+    @Override
+    public CompletableFuture<StoredObject> put(
+        Priority priority, StoredObject object, ByteBuffer... content) {
+      return queue(new Upload(this, priority, object.name(), () -> object, content));
+    }
+
+    private Upload queue(Upload upload) {
       synchronized (UploadQueue.this) {
         if (ended || closed) {
           upload.fail();
         } else {
-          lane(priority).waiting.add(upload);
+          lane(upload.priority).waiting.add(upload);
           dispatch();
         }
       }
@@ -109,16 +120,23 @@ public final class UploadQueue implements AutoCloseable {
     final Session session;
     final Priority priority;
     final String name;
+    final Supplier<StoredObject> object;
     final ByteBuffer[] content;
     final long bytes;
     final long queuedAt = System.nanoTime();
     final CountDownLatch withdrawn = new CountDownLatch(1);
     long restNanos;
 
-    Upload(Session session, Priority priority, String name, ByteBuffer[] content) {
+    Upload(
+        Session session,
+        Priority priority,
+        String name,
+        Supplier<StoredObject> object,
+        ByteBuffer[] content) {
       this.session = session;
       this.priority = priority;
       this.name = name;
+      this.object = object;
       this.content = content;
       this.bytes = Checked.length(content);
     }
@@ -222,7 +240,7 @@ public final class UploadQueue implements AutoCloseable {
 
   /** A failing upload keeps its slot, which bounds the requests that a sick store gets. */
   private void writeUntilItLands(Upload upload) throws StoreFull, InterruptedException {
-    StoredObject object = Checked.describe(upload.name, upload.content);
+    StoredObject object = upload.object.get();
     long retryMillis = 20;
     long pauseNanos = 0;
     while (!upload.withdrawn.await(pauseNanos, NANOSECONDS)) {

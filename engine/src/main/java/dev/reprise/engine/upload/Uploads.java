@@ -23,4 +23,13 @@ public interface Uploads {
    * present try ends, so that completion always means that the buffers are free.
    */
   CompletableFuture<StoredObject> put(Priority priority, String name, ByteBuffer... content);
+
+  /**
+   * As above, for a caller that took the checksum while the bytes were in its cache. Reading them
+   * again from memory would cost more than writing them to a disk does.
+   */
+  default CompletableFuture<StoredObject> put(
+      Priority priority, StoredObject object, ByteBuffer... content) {
+    return put(priority, object.name(), content);
+  }
 }
