@@ -57,6 +57,13 @@
           </execution>
         </executions>
       </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- The simulation suspends blocking code with the JDK's continuations. -->
+          <argLine>--enable-native-access=ALL-UNNAMED -Xmx2g --add-exports java.base/jdk.internal.vm=ALL-UNNAMED</argLine>
+        </configuration>
+      </plugin>
     </plugins>
   </build>
 </project>

@@ -1,0 +1,60 @@
+package dev.reprise.cluster.simulation;
+
+import dev.reprise.store.Store;
+import dev.reprise.store.StoreFull;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** What a store really holds, and how it is misbehaving. {@link RemoteStore} is the way to it. */
+final class Bucket {
+  private final NavigableMap<String, byte[]> objects = new TreeMap<>();
+  private long usedBytes;
+
+  long capacityBytes = Long.MAX_VALUE;
+  boolean down;
+
+  /** The share of calls that fail before they land, after they land, or long before they land. */
+  double flakiness;
+
+  BiConsumer<String, byte[]> written = (_, _) -> {};
+  Consumer<String> deleted = _ -> {};
+
+  byte[] get(String name) {
+    return objects.get(name);
+  }
+
+  boolean has(String name) {
+    return objects.containsKey(name);
+  }
+
+  long usedBytes() {
+    return usedBytes;
+  }
+
+  void put(String name, byte[] content) throws StoreFull {
+    if (usedBytes + content.length > capacityBytes) {
+      throw new StoreFull("simulated:", name);
+    }
+    byte[] old = objects.put(name, content);
+    usedBytes += content.length - (old == null ? 0 : old.length);
+    written.accept(name, content);
+  }
+
+  void delete(String name) {
+    byte[] old = objects.remove(name);
+    if (old != null) {
+      usedBytes -= old.length;
+      deleted.accept(name);
+    }
+  }
+
+  List<Store.Listed> list(String prefix, String startAfter) {
+    return objects.subMap(prefix, prefix + Character.MAX_VALUE).entrySet().stream()
+        .filter(object -> object.getKey().compareTo(startAfter) > 0)
+        .map(object -> new Store.Listed(object.getKey(), object.getValue().length))
+        .toList();
+  }
+}

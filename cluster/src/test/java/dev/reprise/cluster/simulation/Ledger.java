@@ -1,0 +1,328 @@
+package dev.reprise.cluster.simulation;
+
+import static dev.reprise.cluster.simulation.Violation.check;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.reprise.cluster.control.Member;
+import dev.reprise.engine.run.Assignment;
+import dev.reprise.store.Damaged;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Change;
+import dev.reprise.store.manifest.Entry;
+import dev.reprise.store.manifest.Envelope;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Fence;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The truth about one pipeline, and the invariants that are checked whenever it could change. The
+ * true manifest is the first object that ever landed under each number.
+ */
+final class Ledger {
+  /** A committed epoch, and the names of the objects that it refers to. */
+  static final class Committed {
+    final Set<String> runs = new HashSet<>();
+    final Set<String> staged = new HashSet<>();
+    final Set<String> logs = new HashSet<>();
+    final Set<String> unpublished = new HashSet<>();
+    long simulatedMillis;
+    List<String> listed = List.of();
+    boolean open = true;
+
+    /** Until when it may be fetched, by the time of day. */
+    long fetchableUntil;
+  }
+
+  private final World world;
+  private final String pipeline;
+  private final List<History> histories = new ArrayList<>(List.of(History.EMPTY));
+  private final List<Committed> epochs = new ArrayList<>();
+  private final Map<String, Integer> epochOfFile = new HashMap<>();
+  private final Map<Long, Member> leaderOfAttempt = new HashMap<>();
+  private final Map<List<Long>, Set<String>> recorded = new HashMap<>();
+  private Fence fence = Fence.NONE;
+
+  /** When tasks of a new attempt last started, in simulated time. */
+  long startedAt;
+
+  /** Changes that a stale leader created under a number that had been trimmed. */
+  int forgeries;
+
+  Ledger(World world, String pipeline) {
+    this.world = world;
+    this.pipeline = pipeline;
+  }
+
+  History history() {
+    return histories.getLast();
+  }
+
+  List<Committed> epochs() {
+    return epochs;
+  }
+
+  void changeLanded(String name, byte[] bytes) {
+    Change change;
+    try {
+      change = Envelope.open(name, bytes, Change.class);
+    } catch (Damaged e) {
+      throw new Violation("changes are readable", e);
+    }
+    if (change.number() < histories.size()) {
+      check(world.trimmed(name), "changes are immutable", name);
+      forgeries++;
+      return;
+    }
+    world.time.note(pipeline, change.number(), change.fence(), new Summary(change.entries()));
+    check(change.number() == histories.size(), "changes are consecutive", name);
+    check(!fence.outranks(change.fence()), "a fenced leader writes nothing", change.fence());
+    fence = change.fence();
+    History before = history();
+    histories.add(before.after(change));
+    for (Entry entry : change.entries()) {
+      switch (entry) {
+        case Entry.EpochCommitted commit -> committed(commit);
+        case Entry.CaptureListed capture -> listed(capture);
+        case Entry.Gap gap -> epoch(gap.epoch()).open = false;
+        case Entry.Published done ->
+            check(publishedUpTo(done.epoch()), "output is published before it is said to be", done);
+        case Entry.Expired expired -> expired(before, expired, change.timeMillis());
+        case Entry.Purged purged -> purged(before, purged, change.timeMillis());
+        case Entry.Crashed(var crash) -> durable(crash.evidence(), "crash evidence is durable");
+        default -> {}
+      }
+    }
+  }
+
+  void deleted(String name) {
+    History now = history();
+    long wall = world.earliestClock() + 2 * world.clockErrorMillis;
+    for (int number = 1; number <= epochs.size(); number++) {
+      Committed epoch = epoch(number);
+      if (epoch.fetchableUntil > wall) {
+        boolean pinned =
+            epoch.logs.contains(name)
+                || epoch.staged.contains(name)
+                || epoch.runs.contains(name)
+                || (number > 1 && epoch(number - 1).runs.contains(name));
+        check(!pinned, "a listed capture is never torn", name + " of epoch " + number);
+      }
+      check(
+          epoch.unpublished.isEmpty() || !epoch.staged.contains(name),
+          "staged output stays until it is published",
+          name);
+    }
+    if (!now.ended() && !epochs.isEmpty()) {
+      check(!epochs.getLast().runs.contains(name), "the newest snapshot is whole", name);
+    }
+    check(
+        now.crashes().stream().noneMatch(crash -> crash.evidence().name().equals(name)),
+        "crash evidence stays while it is listed",
+        name);
+  }
+
+  void published(String file) {
+    Integer number = epochOfFile.get(file);
+    check(number != null, "only committed output is published", file);
+    check(publishedUpTo(number - 1), "output is published in epoch order", file);
+    epoch(number).unpublished.remove(file);
+  }
+
+  void deploying(Member leader, Assignment assignment) {
+    long attempt = assignment.attempt();
+    check(attempt <= history().attempt(), "an attempt is recorded before it runs", attempt);
+    check(
+        leaderOfAttempt.computeIfAbsent(attempt, _ -> leader).equals(leader),
+        "an attempt has one leader",
+        attempt);
+    if (attempt == history().attempt()) {
+      check(
+          assignment.firstEpoch() == epochs.size() + 1
+              && assignment.restore().equals(history().snapshots()),
+          "an attempt starts from the last committed epoch",
+          attempt);
+    }
+  }
+
+  void started(Member node, Assignment assignment) {
+    world.time.note(pipeline, "attempt", assignment.attempt(), "starts on", node.id());
+    startedAt = world.time.now();
+  }
+
+  void barrier(long epoch) {
+    check(epoch <= epochs.size() + 1, "one barrier is in flight at a time", epoch);
+    check(publishedUpTo(epoch - 9), "the backlog of output is bounded", epoch);
+  }
+
+  void recording(long attempt, long epoch, Set<String> operators) {
+    check(
+        recorded.computeIfAbsent(List.of(attempt, epoch), _ -> operators).equals(operators),
+        "all nodes record the same operators",
+        epoch);
+  }
+
+  /** A reader that began when the manifest had {@code least} changes got this. */
+  void read(History history, long least) {
+    check(
+        history.change() >= least
+            && history.change() < histories.size()
+            && history.equals(histories.get((int) history.change())),
+        "a reader sees the true manifest",
+        history.change());
+  }
+
+  /** Checks what a client may assume once it is told that the pipeline has ended. */
+  void closed() {
+    check(history().ended(), "a pipeline ends only once that is durable", pipeline);
+    check(epochs.stream().noneMatch(e -> e.open), "every epoch is listed or a gap", pipeline);
+    Map<Integer, TreeMap<Long, Long>> ranges = new TreeMap<>();
+    for (var file : world.output.list(pipeline + "-", "")) {
+      String[] words = new String(world.output.get(file.name()), US_ASCII).split(" ", -1);
+      Long other =
+          ranges
+              .computeIfAbsent(Integer.parseInt(words[0]), _ -> new TreeMap<>())
+              .put(Long.parseLong(words[1]), Long.parseLong(words[2]));
+      check(other == null, "no output is duplicated", file);
+    }
+    check(publishedUpTo(epochs.size()), "no output is lost", pipeline);
+    long lines = Long.parseLong(history().version().submission().parameters().get("lines"));
+    for (int partition = 0; partition < ModelTasks.PARTITIONS; partition++) {
+      long next = 0;
+      for (var range : ranges.getOrDefault(partition, new TreeMap<>()).entrySet()) {
+        check(range.getKey() == next, "output is exactly once", partition + " at " + range);
+        next = range.getValue();
+      }
+      check(history().state() == History.State.CANCELLED || next == lines, "no output is lost", partition);
+    }
+  }
+
+  private void committed(Entry.EpochCommitted commit) {
+    var epoch = new Committed();
+    epoch.simulatedMillis = world.time.now();
+    epochs.add(epoch);
+    check(commit.epoch() == epochs.size(), "each epoch commits once", commit.epoch());
+    check(
+        commit.snapshots().size() == history().version(commit.attempt()).plan().tasks().size(),
+        "an epoch commits with every task",
+        commit.epoch());
+    var brief = new Epoch(commit.epoch(), commit.attempt(), 0, 0, Epoch.Status.PENDING, List.of(), Map.of(), null, 0, 0, 0);
+    for (TaskSnapshot task : commit.snapshots()) {
+      task.runs().forEach(run -> epoch.runs.add(durable(run.object(), "committed state is durable")));
+      for (int part = 0; part < task.staged().size(); part++) {
+        epoch.staged.add(durable(task.staged().get(part).object(), "committed output is durable"));
+        String file = Layout.published(pipeline, brief, task, part);
+        epoch.unpublished.add(file);
+        epochOfFile.put(file, epochs.size());
+      }
+    }
+  }
+
+  private void listed(Entry.CaptureListed capture) {
+    String whole = "a capture is whole when it is listed";
+    Committed epoch = epoch(capture.epoch());
+    check(epoch.open, "an epoch is settled once", capture.epoch());
+    epoch.open = false;
+    epoch.listed = capture.operators();
+    epoch.fetchableUntil = Long.MAX_VALUE;
+    capture.objects().forEach(object -> epoch.logs.add(durable(object, whole)));
+    for (String log : epoch.logs) {
+      Layout.Data data = Layout.parseData(log).orElseThrow();
+      check(
+          data.attempt() == capture.attempt() && data.epoch() == capture.epoch(),
+          "no capture comes from a rolled-back attempt",
+          log);
+    }
+    List<String> pinned = new ArrayList<>(epoch.runs);
+    pinned.addAll(epoch.staged);
+    pinned.addAll(capture.epoch() > 1 ? epoch(capture.epoch() - 1).runs : Set.of());
+    pinned.forEach(name -> check(world.shared.has(name), whole, name));
+    Plan plan = history().version(capture.attempt()).plan();
+    Set<String> asked = recorded.get(List.of(capture.attempt(), capture.epoch()));
+    for (String operator : capture.operators()) {
+      List<String> needed = new ArrayList<>(List.of(operator));
+      plan.operator(operator).ports().stream()
+          .filter(port -> !port.sink() && asked.contains(port.target()))
+          .forEach(port -> needed.add(port.target()));
+      for (String name : needed) {
+        long logs =
+            capture.logs().stream()
+                .filter(log -> log.operator().equals(name) && epoch.logs.contains(log.index().object()))
+                .count();
+        check(logs == plan.operator(name).parallelism(), whole, operator + " lacks a log of " + name);
+      }
+    }
+  }
+
+  private void expired(History before, Entry.Expired expired, long now) {
+    var retention = history().version().submission().retention();
+    for (long number = expired.firstEpoch(); number <= expired.lastEpoch(); number++) {
+      Committed epoch = epoch(number);
+      epoch.fetchableUntil = Math.min(epoch.fetchableUntil, expired.deleteAtMillis());
+      Epoch was = before.epoch(number).filter(e -> e.status() == Epoch.Status.LISTED).orElse(null);
+      if (was != null) {
+        check(history().holds().stream().noneMatch(h -> h.covers(was, now)), "holds hold", number);
+        check(
+            now - was.commitMillis() >= retention.millis()
+                || retention.budgetBytes() < Long.MAX_VALUE
+                || world.everFull,
+            "a capture lasts its retention",
+            number);
+      }
+    }
+  }
+
+  private void purged(History before, Entry.Purged purged, long now) {
+    for (Epoch was : before.epochs()) {
+      if (was.overlaps(purged.fromMillis(), purged.toMillis())) {
+        check(
+            was.status() != Epoch.Status.LISTED
+                || history().holds().stream().noneMatch(hold -> hold.covers(was, now)),
+            "holds hold",
+            was.number());
+        epoch(was.number()).open = false;
+        epoch(was.number()).fetchableUntil = 0;
+      }
+    }
+  }
+
+  private boolean publishedUpTo(long number) {
+    return epochs.stream().limit(Math.max(0, number)).allMatch(epoch -> epoch.unpublished.isEmpty());
+  }
+
+  private String durable(StoredObject object, String invariant) {
+    check(world.shared.has(object.name()), invariant, object.name());
+    return object.name();
+  }
+
+  private Committed epoch(long number) {
+    return epochs.get((int) number - 1);
+  }
+
+  /** Entries in few words, put into them only if the story is told. */
+  private record Summary(List<Entry> entries) {
+    @Override
+    public String toString() {
+      return entries.stream()
+          .map(
+              entry ->
+                  switch (entry) {
+                    case Entry.EpochCommitted commit -> "Committed " + commit.epoch();
+                    case Entry.CaptureListed capture -> "Listed " + capture.epoch() + capture.operators();
+                    case Entry.Submitted _, Entry.Crashed _ -> entry.getClass().getSimpleName();
+                    default -> entry.toString();
+                  })
+          .toList()
+          .toString();
+    }
+  }
+}

@@ -1,0 +1,288 @@
+package dev.reprise.cluster.simulation;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.reprise.cluster.control.Member;
+import dev.reprise.engine.exchange.Barrier;
+import dev.reprise.engine.exchange.Batch;
+import dev.reprise.engine.run.Assignment;
+import dev.reprise.engine.run.Deployment;
+import dev.reprise.engine.run.Report;
+import dev.reprise.store.Checked;
+import dev.reprise.store.Extent;
+import dev.reprise.store.StoreFull;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Layout.Kind;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Position;
+import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.StagedPart;
+import dev.reprise.store.manifest.TaskLog;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Stands in for the engine on one node. A source reads one line a millisecond from each partition,
+ * and stages the range that it read as its output. A keyed task adds a run each epoch, and now and
+ * then compacts them into one that a later snapshot names first.
+ */
+final class ModelTasks implements Deployment {
+  static final int PARTITIONS = 4;
+
+  /** Large beside a manifest's changes, so that expiring captures makes room in a full store. */
+  private static final byte[] LOG = new byte[8_000];
+
+  private static final byte[] RUN = new byte[500];
+
+  /** Uploads that something waits for. */
+  private static final class Group {
+    int outstanding;
+    Runnable then = () -> {};
+
+    void landed() {
+      if (--outstanding == 0) {
+        then.run();
+      }
+    }
+
+    void whenDone(Runnable action) {
+      then = action;
+      outstanding++;
+      landed();
+    }
+  }
+
+  private final SimulatedNode node;
+  private final Timeline time;
+  private final Assignment assignment;
+  private final List<Member> nodeOfTask;
+  private final Consumer<Report> reports;
+  private final Ledger ledger;
+  private final List<Plan.Task> tasks;
+  private final long lines;
+  private final Map<Integer, Long> positions = new TreeMap<>();
+  private final Map<Integer, List<Run>> runs = new TreeMap<>();
+  private Set<String> capture;
+  private long epoch;
+  private long readAt;
+  private int names;
+  private boolean failed;
+  private boolean closed;
+
+  ModelTasks(
+      SimulatedNode node, Assignment assignment, List<Member> nodeOfTask, Consumer<Report> reports) {
+    this.node = node;
+    this.assignment = assignment;
+    this.nodeOfTask = nodeOfTask;
+    this.reports = reports;
+    time = node.time;
+    ledger = node.world.ledger(assignment.submission().name());
+    lines = Long.parseLong(assignment.submission().parameters().get("lines"));
+    capture = assignment.capture();
+    epoch = assignment.firstEpoch();
+    tasks = assignment.plan().tasks().stream().filter(t -> assignment.tasks().contains(t.id())).toList();
+    tasks.forEach(this::restore);
+  }
+
+  @Override
+  public void start() {
+    readAt = time.now();
+    ledger.started(node.member, assignment);
+    long unread = positions.values().stream().mapToLong(read -> lines - read).max().orElse(0);
+    later(unread, () -> reports.accept(new Report.Drained()));
+    if (time.chance(node.world.crashChance)) {
+      later(time.between(0, node.world.crashWithinMillis), this::crash);
+    }
+  }
+
+  @Override
+  public void inject(Barrier barrier) {
+    Violation.check(barrier.epoch() == epoch, "barriers come in order", barrier);
+    ledger.barrier(barrier.epoch());
+    align(barrier);
+  }
+
+  @Override
+  public long events() {
+    return epoch;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  @Override
+  public void deliver(int task, int channel, Batch batch) {
+    throw new UnsupportedOperationException("the model exchanges no records");
+  }
+
+  @Override
+  public void grant(int task, int route, int bytes, long consumerWatermark) {
+    throw new UnsupportedOperationException("the model exchanges no records");
+  }
+
+  private void restore(Plan.Task task) {
+    int parallelism = task.operator().parallelism();
+    if (task.operator().kind() == Plan.Kind.SOURCE) {
+      for (int partition = task.index(); partition < PARTITIONS; partition += parallelism) {
+        positions.put(partition, 0L);
+      }
+      assignment.restore().stream()
+          .flatMap(snapshot -> snapshot.positions().stream())
+          .forEach(position -> positions.replace(position.partition(), position.lines()));
+      return;
+    }
+    List<TaskSnapshot> before =
+        assignment.restore().stream().filter(s -> s.operator().equals(task.operator().name())).toList();
+    int shared = Math.min(parallelism, before.size());
+    runs.put(
+        task.id(),
+        new ArrayList<>(
+            before.stream()
+                .filter(snapshot -> snapshot.index() % shared == task.index() % shared)
+                .flatMap(snapshot -> snapshot.runs().stream())
+                .distinct()
+                .toList()));
+  }
+
+  /** A barrier passes only while this node hears every other. */
+  private void align(Barrier barrier) {
+    if (nodeOfTask.stream().allMatch(peer -> node.world.network.joined(peer, node.member))) {
+      later(time.between(0, 10), () -> endEpoch(barrier));
+    } else {
+      later(200, () -> align(barrier));
+    }
+  }
+
+  private void endEpoch(Barrier barrier) {
+    var checkpoint = new Group();
+    List<TaskSnapshot> snapshots = tasks.stream().map(task -> snapshot(task, checkpoint)).toList();
+    checkpoint.whenDone(() -> reports.accept(new Report.Checkpointed(barrier.epoch(), snapshots)));
+    record(barrier.epoch());
+    readAt = time.now();
+    capture = barrier.captureNext();
+    epoch++;
+    runs.values().stream().filter(list -> list.size() > 2 && time.chance(0.3)).forEach(this::compact);
+  }
+
+  private TaskSnapshot snapshot(Plan.Task task, Group checkpoint) {
+    List<Position> read = new ArrayList<>();
+    List<StagedPart> staged = new ArrayList<>();
+    List<Run> own = runs.getOrDefault(task.id(), List.of());
+    if (task.operator().kind() == Plan.Kind.SOURCE) {
+      for (int p = task.index(); p < PARTITIONS; p += task.operator().parallelism()) {
+        long from = positions.get(p);
+        long to = Math.min(lines, from + time.now() - readAt);
+        positions.put(p, to);
+        read.add(new Position(p, to, to, 0));
+        if (to > from) {
+          byte[] range = (p + " " + from + " " + to).getBytes(US_ASCII);
+          staged.add(new StagedPart("out", 0, upload(Kind.OUTPUT, range, checkpoint), to - from));
+        }
+      }
+    } else if (time.chance(0.7)) {
+      own.addFirst(new Run(upload(Kind.STATE, RUN, checkpoint), 0, 0));
+    }
+    boolean drained = read.stream().allMatch(position -> position.lines() == lines);
+    return new TaskSnapshot(
+        task.operator().name(), task.index(), 0, read, List.copyOf(own), staged, 1, 0, drained);
+  }
+
+  private void compact(List<Run> own) {
+    List<Run> inputs = List.copyOf(own);
+    var group = new Group();
+    var merged = new Run(upload(Kind.STATE, RUN, group), 0, 0);
+    Runnable adopt =
+        () -> {
+          own.removeAll(inputs);
+          own.add(merged);
+        };
+    group.whenDone(() -> later(time.between(0, 3_000), adopt));
+  }
+
+  private void record(long ended) {
+    var group = new Group();
+    List<TaskLog> logs = new ArrayList<>();
+    List<StoredObject> objects = new ArrayList<>();
+    Map<String, String> abandoned = new TreeMap<>();
+    for (Plan.Task task : tasks) {
+      String operator = task.operator().name();
+      if (capture.contains(operator)) {
+        StoredObject log = upload(Kind.LOG, LOG, group);
+        if (node.world.captureBottleneck.loses(capture, assignment.plan())) {
+          node.sawSlowStore(1_000);
+          abandoned.put(operator, "the recorder ran out of memory");
+        } else {
+          objects.add(log);
+          logs.add(new TaskLog(operator, task.index(), new Extent(log.name(), 0, 1, 0), 1));
+        }
+      }
+    }
+    ledger.recording(assignment.attempt(), ended, capture);
+    group.whenDone(() -> reports.accept(new Report.Recorded(ended, logs, objects, abandoned)));
+  }
+
+  private void crash() {
+    failed = true;
+    var group = new Group();
+    StoredObject evidence = upload(Kind.CRASH, RUN, group);
+    var report = new Report.Failed(epoch, "count", 0, "java.lang.ArithmeticException", "{}", evidence);
+    group.whenDone(() -> reports.accept(report));
+  }
+
+  private StoredObject upload(Kind kind, byte[] content, Group group) {
+    String unique = node.member.id() + "-" + names++;
+    String name = Layout.data(assignment.submission().name(), assignment.attempt(), epoch, kind, unique);
+    group.outstanding++;
+    long millis = time.between(1, 40);
+    if (kind == Kind.LOG) {
+      millis += time.between(0, node.world.captureDelayMillis);
+      if (millis > 2_000 || node.world.captureBottleneck != Bottleneck.NONE) {
+        node.sawSlowStore(millis + assignment.submission().epochMillis());
+      }
+    }
+    node.after(millis, () -> land(name, content, group));
+    return content == LOG || content == RUN
+        ? new StoredObject(name, content.length, 0)
+        : Checked.describe(name, ByteBuffer.wrap(content));
+  }
+
+  /** An upload that was under way may land even after the deployment is closed. */
+  private void land(String name, byte[] content, Group group) {
+    if (closed && time.chance(0.7)) {
+      return;
+    }
+    try {
+      if (!node.world.shared.down && !node.store.cutOff) {
+        node.world.shared.put(name, content);
+        if (!closed) {
+          group.landed();
+        }
+        return;
+      }
+    } catch (StoreFull _) {
+      node.sawFullStore();
+    }
+    if (!closed) {
+      node.after(content == LOG ? 1_000 : 300, () -> land(name, content, group));
+    }
+  }
+
+  private void later(long millis, Runnable action) {
+    node.after(
+        millis,
+        () -> {
+          if (!closed && !failed) {
+            action.run();
+          }
+        });
+  }
+}

@@ -1,0 +1,108 @@
+package dev.reprise.cluster.simulation;
+
+import dev.reprise.cluster.control.Member;
+import dev.reprise.cluster.control.Message;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Connections that keep order, as TCP's do. A cut one holds its messages until it heals or resets. */
+final class Network {
+  private record Way(Member from, Member to) {}
+
+  private final Timeline time;
+  private final Map<Member, Host> hosts = new HashMap<>();
+  private final Map<Way, Deque<Message>> queues = new LinkedHashMap<>();
+
+  /** By address, so that a cut outlives a restart. */
+  private final Set<List<Integer>> cuts = new HashSet<>();
+
+  private final Set<Member> vanished = new HashSet<>();
+
+  /** The share of messages that are lost with no sign. */
+  double loss;
+
+  Network(Timeline time) {
+    this.time = time;
+  }
+
+  void attach(Host host) {
+    hosts.put(host.member, host);
+  }
+
+  void send(Member from, Member to, Message message) {
+    var way = new Way(from, to);
+    if (from.equals(to) || loss == 0 || !time.chance(loss)) {
+      queues.computeIfAbsent(way, _ -> new ArrayDeque<>()).add(message);
+      time.after(from.equals(to) ? 0 : time.between(0, 4), () -> deliver(way));
+    }
+  }
+
+  boolean joined(Member from, Member to) {
+    return !cuts.contains(List.of(from.port(), to.port()));
+  }
+
+  void cut(Member from, Member to) {
+    if (from.port() != to.port()) {
+      cuts.add(List.of(from.port(), to.port()));
+    }
+  }
+
+  /** Ends every cut. Each connection that had stalled either goes on or is reset. */
+  void heal() {
+    cuts.clear();
+    vanished.clear();
+    for (Way way : List.copyOf(queues.keySet())) {
+      int held = queues.containsKey(way) ? queues.get(way).size() : 0;
+      if (held > 2 && time.chance(0.5)) {
+        reset(way.from, way.to);
+      }
+      for (int i = 0; i < held; i++) {
+        time.after(time.between(0, 300), () -> deliver(way));
+      }
+    }
+  }
+
+  /** Closes a connection, losing what it holds, and tells both ends. */
+  void reset(Member one, Member other) {
+    if (!one.equals(other)) {
+      for (Way way : List.of(new Way(one, other), new Way(other, one))) {
+        queues.remove(way);
+        Host host = hosts.get(way.from);
+        host.after(time.between(0, 4), () -> host.disconnected(way.to));
+      }
+    }
+  }
+
+  /** A dead process's connections close, unless its whole machine went {@code silently}. */
+  void died(Member member, boolean silently) {
+    if (silently) {
+      vanished.add(member);
+      return;
+    }
+    for (Way way : List.copyOf(queues.keySet())) {
+      if (way.to.equals(member) && joined(member, way.from)) {
+        reset(way.from, member);
+      }
+    }
+  }
+
+  private void deliver(Way way) {
+    Deque<Message> queue = queues.get(way);
+    if (queue == null || queue.isEmpty() || !joined(way.from, way.to) || vanished.contains(way.to)) {
+      return;
+    }
+    Host host = hosts.get(way.to);
+    if (host.dead()) {
+      reset(way.from, way.to);
+    } else {
+      Message message = queue.remove();
+      host.run(() -> host.receive(way.from, message));
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package dev.reprise.cluster.simulation;
+
+import dev.reprise.store.Checked;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.List;
+
+/** One process's way to a {@link Bucket}. Each call takes time, in which anything may happen. */
+final class RemoteStore implements Store {
+  private interface Effect<T> {
+    T apply() throws IOException;
+  }
+
+  private final Host host;
+  private final Bucket bucket;
+  boolean cutOff;
+
+  RemoteStore(Host host, Bucket bucket) {
+    this.host = host;
+    this.bucket = bucket;
+  }
+
+  @Override
+  public String url() {
+    return "simulated:";
+  }
+
+  @Override
+  public void put(String name, ByteBuffer... content) throws IOException {
+    byte[] bytes = new byte[(int) Checked.length(content)];
+    var all = ByteBuffer.wrap(bytes);
+    Arrays.stream(content).forEach(part -> all.put(part.duplicate()));
+    write(name, bytes);
+  }
+
+  @Override
+  public boolean create(String name, byte[] content) throws IOException {
+    return call(
+        name,
+        () -> {
+          if (!bucket.has(name)) {
+            bucket.put(name, content);
+          }
+          return Arrays.equals(bucket.get(name), content);
+        });
+  }
+
+  @Override
+  public byte[] read(String name) throws IOException {
+    return call(
+        name,
+        () -> {
+          if (!bucket.has(name)) {
+            throw new NoSuchFileException(name);
+          }
+          return bucket.get(name);
+        });
+  }
+
+  @Override
+  public int read(String name, long offset, ByteBuffer into) {
+    throw new UnsupportedOperationException("the control plane reads whole objects");
+  }
+
+  @Override
+  public List<Listed> list(String prefix, String startAfter) throws IOException {
+    return call(prefix, () -> bucket.list(prefix, startAfter));
+  }
+
+  @Override
+  public List<String> folders(String folder) throws IOException {
+    return list(folder, "").stream()
+        .map(object -> object.name().substring(folder.length(), object.name().indexOf('/', folder.length())))
+        .distinct()
+        .toList();
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    call(
+        name,
+        () -> {
+          bucket.delete(name);
+          return true;
+        });
+  }
+
+  @Override
+  public void copy(Store source, StoredObject original, String name) throws IOException {
+    write(name, Checked.read(source, original));
+  }
+
+  @Override
+  public void close() {}
+
+  private void write(String name, byte[] bytes) throws IOException {
+    call(
+        name,
+        () -> {
+          bucket.put(name, bytes);
+          return true;
+        });
+  }
+
+  private <T> T call(String name, Effect<T> effect) throws IOException {
+    Timeline time = host.time;
+    host.world.calling(host, name);
+    travel();
+    if (bucket.down || host.store.cutOff) {
+      throw new IOException("the store can't be reached");
+    }
+    boolean flaky = bucket.flakiness > 0 && time.chance(bucket.flakiness);
+    int mishap = flaky ? time.random.nextInt(3) : -1;
+    if (mishap == 0) {
+      throw new IOException("409: the call conflicted with another, and did nothing");
+    } else if (mishap == 1) {
+      time.after(time.between(0, time.chance(0.7) ? 100 : 30_000), () -> landLate(effect));
+      throw new IOException("the call timed out");
+    }
+    T result = effect.apply();
+    travel();
+    if (mishap == 2) {
+      throw new IOException("the reply was lost");
+    }
+    return result;
+  }
+
+  private void landLate(Effect<?> effect) {
+    try {
+      effect.apply();
+    } catch (IOException e) {
+      host.time.note("a late call failed:", e);
+    }
+  }
+
+  private void travel() {
+    Timeline time = host.time;
+    boolean stalls = bucket.flakiness > 0 && time.chance(bucket.flakiness / 10);
+    long millis = time.between(0, stalls ? 8_000 : 6);
+    Fiber.suspend(resume -> host.after(millis, resume));
+  }
+}

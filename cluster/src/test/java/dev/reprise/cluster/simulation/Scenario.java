@@ -1,0 +1,150 @@
+package dev.reprise.cluster.simulation;
+
+import static dev.reprise.cluster.simulation.Violation.check;
+
+import dev.reprise.cluster.control.Reply;
+import dev.reprise.cluster.control.Request;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Hold;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Retention;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/**
+ * One seed's run: pipelines and their users under random faults, then a calm in which every request
+ * must be answered and every pipeline end, and then a wait in which their storage must be freed.
+ */
+final class Scenario {
+  private static final long STORM_MILLIS = 45_000;
+  private static final long LONGEST_INPUT_MILLIS = 40_000;
+
+  /** Enough for the whole input again, the longest back-off, and a failover. */
+  private static final long CALM_MILLIS = LONGEST_INPUT_MILLIS + 60_000;
+
+  private static final long CLEANUP_MILLIS = 150_000;
+
+  private final World world;
+  private final Timeline time;
+  private final List<String> pipelines = new ArrayList<>();
+  private int unanswered;
+
+  private Scenario(long seed) {
+    var shape = new SplittableRandom(~seed);
+    world = new World(seed, shape.nextInt(1, 6), shape.nextBoolean() ? 0 : 2_000);
+    time = world.time;
+  }
+
+  /** Returns the world as it ended, or throws an error that says how to run the seed again. */
+  static World run(long seed) {
+    var scenario = new Scenario(seed);
+    try {
+      scenario.run();
+      return scenario.world;
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError(
+          "seed %d: %s%nRepeat it with -Dtest=SimulationTest -DfirstSeed=%d -Dseeds=1. It ended:%s"
+              .formatted(seed, e, seed, scenario.time.story()),
+          e);
+    }
+  }
+
+  private void run() {
+    var faults = new Faults(world);
+    submit("first");
+    if (time.chance(0.3)) {
+      submit("second");
+    }
+    time.run(STORM_MILLIS);
+    faults.stop();
+    check(time.runUntil(() -> unanswered == 0, CALM_MILLIS), "pipelines end once faults stop", unanswered);
+    for (String pipeline : pipelines) {
+      long end = time.now() + CLEANUP_MILLIS;
+      while (leftovers(pipeline).size() > 2) {
+        check(time.now() < end, "storage is freed after the retention", leftovers(pipeline).stream().map(o -> o.name().substring(Layout.pipeline(pipeline).length())).toList());
+        time.run(2_000);
+      }
+      world.fetch(pipeline);
+    }
+    time.run(500);
+  }
+
+  /** All but a summary and a boundary should go. */
+  private List<Store.Listed> leftovers(String pipeline) {
+    return world.shared.list(Layout.pipeline(pipeline), "");
+  }
+
+  private void submit(String name) {
+    pipelines.add(name);
+    long budget = time.chance(0.2) ? time.between(10_000, 300_000) : Retention.NO_BUDGET;
+    List<String> capture =
+        time.chance(0.8) ? World.OPERATORS : World.OPERATORS.subList(time.random.nextInt(3), 2);
+    var submit =
+        World.submission(
+            name,
+            time.random.nextInt(1, 5),
+            time.between(5_000, LONGEST_INPUT_MILLIS),
+            time.between(300, 3_000),
+            capture,
+            new Retention(time.between(1_000, 20_000), budget));
+    ask(
+        submit,
+        reply -> {
+          check(reply instanceof Reply.Done, "a repeated submission is not refused", reply);
+          ask(new Request.Await(name), _ -> world.ledger(name).closed());
+          for (int i = 0; i < 5; i++) {
+            unanswered++;
+            time.after(
+                time.between(0, Math.max(0, STORM_MILLIS - time.now())),
+                () -> {
+                  unanswered--;
+                  meddle(name);
+                });
+          }
+        });
+  }
+
+  private void meddle(String name) {
+    long now = Timeline.START_MILLIS + time.now();
+    long from = now - time.between(0, 15_000);
+    long to = from + time.between(0, 8_000);
+    switch (time.random.nextInt(20)) {
+      case 0 -> ask(new Request.Cancel(name), _ -> check(world.ledger(name).history().ended(), "a cancellation is durable", name));
+      case 1, 2, 3 -> ask(new Request.Rescale(name, time.random.nextInt(1, 5)), _ -> {});
+      case 4, 5, 6 -> ask(new Request.Keep(name, new Hold(from, to, now + time.between(0, 30_000))), _ -> {});
+      case 7, 8 -> purge(name, from, to);
+      default -> world.fetch(name);
+    }
+  }
+
+  private void purge(String name, long from, long to) {
+    Ledger ledger = world.ledger(name);
+    long surelyPast = Math.min(to, world.earliestClock());
+    List<Epoch> doomed = ledger.history().epochs().stream().filter(e -> from <= surelyPast && e.overlaps(from, surelyPast)).toList();
+    ask(
+        new Request.Purge(name, from, to),
+        reply -> {
+          for (Epoch epoch : reply instanceof Reply.Done ? doomed : List.<Epoch>of()) {
+            for (String log : ledger.epochs().get((int) epoch.number() - 1).logs) {
+              check(!world.shared.has(log), "a purge ends only once its logs are gone", log);
+            }
+          }
+        });
+  }
+
+  private void ask(Request request, Consumer<Reply> then) {
+    unanswered++;
+    time.note("ask", request instanceof Request.Submit ? "Submit" : request);
+    world.ask(
+        request,
+        reply -> {
+          unanswered--;
+          time.note("answered", request.getClass().getSimpleName(), reply.getClass().getSimpleName());
+          check(!(reply instanceof Reply.Unknown), "a submitted pipeline is known", request);
+          then.accept(reply);
+        });
+  }
+}

@@ -1,0 +1,127 @@
+package dev.reprise.cluster.simulation;
+
+import dev.reprise.cluster.control.ControlPlane;
+import dev.reprise.cluster.control.Environment;
+import dev.reprise.cluster.control.Member;
+import dev.reprise.cluster.control.Message;
+import dev.reprise.engine.run.Assignment;
+import dev.reprise.engine.run.Deployment;
+import dev.reprise.engine.run.Report;
+import dev.reprise.store.Store;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** The real control plane, in a simulated process. */
+final class SimulatedNode extends Host implements Environment {
+  private final ControlPlane plane;
+  private final long clockErrorMillis;
+  private long fullUntil;
+  private long slowUntil;
+
+  SimulatedNode(World world, Member member) {
+    super(world, member);
+    clockErrorMillis = time.between(-world.clockErrorMillis, world.clockErrorMillis);
+    plane = new ControlPlane(member, this);
+    after(0, plane::start);
+  }
+
+  void sawFullStore() {
+    fullUntil = time.now() + 2_000;
+  }
+
+  void sawSlowStore(long millis) {
+    slowUntil = Math.max(slowUntil, time.now() + millis);
+  }
+
+  @Override
+  void receive(Member from, Message message) {
+    plane.receive(from, message);
+  }
+
+  @Override
+  void disconnected(Member peer) {
+    plane.disconnected(peer);
+  }
+
+  @Override
+  public long wallMillis() {
+    return Timeline.START_MILLIS + time.now() + clockErrorMillis;
+  }
+
+  @Override
+  public long monotonicMillis() {
+    return time.now() - 1_000_000_000L * member.port();
+  }
+
+  @Override
+  public void schedule(long delayMillis, Runnable action) {
+    after(delayMillis, action);
+  }
+
+  @Override
+  public void send(Member to, Message message) {
+    if (message instanceof Message.Deploy deploy) {
+      world.ledger(deploy.pipeline()).deploying(member, deploy.assignment());
+    }
+    world.network.send(member, to, message);
+  }
+
+  @Override
+  public Store store() {
+    return store;
+  }
+
+  @Override
+  public Store open(String url) {
+    return new RemoteStore(this, world.output);
+  }
+
+  @Override
+  public <T> void io(Work<T> work, Consumer<T> done, Consumer<Exception> failed) {
+    Runnable body =
+        () -> {
+          try {
+            T result = work.run();
+            after(0, () -> done.accept(result));
+          } catch (IOException e) {
+            after(0, () -> failed.accept(e));
+          } catch (CompletionException e) {
+            throw e.getCause() instanceof Violation violation ? violation : new AssertionError(e);
+          } catch (Exception e) {
+            throw new AssertionError("only a store may fail", e);
+          }
+        };
+    after(0, () -> Fiber.start(body));
+  }
+
+  @Override
+  public Executor threads() {
+    return Runnable::run;
+  }
+
+  @Override
+  public Pressure pressure() {
+    return time.now() < fullUntil ? Pressure.FULL : time.now() < slowUntil ? Pressure.SLOW : Pressure.NONE;
+  }
+
+  @Override
+  public void deploy(
+      Assignment assignment,
+      List<Member> nodeOfTask,
+      Consumer<Report> reports,
+      Consumer<Deployment> ready,
+      Consumer<Exception> failed) {
+    after(
+        time.between(1, 60),
+        () -> {
+          if (world.shared.down || store.cutOff) {
+            failed.accept(new IOException("the jar can't be read"));
+          } else {
+            ready.accept(new ModelTasks(this, assignment, nodeOfTask, reports));
+          }
+        });
+  }
+}

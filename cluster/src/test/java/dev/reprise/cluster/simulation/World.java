@@ -1,0 +1,163 @@
+package dev.reprise.cluster.simulation;
+
+import dev.reprise.cluster.control.Member;
+import dev.reprise.cluster.control.Reply;
+import dev.reprise.cluster.control.Request;
+import dev.reprise.cluster.control.Term;
+import dev.reprise.store.Damaged;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Envelope;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Retention;
+import dev.reprise.store.manifest.Submission;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+
+/** A simulated cluster, with its store, output folder and network. */
+final class World {
+  static final List<String> OPERATORS = List.of("read", "count");
+
+  final Timeline time;
+  final Network network;
+  final Bucket shared = new Bucket();
+  final Bucket output = new Bucket();
+  final List<SimulatedNode> nodes = new ArrayList<>();
+  final long clockErrorMillis;
+
+  /** The chance that a deployment's code throws. */
+  double crashChance;
+
+long crashWithinMillis = 3_000;
+
+  long captureDelayMillis = 30;
+  Bottleneck captureBottleneck = Bottleneck.NONE;
+  boolean everFull;
+
+  /** Sees each call to a store, by its caller and object's name, until it returns true. */
+  BiPredicate<Host, String> ambush;
+
+  private final Map<String, Ledger> ledgers = new TreeMap<>();
+  private final Set<String> deleted = new HashSet<>();
+  private int processes;
+
+  World(long seed, int size, long clockErrorMillis) {
+    this.clockErrorMillis = clockErrorMillis;
+    time = new Timeline(seed);
+    network = new Network(time);
+    shared.written =
+        (name, bytes) -> {
+          if (name.contains("/manifest/changes/")) {
+            ledgerOf(name).changeLanded(name, bytes);
+          }
+        };
+    shared.deleted =
+        name -> {
+          deleted.add(name);
+          if (name.contains("/data/")) {
+            ledgerOf(name).deleted(name);
+          }
+        };
+    output.written = (name, _) -> ledger(name.substring(0, name.indexOf('-'))).published(name);
+    for (int i = 0; i < size; i++) {
+      nodes.add(new SimulatedNode(this, member("node", i + 1)));
+    }
+  }
+
+  /** A pipeline whose input lasts for {@code millis}. */
+  static Request.Submit submission(
+      String name, int parallelism, long millis, long epochMillis, List<String> capture, Retention retention) {
+    var ports = List.of(new Plan.Port(true, "out"), new Plan.Port(false, "count"));
+    var plan =
+        new Plan(
+            8,
+            List.of(
+                new Plan.Operator("read", Plan.Kind.SOURCE, parallelism, "", null, null, ports, List.of()),
+                new Plan.Operator("count", Plan.Kind.PROCESS, parallelism, "", "", "", List.of(), List.of())));
+    var submission =
+        new Submission(
+            name,
+            new StoredObject(Layout.code(name, "0"), 0, 0),
+            Map.of("lines", Long.toString(millis)),
+            Map.of(),
+            Map.of("out", "simulated:"),
+            epochMillis,
+            capture,
+            retention);
+    return new Request.Submit("submit-" + name, submission, plan);
+  }
+
+  Ledger ledger(String pipeline) {
+    return ledgers.computeIfAbsent(pipeline, _ -> new Ledger(this, pipeline));
+  }
+
+  void ask(Request request, Consumer<Reply> then) {
+    var _ = new Client(this, member("client", 0), request, then);
+  }
+
+  /** Runs until the request is answered. */
+  Reply call(Request request) {
+    List<Reply> replies = new ArrayList<>();
+    ask(request, replies::add);
+    Violation.check(time.runUntil(() -> !replies.isEmpty(), 600_000), "requests are answered", request);
+    return replies.getFirst();
+  }
+
+  Reader fetch(String pipeline) {
+    return new Reader(this, member("reader", 0), pipeline);
+  }
+
+  SimulatedNode node(String address) {
+    return nodes.stream().filter(node -> node.member.address().equals(address)).findAny().orElseThrow();
+  }
+
+  Term term() {
+    String name = shared.list("cluster/terms/", "").getLast().name();
+    try {
+      return Envelope.open(name, shared.get(name), Term.class);
+    } catch (Damaged e) {
+      throw new Violation("terms are readable", e);
+    }
+  }
+
+  void kill(Host host, boolean silently) {
+    time.note(silently ? "silently kill" : "kill", host);
+    host.kill();
+    network.died(host.member, silently);
+  }
+
+  /** Starts a new process in place of each that has died. */
+  void restart() {
+    nodes.replaceAll(
+        node -> node.dead() ? new SimulatedNode(this, member("node", node.member.port())) : node);
+  }
+
+  /** The time of day on the slowest clock. */
+  long earliestClock() {
+    return Timeline.START_MILLIS + time.now() - clockErrorMillis;
+  }
+
+  boolean trimmed(String name) {
+    return deleted.contains(name);
+  }
+
+  void calling(Host host, String name) {
+    if (ambush != null && ambush.test(host, name)) {
+      ambush = null;
+    }
+  }
+
+  private Ledger ledgerOf(String object) {
+    return ledger(object.split("/", -1)[1]);
+  }
+
+  private Member member(String kind, int port) {
+    return new Member(kind + port + "." + processes++, "host", port, 1);
+  }
+}
