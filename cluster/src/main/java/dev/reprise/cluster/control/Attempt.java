@@ -153,6 +153,7 @@ final class Attempt {
     if (barrier == null
         || barrier.epoch() != history.lastEpoch() + 1
         || history.attempt() != number
+        || history.ended()
         || nodes.values().stream().anyMatch(node -> node.checkpoint == null)) {
       return null;
     }

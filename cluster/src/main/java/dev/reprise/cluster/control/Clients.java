@@ -51,7 +51,8 @@ final class Clients {
   void propose(Draft draft) {
     History history = draft.history();
     for (Question question : waiting) {
-      if (refusal(question, history) == null && needed(question, history) instanceof Entry entry) {
+      Entry entry = refusal(question, history) == null ? needed(question, history) : null;
+      if (entry != null) {
         draft.add(entry);
         if (entry instanceof Entry.Purged) {
           housekeeper.purged(draft.number());
@@ -61,25 +62,43 @@ final class Clients {
     }
   }
 
-  /** Until this leader has {@code fenced} the others, {@code history} may be out of date. */
-  void answer(History history, boolean fenced, Supplier<PipelineStatus> status) {
+  /** Whether a request waits for a history that is newer than {@code verifiedAt}. */
+  boolean askedSince(History history, long verifiedAt) {
+    return waiting.stream().anyMatch(question -> !current(question, history, verifiedAt));
+  }
+
+  /**
+   * Answers those that can be.
+   *
+   * @param verifiedAt when {@code history} was last known to be the newest, or -1 if this leader
+   *     has yet to fence the others
+   */
+  void answer(History history, long verifiedAt, Supplier<PipelineStatus> status) {
     waiting.removeIf(question -> {
-      boolean looking =
-          question.request() instanceof Request.Status && history.state() != History.State.ABSENT;
-      Reply reply = fenced ? refusal(question, history) : null;
-      if (reply == null && (fenced || looking) && holds(question, history)) {
+      boolean current = current(question, history, verifiedAt);
+      Reply reply = current ? refusal(question, history) : null;
+      if (reply == null && current && holds(question, history)) {
         reply = new Reply.Done(status.get());
       } else if (reply == null && question.overdue()) {
         reply =
-            fenced
+            current
                 ? new Reply.Redirect(context.self)
-                : new Reply.Retry("its new leader can't write yet");
+                : new Reply.Retry("the pipeline's leader can't write to the store");
       }
       if (reply != null) {
         question.answer(reply);
       }
       return reply != null;
     });
+  }
+
+  /**
+   * One that only looks may have a slightly old answer, and so gets one while the store is down.
+   */
+  private static boolean current(Question question, History history, long verifiedAt) {
+    Request request = question.request();
+    boolean looks = request instanceof Request.Status || request instanceof Request.Await;
+    return verifiedAt >= question.askedAt() || (looks && history.state() != History.State.ABSENT);
   }
 
   private @Nullable Reply refusal(Question question, History history) {

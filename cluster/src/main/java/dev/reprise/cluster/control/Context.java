@@ -86,6 +86,11 @@ final class Context {
     return itsSilentMillis > STORE_SILENCE_MILLIS && storeSteadyMillis() > STORE_SILENCE_MILLIS;
   }
 
+  /** How long to wait before looking again at something that has been quiet for so long. */
+  static long recheckMillis(long quietMillis) {
+    return Math.clamp(quietMillis, 15_000, 3_600_000);
+  }
+
   /** Doubles from {@code firstMillis} with each failure, up to {@code maxMillis}. */
   static long backOff(long firstMillis, long earlierFailures, long maxMillis) {
     return Math.min(maxMillis, firstMillis << Math.min(earlierFailures, 20));

@@ -64,7 +64,8 @@ public final class ControlPlane {
       case Message.Ping _ -> workers.pinged(from);
       case Message.ToWorker order -> workers.receive(from, order);
       case Message.ToLeader news -> {
-        if (leaders.get(news.pipeline()) instanceof Leader leader) {
+        Leader leader = leaders.get(news.pipeline());
+        if (leader != null) {
           leader.receive(from, news);
         }
       }
@@ -163,7 +164,8 @@ public final class ControlPlane {
     orders
         .drop()
         .forEach((pipeline, later) -> {
-          if (leaders.get(pipeline) instanceof Leader old && later.outranks(old.fence())) {
+          Leader old = leaders.get(pipeline);
+          if (old != null && later.outranks(old.fence())) {
             old.stop();
           }
         });
@@ -195,9 +197,11 @@ public final class ControlPlane {
   private boolean dispatched(Question question) {
     Reply reply = null;
     if (question.request() instanceof Request.OfPipeline request) {
-      if (Rules.refusal(request) instanceof String why) {
+      String why = Rules.refusal(request);
+      Leader leader = leaders.get(request.pipeline());
+      if (why != null) {
         reply = new Reply.Refused(why);
-      } else if (leaders.get(request.pipeline()) instanceof Leader leader && !leader.stopped()) {
+      } else if (leader != null && !leader.stopped()) {
         leader.ask(question);
         return true;
       } else if (controller != null && controller.ready()) {

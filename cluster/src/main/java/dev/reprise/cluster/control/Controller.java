@@ -8,6 +8,7 @@ import dev.reprise.cluster.control.Message.Roster;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Fence;
 import dev.reprise.store.manifest.Manifest;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -35,10 +36,12 @@ final class Controller {
 
   private static final class Node {
     final Map<String, Fence> appointed = new TreeMap<>();
+    final Member member;
     Heartbeat last;
     long heardAt;
 
-    Node(Heartbeat first) {
+    Node(Member member, Heartbeat first) {
+      this.member = member;
       last = first;
     }
 
@@ -48,13 +51,14 @@ final class Controller {
     }
   }
 
-  private record Appointment(@Nullable Member leader, Fence fence) {}
+  private record Appointment(@Nullable Node leader, Fence fence) {}
 
   private final Context context;
   private final long term;
   private final Runnable progressed;
   private final Map<Member, Node> nodes = new LinkedHashMap<>();
   private final Map<String, Appointment> pipelines = new TreeMap<>();
+  private final Set<String> vacant = new LinkedHashSet<>();
   private final Set<Member> awaited;
   private final boolean inherited;
   private final long electedAt;
@@ -64,7 +68,7 @@ final class Controller {
   private long sequence;
   private long discoveredAt = -1;
   private boolean discovering;
-  private boolean vacancies;
+
   private long storeFullUntil;
   private boolean stopped;
 
@@ -108,8 +112,10 @@ final class Controller {
     }
     Appointment appointment = pipelines.get(request.pipeline());
     if (appointment != null) {
-      Member leader = appointment.leader;
-      return leader == null || leader.equals(context.self) ? null : new Reply.Redirect(leader);
+      Node leader = appointment.leader;
+      return leader == null || leader.member.equals(context.self)
+          ? null
+          : new Reply.Redirect(leader.member);
     } else if (discoveredAt >= askedAt) {
       return new Reply.Unknown();
     }
@@ -118,11 +124,10 @@ final class Controller {
   }
 
   void tick() {
-    for (Member member : List.copyOf(nodes.keySet())) {
-      if (nodes.get(member) instanceof Node node && context.now() - node.heardAt > SILENCE_MILLIS) {
-        remove(member, "has gone silent");
-      }
-    }
+    nodes.values().stream()
+        .filter(node -> context.now() - node.heardAt > SILENCE_MILLIS)
+        .toList()
+        .forEach(node -> remove(node.member, "has gone silent"));
     if (discoveredAt < 0 || context.now() - discoveredAt > DISCOVER_MILLIS) {
       discover();
     }
@@ -152,7 +157,7 @@ final class Controller {
       LOG.info("{} joined", member);
       rosterStale = true;
     }
-    Node node = nodes.computeIfAbsent(member, _ -> new Node(beat));
+    Node node = nodes.computeIfAbsent(member, _ -> new Node(member, beat));
     node.last = beat;
     // A node that can't hear the controller is of no use, however well it is heard.
     node.heardAt = context.now() - Math.max(0, beat.silentMillis() - Context.BEAT_MILLIS);
@@ -160,12 +165,13 @@ final class Controller {
     beat.leading()
         .forEach((pipeline, fence) -> {
           if (fence.outranks(fence(pipeline))) {
-            appoint(pipeline, member, fence);
+            appoint(pipeline, node, fence);
           }
         });
     beat.deposed()
         .forEach((pipeline, fence) -> {
-          if (node.appointed.get(pipeline) instanceof Fence held && !held.outranks(fence)) {
+          Fence held = node.appointed.get(pipeline);
+          if (held != null && !held.outranks(fence)) {
             appoint(pipeline, null, held);
           }
         });
@@ -177,7 +183,7 @@ final class Controller {
     if (node != null) {
       LOG.warn("{} {}, and is out of the cluster", member, why);
       rosterStale = true;
-      node.appointed.forEach((pipeline, fence) -> appoint(pipeline, null, fence));
+      new TreeMap<>(node.appointed).forEach((pipeline, fence) -> appoint(pipeline, null, fence));
     }
   }
 
@@ -188,50 +194,39 @@ final class Controller {
     if (nodes.isEmpty() || !(ready() || (gathered && discoveredAt >= 0))) {
       return;
     }
-    Set<Member> toTell = new LinkedHashSet<>();
+    Set<Node> toTell = new LinkedHashSet<>();
     if (rosterStale
         && (roster == null
-            || vacancies
+            || !vacant.isEmpty()
             || context.now() - rosterAt >= ROSTER_MILLIS_PER_NODE * nodes.size())) {
       roster = new Roster(term, ++sequence, List.copyOf(nodes.keySet()));
       rosterStale = false;
       rosterAt = context.now();
-      toTell.addAll(nodes.keySet());
+      toTell.addAll(nodes.values());
     }
-    if (vacancies) {
-      fillVacancies(toTell);
-    }
-    for (Member member : toTell) {
-      if (nodes.get(member) instanceof Node node) {
-        context.env.send(member, orders(member, node.last));
-      }
+    fillVacancies(toTell);
+    toTell.forEach(node -> context.env.send(node.member, orders(node.member, node.last)));
+  }
+
+  private void fillVacancies(Set<Node> toTell) {
+    for (String pipeline : List.copyOf(vacant)) {
+      Node leader = Collections.min(nodes.values(), Comparator.comparingLong(Node::load));
+      appoint(pipeline, leader, new Fence(term, ++sequence));
+      toTell.add(leader);
     }
   }
 
-  private void fillVacancies(Set<Member> toTell) {
-    for (String pipeline : List.copyOf(pipelines.keySet())) {
-      if (pipelines.get(pipeline) instanceof Appointment vacant && vacant.leader == null) {
-        Member leader =
-            nodes.entrySet().stream()
-                .min(Comparator.comparingLong(node -> node.getValue().load()))
-                .orElseThrow()
-                .getKey();
-        appoint(pipeline, leader, new Fence(term, ++sequence));
-        toTell.add(leader);
-      }
-    }
-    vacancies = false;
-  }
-
-  private void appoint(String pipeline, @Nullable Member leader, Fence fence) {
+  private void appoint(String pipeline, @Nullable Node leader, Fence fence) {
     Appointment before = pipelines.put(pipeline, new Appointment(leader, fence));
-    if (before != null && nodes.get(before.leader) instanceof Node old) {
-      old.appointed.remove(pipeline);
+    if (before != null && before.leader != null) {
+      before.leader.appointed.remove(pipeline);
     }
-    if (nodes.get(leader) instanceof Node node) {
-      node.appointed.put(pipeline, fence);
+    if (leader == null) {
+      vacant.add(pipeline);
+    } else {
+      vacant.remove(pipeline);
+      leader.appointed.put(pipeline, fence);
     }
-    vacancies |= leader == null;
   }
 
   private void add(String pipeline) {
@@ -241,7 +236,8 @@ final class Controller {
   }
 
   private Fence fence(String pipeline) {
-    return pipelines.get(pipeline) instanceof Appointment known ? known.fence : Fence.NONE;
+    Appointment known = pipelines.get(pipeline);
+    return known == null ? Fence.NONE : known.fence;
   }
 
   private Orders orders(@Nullable Roster news) {
@@ -250,7 +246,8 @@ final class Controller {
 
   private Orders orders(Member member, Heartbeat beat) {
     Map<String, Fence> lead = new TreeMap<>();
-    if (nodes.get(member) instanceof Node node) {
+    Node node = nodes.get(member);
+    if (node != null) {
       lead.putAll(node.appointed);
       lead.entrySet().removeAll(beat.leading().entrySet());
     }

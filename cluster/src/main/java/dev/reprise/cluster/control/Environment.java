@@ -62,7 +62,7 @@ public interface Environment {
   /**
    * Loads the code and prepares this node's share of an attempt. Once {@code ready} runs, batches
    * for it are accepted. The control plane starts it and closes it, and may have several attempts
-   * of one pipeline being prepared at once.
+   * of one pipeline being prepared at once. {@code failed} may also follow {@code ready}.
    *
    * @param nodeOfTask where each task runs, by id
    */

@@ -24,9 +24,6 @@ final class Housekeeper {
   private static final long SHORTEST_SWEEP_MILLIS = 2_000;
   private static final long LONGEST_SWEEP_MILLIS = 3_600_000;
 
-  /** A sweep is repeated after this long, for what an ended attempt was still uploading. */
-  private static final long STRAGGLER_MILLIS = 30_000;
-
   /** A summary is trimmed to only at this age, so that readers of the one before it can finish. */
   private static final long TRIM_LAG_MILLIS = 10_000;
 
@@ -46,7 +43,9 @@ final class Housekeeper {
   private List<Long> collected = List.of();
   private long sweptChange = -1;
   private long sweptAt;
-  private boolean sweptTwice;
+
+  /** When the last sweep ended that had a new history to go by. */
+  private long newsSweptAt;
 
   /** A sweep of a history with this change is wanted at once. */
   private long urgentChange = -1;
@@ -69,6 +68,7 @@ final class Housekeeper {
     sweeper = new Job(context, "collect its garbage", wake);
     summariser = new Job(context, "summarise its manifest", wake);
     sweptAt = context.now();
+    newsSweptAt = sweptAt;
   }
 
   @Nullable String problem() {
@@ -166,9 +166,11 @@ final class Housekeeper {
       return true;
     } else if (since < SHORTEST_SWEEP_MILLIS) {
       return false;
-    } else if (full()
-        || since >= (sweptTwice ? LONGEST_SWEEP_MILLIS : STRAGGLER_MILLIS)
-            && (sweptTwice || sweptChange < 0 || history.ended())) {
+    } else if (full()) {
+      return true;
+    } else if ((sweptChange < 0 || history.ended())
+        && since >= Context.recheckMillis(sweptAt - newsSweptAt)) {
+      // A write that timed out may land long after its attempt or leader has gone.
       return true;
     }
     long epochMillis = history.version().submission().epochMillis();
@@ -187,7 +189,8 @@ final class Housekeeper {
   private void sweep(History history, Set<Long> forfeited) {
     var collector =
         new Collector(store, manifest, context.env.threads(), history, context.env.wallMillis());
-    long boundary = trimDue() ? trimTo : 0;
+    long boundary =
+        trimDue() && trimTo <= history.change() ? trimTo : history.ended() ? trimmed : 0;
     boolean urgent = sweptChange < urgentChange && history.change() >= urgentChange;
     boolean spent = history.ended() && history.epochs().isEmpty() && history.crashes().isEmpty();
     sweeper.run(
@@ -204,7 +207,7 @@ final class Housekeeper {
         },
         epochs -> {
           collected = epochs;
-          sweptTwice = sweptChange == history.change();
+          newsSweptAt = sweptChange == history.change() ? newsSweptAt : context.now();
           sweptChange = history.change();
           sweptAt = context.now();
           purgeAsked = false;
@@ -225,9 +228,7 @@ final class Housekeeper {
             ? 1
             : Math.max(16, history.epochs().size() / 128);
     if (summarised < 0) {
-      summariser.run(
-          manifest::summarised,
-          number -> summarised = Math.min(number, history.change()) == number ? number : 0);
+      summariser.run(manifest::summarised, number -> summarised = number);
     } else if (full()) {
       return;
     } else if (history.change() - summarised >= due) {

@@ -42,6 +42,11 @@ final class Leader {
   private @Nullable History history;
   private List<Epoch> pending = List.of();
   private long wroteAt;
+
+  /** The history was the newest at this time or later. */
+  private long verifiedAt = -1;
+
+  private long verifiedTerm;
   private @Nullable Attempt attempt;
 
   /** How the last attempt ended, until another commits an epoch. */
@@ -123,7 +128,7 @@ final class Leader {
     History now = history;
     if (now == null) {
       if (writer.idle()) {
-        writer.run(manifest::read, this::adopt);
+        refresh(History.EMPTY);
       }
       clients.postpone(writer.problem());
       return;
@@ -135,13 +140,29 @@ final class Leader {
     if (now.state() != History.State.ABSENT) {
       housekeeper.step(now, attempt);
     }
-    clients.answer(now, now.fence().equals(fence), () -> status(now));
+    clients.answer(now, now.fence().equals(fence) ? verifiedAt : -1, () -> status(now));
     if (writer.idle()) {
       write(now);
     }
   }
 
-  private void adopt(History read) {
+  private void refresh(History known) {
+    long begunAt = context.now();
+    writer.run(() -> manifest.refresh(known), read -> adopt(read, begunAt));
+  }
+
+  /** A leader with nothing to write would never find out that it had been fenced. */
+  private boolean refreshDue(History known) {
+    boolean running = attempt != null && attempt.phase() == Phase.RUNNING;
+    return clients.askedSince(known, verifiedAt)
+        || (!running
+            && (verifiedTerm != context.roster().term()
+                || context.now() - verifiedAt >= Context.recheckMillis(verifiedAt - wroteAt)));
+  }
+
+  private void adopt(History read, long readAt) {
+    verifiedAt = readAt;
+    verifiedTerm = context.roster().term();
     if (read.fence().outranks(fence)) {
       LOG.info("{} has a later leader than {}", pipeline, fence);
       stop();
@@ -202,8 +223,12 @@ final class Leader {
       housekeeper.propose(draft, writing || !draft.entries().isEmpty(), wroteAt);
     }
     if (draft.entries().isEmpty() && base.fence().equals(fence)) {
+      if (refreshDue(base)) {
+        refresh(base);
+      }
       return;
     }
+    long begunAt = context.now();
     List<Member> toDeploy = nodes;
     boolean makeRoom = housekeeper.needsRoom(draft, writer.failure());
     writer.run(
@@ -216,7 +241,7 @@ final class Leader {
         appended -> {
           wroteAt = context.now();
           housekeeper.wrote();
-          adopt(appended.history());
+          adopt(appended.history(), begunAt);
           if (appended.written() && !toDeploy.isEmpty() && !stopped) {
             LOG.info(
                 "Attempt {} of {} starts on {}", appended.history().attempt(), pipeline, toDeploy);
@@ -228,9 +253,8 @@ final class Leader {
   private void proposeEpochs(Draft draft) {
     Attempt current = attempt;
     boolean open = !pending.isEmpty();
-    if (current != null
-        && !draft.history().ended()
-        && current.commit(draft.history()) instanceof Entry commit) {
+    Entry commit = current == null ? null : current.commit(draft.history());
+    if (commit != null) {
       draft.add(commit);
       open = true;
     }

@@ -89,6 +89,8 @@ public sealed interface Message {
   }
 
   /**
+   * How a node's share is doing.
+   *
    * @param ready whether the node can take batches
    * @param reports how many {@link Reported} messages it has sent
    */

@@ -88,7 +88,8 @@ final class Recordings {
   }
 
   void add(Member node, Report.Recorded report) {
-    if (epochs.get(report.epoch()) instanceof Recording recording) {
+    Recording recording = epochs.get(report.epoch());
+    if (recording != null) {
       recording.reports.put(node, report);
       if (!report.abandoned().isEmpty()) {
         shedding.overloaded(recording.level);

@@ -6,6 +6,8 @@ import java.util.Map;
 /** The answer to a {@link Request}. */
 public sealed interface Reply {
   /**
+   * The controller's view.
+   *
    * @param leaders each name in use, and its leader. Asking one for its status may yet give {@link
    *     Unknown}
    */

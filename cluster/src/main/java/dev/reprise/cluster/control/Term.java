@@ -30,8 +30,8 @@ public record Term(long number, Member controller, long pulseMillis) {
       String name = terms.getLast().name();
       try {
         return Optional.of(Envelope.open(name, store.read(name), Term.class));
-      } catch (NoSuchFileException superseded) {
-        continue;
+      } catch (NoSuchFileException _) {
+        // Later terms have come since the listing.
       }
     }
   }

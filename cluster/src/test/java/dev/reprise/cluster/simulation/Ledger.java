@@ -202,7 +202,10 @@ final class Ledger {
         check(range.getKey() == next, "output is exactly once", partition + " at " + range);
         next = range.getValue();
       }
-      check(history().state() == History.State.CANCELLED || next == lines, "no output is lost", partition);
+      check(
+          history().state() == History.State.CANCELLED || next == lines,
+          "no output is lost",
+          partition);
     }
   }
 
@@ -215,9 +218,22 @@ final class Ledger {
         commit.snapshots().size() == history().version(commit.attempt()).plan().tasks().size(),
         "an epoch commits with every task",
         commit.epoch());
-    var brief = new Epoch(commit.epoch(), commit.attempt(), 0, 0, Epoch.Status.PENDING, List.of(), Map.of(), null, 0, 0, 0);
+    var brief =
+        new Epoch(
+            commit.epoch(),
+            commit.attempt(),
+            0,
+            0,
+            Epoch.Status.PENDING,
+            List.of(),
+            Map.of(),
+            null,
+            0,
+            0,
+            0);
     for (TaskSnapshot task : commit.snapshots()) {
-      task.runs().forEach(run -> epoch.runs.add(durable(run.object(), "committed state is durable")));
+      task.runs()
+          .forEach(run -> epoch.runs.add(durable(run.object(), "committed state is durable")));
       for (int part = 0; part < task.staged().size(); part++) {
         epoch.staged.add(durable(task.staged().get(part).object(), "committed output is durable"));
         String file = Layout.published(pipeline, brief, task, part);
@@ -256,9 +272,11 @@ final class Ledger {
       for (String name : needed) {
         long logs =
             capture.logs().stream()
-                .filter(log -> log.operator().equals(name) && epoch.logs.contains(log.index().object()))
+                .filter(
+                    log -> log.operator().equals(name) && epoch.logs.contains(log.index().object()))
                 .count();
-        check(logs == plan.operator(name).parallelism(), whole, operator + " lacks a log of " + name);
+        check(
+            logs == plan.operator(name).parallelism(), whole, operator + " lacks a log of " + name);
       }
     }
   }
@@ -296,7 +314,9 @@ final class Ledger {
   }
 
   private boolean publishedUpTo(long number) {
-    return epochs.stream().limit(Math.max(0, number)).allMatch(epoch -> epoch.unpublished.isEmpty());
+    return epochs.stream()
+        .limit(Math.max(0, number))
+        .allMatch(epoch -> epoch.unpublished.isEmpty());
   }
 
   private String durable(StoredObject object, String invariant) {
@@ -313,14 +333,14 @@ final class Ledger {
     @Override
     public String toString() {
       return entries.stream()
-          .map(
-              entry ->
-                  switch (entry) {
-                    case Entry.EpochCommitted commit -> "Committed " + commit.epoch();
-                    case Entry.CaptureListed capture -> "Listed " + capture.epoch() + capture.operators();
-                    case Entry.Submitted _, Entry.Crashed _ -> entry.getClass().getSimpleName();
-                    default -> entry.toString();
-                  })
+          .map(entry ->
+              switch (entry) {
+                case Entry.EpochCommitted commit -> "Committed " + commit.epoch();
+                case Entry.CaptureListed capture ->
+                    "Listed " + capture.epoch() + capture.operators();
+                case Entry.Submitted _, Entry.Crashed _ -> entry.getClass().getSimpleName();
+                default -> entry.toString();
+              })
           .toList()
           .toString();
     }

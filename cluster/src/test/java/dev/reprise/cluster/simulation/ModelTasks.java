@@ -77,7 +77,10 @@ final class ModelTasks implements Deployment {
   private boolean closed;
 
   ModelTasks(
-      SimulatedNode node, Assignment assignment, List<Member> nodeOfTask, Consumer<Report> reports) {
+      SimulatedNode node,
+      Assignment assignment,
+      List<Member> nodeOfTask,
+      Consumer<Report> reports) {
     this.node = node;
     this.assignment = assignment;
     this.nodeOfTask = nodeOfTask;
@@ -87,7 +90,10 @@ final class ModelTasks implements Deployment {
     lines = Long.parseLong(assignment.submission().parameters().get("lines"));
     capture = assignment.capture();
     epoch = assignment.firstEpoch();
-    tasks = assignment.plan().tasks().stream().filter(t -> assignment.tasks().contains(t.id())).toList();
+    tasks =
+        assignment.plan().tasks().stream()
+            .filter(t -> assignment.tasks().contains(t.id()))
+            .toList();
     tasks.forEach(this::restore);
   }
 
@@ -141,7 +147,9 @@ final class ModelTasks implements Deployment {
       return;
     }
     List<TaskSnapshot> before =
-        assignment.restore().stream().filter(s -> s.operator().equals(task.operator().name())).toList();
+        assignment.restore().stream()
+            .filter(s -> s.operator().equals(task.operator().name()))
+            .toList();
     int shared = Math.min(parallelism, before.size());
     runs.put(
         task.id(),
@@ -170,7 +178,9 @@ final class ModelTasks implements Deployment {
     readAt = time.now();
     capture = barrier.captureNext();
     epoch++;
-    runs.values().stream().filter(list -> list.size() > 2 && time.chance(0.3)).forEach(this::compact);
+    runs.values().stream()
+        .filter(list -> list.size() > 2 && time.chance(0.3))
+        .forEach(this::compact);
   }
 
   private TaskSnapshot snapshot(Plan.Task task, Group checkpoint) {
@@ -234,13 +244,15 @@ final class ModelTasks implements Deployment {
     failed = true;
     var group = new Group();
     StoredObject evidence = upload(Kind.CRASH, RUN, group);
-    var report = new Report.Failed(epoch, "count", 0, "java.lang.ArithmeticException", "{}", evidence);
+    var report =
+        new Report.Failed(epoch, "count", 0, "java.lang.ArithmeticException", "{}", evidence);
     group.whenDone(() -> reports.accept(report));
   }
 
   private StoredObject upload(Kind kind, byte[] content, Group group) {
     String unique = node.member.id() + "-" + names++;
-    String name = Layout.data(assignment.submission().name(), assignment.attempt(), epoch, kind, unique);
+    String name =
+        Layout.data(assignment.submission().name(), assignment.attempt(), epoch, kind, unique);
     group.outstanding++;
     long millis = time.between(1, 40);
     if (kind == Kind.LOG) {

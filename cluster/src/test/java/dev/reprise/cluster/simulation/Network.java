@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Connections that keep order, as TCP's do. A cut one holds its messages until it heals or resets. */
+/**
+ * Connections that keep order, as TCP's do. A cut one holds its messages until it heals or resets.
+ */
 final class Network {
   private record Way(Member from, Member to) {}
 
@@ -94,7 +96,10 @@ final class Network {
 
   private void deliver(Way way) {
     Deque<Message> queue = queues.get(way);
-    if (queue == null || queue.isEmpty() || !joined(way.from, way.to) || vanished.contains(way.to)) {
+    if (queue == null
+        || queue.isEmpty()
+        || !joined(way.from, way.to)
+        || vanished.contains(way.to)) {
       return;
     }
     Host host = hosts.get(way.to);

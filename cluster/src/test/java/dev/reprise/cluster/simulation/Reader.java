@@ -34,7 +34,8 @@ final class Reader extends Host {
     try {
       History history = manifest.read();
       ledger.read(history, least);
-      List<Epoch> listed = history.epochs().stream().filter(e -> e.status() == Epoch.Status.LISTED).toList();
+      List<Epoch> listed =
+          history.epochs().stream().filter(e -> e.status() == Epoch.Status.LISTED).toList();
       if (!listed.isEmpty()) {
         epoch = listed.getFirst();
         manifest.startingSnapshots(history, epoch);

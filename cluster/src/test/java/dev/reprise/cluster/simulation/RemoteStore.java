@@ -74,7 +74,8 @@ final class RemoteStore implements Store {
   @Override
   public List<String> folders(String folder) throws IOException {
     return list(folder, "").stream()
-        .map(object -> object.name().substring(folder.length(), object.name().indexOf('/', folder.length())))
+        .map(object ->
+            object.name().substring(folder.length(), object.name().indexOf('/', folder.length())))
         .distinct()
         .toList();
   }

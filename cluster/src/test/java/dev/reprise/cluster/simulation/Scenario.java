@@ -60,11 +60,19 @@ final class Scenario {
     }
     time.run(STORM_MILLIS);
     faults.stop();
-    check(time.runUntil(() -> unanswered == 0, CALM_MILLIS), "pipelines end once faults stop", unanswered);
+    check(
+        time.runUntil(() -> unanswered == 0, CALM_MILLIS),
+        "pipelines end once faults stop",
+        unanswered);
     for (String pipeline : pipelines) {
       long end = time.now() + CLEANUP_MILLIS;
       while (leftovers(pipeline).size() > 2) {
-        check(time.now() < end, "storage is freed after the retention", leftovers(pipeline).stream().map(o -> o.name().substring(Layout.pipeline(pipeline).length())).toList());
+        check(
+            time.now() < end,
+            "storage is freed after the retention",
+            leftovers(pipeline).stream()
+                .map(o -> o.name().substring(Layout.pipeline(pipeline).length()))
+                .toList());
         time.run(2_000);
       }
       world.fetch(pipeline);
@@ -112,9 +120,13 @@ final class Scenario {
     long from = now - time.between(0, 15_000);
     long to = from + time.between(0, 8_000);
     switch (time.random.nextInt(20)) {
-      case 0 -> ask(new Request.Cancel(name), _ -> check(world.ledger(name).history().ended(), "a cancellation is durable", name));
+      case 0 ->
+          ask(
+              new Request.Cancel(name),
+              _ -> check(world.ledger(name).history().ended(), "a cancellation is durable", name));
       case 1, 2, 3 -> ask(new Request.Rescale(name, time.random.nextInt(1, 5)), _ -> {});
-      case 4, 5, 6 -> ask(new Request.Keep(name, new Hold(from, to, now + time.between(0, 30_000))), _ -> {});
+      case 4, 5, 6 ->
+          ask(new Request.Keep(name, new Hold(from, to, now + time.between(0, 30_000))), _ -> {});
       case 7, 8 -> purge(name, from, to);
       default -> world.fetch(name);
     }
@@ -123,7 +135,10 @@ final class Scenario {
   private void purge(String name, long from, long to) {
     Ledger ledger = world.ledger(name);
     long surelyPast = Math.min(to, world.earliestClock());
-    List<Epoch> doomed = ledger.history().epochs().stream().filter(e -> from <= surelyPast && e.overlaps(from, surelyPast)).toList();
+    List<Epoch> doomed =
+        ledger.history().epochs().stream()
+            .filter(e -> from <= surelyPast && e.overlaps(from, surelyPast))
+            .toList();
     ask(
         new Request.Purge(name, from, to),
         reply -> {
@@ -142,7 +157,8 @@ final class Scenario {
         request,
         reply -> {
           unanswered--;
-          time.note("answered", request.getClass().getSimpleName(), reply.getClass().getSimpleName());
+          time.note(
+              "answered", request.getClass().getSimpleName(), reply.getClass().getSimpleName());
           check(!(reply instanceof Reply.Unknown), "a submitted pipeline is known", request);
           then.accept(reply);
         });

@@ -104,7 +104,9 @@ final class SimulatedNode extends Host implements Environment {
 
   @Override
   public Pressure pressure() {
-    return time.now() < fullUntil ? Pressure.FULL : time.now() < slowUntil ? Pressure.SLOW : Pressure.NONE;
+    return time.now() < fullUntil
+        ? Pressure.FULL
+        : time.now() < slowUntil ? Pressure.SLOW : Pressure.NONE;
   }
 
   @Override

@@ -22,9 +22,13 @@ class SimulationTest {
             .toList();
     if (!failures.isEmpty()) {
       List<String> headlines =
-          failures.stream().limit(20).map(e -> e.getMessage().lines().findFirst().orElseThrow()).toList();
+          failures.stream()
+              .limit(20)
+              .map(e -> e.getMessage().lines().findFirst().orElseThrow())
+              .toList();
       throw new AssertionError(
-          "%d of %d seeds failed:%n%s".formatted(failures.size(), SEEDS, String.join("\n", headlines)),
+          "%d of %d seeds failed:%n%s"
+              .formatted(failures.size(), SEEDS, String.join("\n", headlines)),
           failures.getFirst());
     }
   }

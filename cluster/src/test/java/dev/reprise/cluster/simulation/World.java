@@ -34,7 +34,7 @@ final class World {
   /** The chance that a deployment's code throws. */
   double crashChance;
 
-long crashWithinMillis = 3_000;
+  long crashWithinMillis = 3_000;
 
   long captureDelayMillis = 30;
   Bottleneck captureBottleneck = Bottleneck.NONE;
@@ -72,14 +72,21 @@ long crashWithinMillis = 3_000;
 
   /** A pipeline whose input lasts for {@code millis}. */
   static Request.Submit submission(
-      String name, int parallelism, long millis, long epochMillis, List<String> capture, Retention retention) {
+      String name,
+      int parallelism,
+      long millis,
+      long epochMillis,
+      List<String> capture,
+      Retention retention) {
     var ports = List.of(new Plan.Port(true, "out"), new Plan.Port(false, "count"));
     var plan =
         new Plan(
             8,
             List.of(
-                new Plan.Operator("read", Plan.Kind.SOURCE, parallelism, "", null, null, ports, List.of()),
-                new Plan.Operator("count", Plan.Kind.PROCESS, parallelism, "", "", "", List.of(), List.of())));
+                new Plan.Operator(
+                    "read", Plan.Kind.SOURCE, parallelism, "", null, null, ports, List.of()),
+                new Plan.Operator(
+                    "count", Plan.Kind.PROCESS, parallelism, "", "", "", List.of(), List.of())));
     var submission =
         new Submission(
             name,
@@ -105,7 +112,8 @@ long crashWithinMillis = 3_000;
   Reply call(Request request) {
     List<Reply> replies = new ArrayList<>();
     ask(request, replies::add);
-    Violation.check(time.runUntil(() -> !replies.isEmpty(), 600_000), "requests are answered", request);
+    Violation.check(
+        time.runUntil(() -> !replies.isEmpty(), 600_000), "requests are answered", request);
     return replies.getFirst();
   }
 
@@ -114,7 +122,10 @@ long crashWithinMillis = 3_000;
   }
 
   SimulatedNode node(String address) {
-    return nodes.stream().filter(node -> node.member.address().equals(address)).findAny().orElseThrow();
+    return nodes.stream()
+        .filter(node -> node.member.address().equals(address))
+        .findAny()
+        .orElseThrow();
   }
 
   Term term() {

@@ -1,7 +1,6 @@
 package dev.reprise.store.manifest;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.reprise.store.StoredObject;
 import java.util.List;
@@ -10,19 +9,19 @@ import java.util.Map;
 /** One fact in a pipeline's manifest. {@link History} is what they add up to. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 @JsonSubTypes({
-  @Type(Entry.Submitted.class),
-  @Type(Entry.AttemptStarted.class),
-  @Type(Entry.EpochCommitted.class),
-  @Type(Entry.CaptureListed.class),
-  @Type(Entry.Gap.class),
-  @Type(Entry.Published.class),
-  @Type(Entry.Crashed.class),
-  @Type(Entry.Finished.class),
-  @Type(Entry.Cancelled.class),
-  @Type(Entry.Held.class),
-  @Type(Entry.Expired.class),
-  @Type(Entry.Purged.class),
-  @Type(Entry.Collected.class)
+  @JsonSubTypes.Type(Entry.Submitted.class),
+  @JsonSubTypes.Type(Entry.AttemptStarted.class),
+  @JsonSubTypes.Type(Entry.EpochCommitted.class),
+  @JsonSubTypes.Type(Entry.CaptureListed.class),
+  @JsonSubTypes.Type(Entry.Gap.class),
+  @JsonSubTypes.Type(Entry.Published.class),
+  @JsonSubTypes.Type(Entry.Crashed.class),
+  @JsonSubTypes.Type(Entry.Finished.class),
+  @JsonSubTypes.Type(Entry.Cancelled.class),
+  @JsonSubTypes.Type(Entry.Held.class),
+  @JsonSubTypes.Type(Entry.Expired.class),
+  @JsonSubTypes.Type(Entry.Purged.class),
+  @JsonSubTypes.Type(Entry.Collected.class)
 })
 public sealed interface Entry {
   /** The code, graph and schemas that later attempts run. */

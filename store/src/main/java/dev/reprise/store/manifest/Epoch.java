@@ -33,6 +33,8 @@ public record Epoch(
   }
 
   /**
+   * What an epoch handled and stored.
+   *
    * @param events the records and timers that all tasks handled
    * @param stateBytes the runs of its closing snapshot
    * @param supersededBytes the runs that its starting snapshot has and its closing one has not

@@ -10,5 +10,5 @@ import java.time.Duration;
  */
 public record Retention(long millis, long budgetBytes) {
   public static final long NO_BUDGET = Long.MAX_VALUE;
-  public static final Retention DEFAULT = new Retention(Duration.ofHours(72).toMillis(), NO_BUDGET);
+  public static final Retention DEFAULT = new Retention(Duration.ofDays(3).toMillis(), NO_BUDGET);
 }
