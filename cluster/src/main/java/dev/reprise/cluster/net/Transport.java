@@ -1,6 +1,7 @@
 package dev.reprise.cluster.net;
 
 import dev.reprise.cluster.control.Member;
+import dev.reprise.engine.Threads;
 import dev.reprise.engine.exchange.Peer;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -20,6 +21,9 @@ import java.net.InetSocketAddress;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -42,6 +46,8 @@ public final class Transport implements AutoCloseable {
   private final Secret secret;
   private final Listener listener;
   private final EventLoopGroup loops;
+  private final ExecutorService callers =
+      Executors.newCachedThreadPool(Threads.shared("reprise-call"));
   private final Map<String, Link> links = new ConcurrentHashMap<>();
   private final Map<String, Peer> attempts = new ConcurrentHashMap<>();
 
@@ -112,6 +118,7 @@ public final class Transport implements AutoCloseable {
   /** Sends the messages that are queued for open connections, and closes them. */
   @Override
   public void close() {
+    callers.close();
     loops.forEach(loop -> loop.submit(() -> {}).awaitUninterruptibly());
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
@@ -153,22 +160,24 @@ public final class Transport implements AutoCloseable {
     return attempts.getOrDefault(attempt, Exchange.NOWHERE);
   }
 
-  /** Connects on a thread of its own, because looking a host's name up blocks. */
+  /** Connects from another thread, because looking a host's name up blocks. */
   void call(Link link) {
-    Member remote = link.remote();
-    Thread.ofPlatform()
-        .name("reprise-call")
-        .daemon()
-        .start(() -> {
-          ChannelFuture connected =
-              new Bootstrap()
-                  .group(loops)
-                  .channel(NioSocketChannel.class)
-                  .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                  .disableResolver()
-                  .handler(onNewSocket(socket -> Connection.call(this, socket, link)))
-                  .connect(new InetSocketAddress(remote.host(), remote.port()))
-                  .awaitUninterruptibly();
+    try {
+      callers.execute(() -> connect(link));
+    } catch (RejectedExecutionException e) {
+      // The transport is closing, and the link with it.
+    }
+  }
+
+  private void connect(Link link) {
+    new Bootstrap()
+        .group(loops)
+        .channel(NioSocketChannel.class)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+        .disableResolver()
+        .handler(onNewSocket(socket -> Connection.call(this, socket, link)))
+        .connect(new InetSocketAddress(link.remote().host(), link.remote().port()))
+        .addListener(connected -> {
           if (!connected.isSuccess()) {
             link.close(String.valueOf(connected.cause().getMessage()));
           }

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.node;
 
+import dev.reprise.engine.Threads;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -14,9 +15,7 @@ import java.util.function.Consumer;
 final class ControlThread implements Executor, AutoCloseable {
   private final ScheduledThreadPoolExecutor executor =
       new ScheduledThreadPoolExecutor(
-          1,
-          Thread.ofPlatform().name("reprise-control").daemon().factory(),
-          new ThreadPoolExecutor.DiscardPolicy());
+          1, Threads.shared("reprise-control"), new ThreadPoolExecutor.DiscardPolicy());
   private final Consumer<Throwable> onCrash;
 
   ControlThread(Consumer<Throwable> onCrash) {

@@ -7,6 +7,7 @@ import dev.reprise.cluster.control.Message;
 import dev.reprise.cluster.net.Messages;
 import dev.reprise.cluster.net.Secret;
 import dev.reprise.cluster.net.Transport;
+import dev.reprise.engine.Threads;
 import dev.reprise.engine.run.Assignment;
 import dev.reprise.engine.run.Deployment;
 import dev.reprise.engine.run.Report;
@@ -40,7 +41,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
 
   /** Platform threads: tasks that never yield would keep virtual ones from committing an epoch. */
   private final ExecutorService threads =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("reprise-io-", 0).daemon().factory());
+      Executors.newCachedThreadPool(Threads.shared("reprise-io"));
 
   /** Null until the node has joined. Only the control thread uses it. */
   private @Nullable ControlPlane plane;

@@ -44,8 +44,9 @@ final class TestCluster implements AutoCloseable {
   }
 
   static void eventually(Callable<Boolean> condition) throws Exception {
-    for (int tries = 0; !condition.call(); tries++) {
-      if (tries == 3_000) {
+    long deadline = System.nanoTime() + Duration.ofSeconds(60).toNanos();
+    while (!condition.call()) {
+      if (System.nanoTime() - deadline > 0) {
         fail("the condition never came to hold");
       }
       Thread.sleep(20);

@@ -1,5 +1,6 @@
 package dev.reprise.engine.recorder;
 
+import dev.reprise.engine.Threads;
 import dev.reprise.engine.buffer.ChunkPool;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -11,8 +12,7 @@ import java.util.concurrent.Executors;
 public final class Recorder implements AutoCloseable {
   final ChunkPool chunks;
   final BlockCompressor compressor = new BlockCompressor();
-  final ExecutorService packer =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("recorder").factory());
+  final ExecutorService packer = Executors.newSingleThreadExecutor(Threads.shared("recorder"));
 
   public Recorder(long memoryBytes) {
     this.chunks = new ChunkPool(memoryBytes);

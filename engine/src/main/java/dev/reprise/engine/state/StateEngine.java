@@ -1,5 +1,6 @@
 package dev.reprise.engine.state;
 
+import dev.reprise.engine.Threads;
 import dev.reprise.engine.state.memory.MemoryBudget;
 import dev.reprise.engine.state.run.IndexCache;
 import dev.reprise.store.Store;
@@ -9,7 +10,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,8 @@ public final class StateEngine implements AutoCloseable {
   final ExecutorService flushes = pool("state-flush", Math.max(2, CORES));
   final ExecutorService reads = pool("state-read", READ_THREADS);
   final ExecutorService loads = pool("state-load", 4);
-  final ExecutorService compactions = Executors.newCachedThreadPool(threads("state-compact"));
+  final ExecutorService compactions =
+      Executors.newCachedThreadPool(Threads.shared("state-compact"));
 
   /** Taken for one object at a time, so that a long compaction can't hold up short ones. */
   final Semaphore compactionTurns = new Semaphore(Math.max(2, CORES / 2), true);
@@ -61,13 +62,14 @@ public final class StateEngine implements AutoCloseable {
   private static ExecutorService pool(String name, int threads) {
     var pool =
         new ThreadPoolExecutor(
-            threads, threads, 30, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), threads(name));
+            threads,
+            threads,
+            30,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Threads.shared(name));
     pool.allowCoreThreadTimeOut(true);
     return pool;
-  }
-
-  private static ThreadFactory threads(String name) {
-    return Thread.ofPlatform().daemon().name(name + "-", 0).factory();
   }
 
   /** Returns at once: the runs are read as they are needed, and warmed up in the background. */

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.reprise.engine.Threads;
 import dev.reprise.engine.upload.Uploads.Priority;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
@@ -64,8 +65,7 @@ public final class UploadQueue implements AutoCloseable {
   private final Congestion congestion = new Congestion(System.nanoTime());
 
   /** Platform threads, because a file write would hold a carrier that tasks need. */
-  private final ExecutorService threads =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("upload-", 0).factory());
+  private final ExecutorService threads = Executors.newCachedThreadPool(Threads.shared("upload"));
 
   private long fullAt = System.nanoTime() - PRESSURE_NANOS;
   private long warnedAt = System.nanoTime() - WARNING_NANOS;
