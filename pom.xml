@@ -195,6 +195,7 @@
       <id>peers</id>
       <modules>
         <module>bench/peers</module>
+        <module>bench/codecs</module>
       </modules>
     </profile>
   </profiles>
