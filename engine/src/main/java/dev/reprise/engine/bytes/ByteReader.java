@@ -92,10 +92,7 @@ public final class ByteReader {
       int end = at + (Long.numberOfTrailingZeros(stops) >>> 3) + 1;
       if (stops != 0 && end <= limit) {
         position = end;
-        long bits = word & (stops ^ (stops - 1));
-        bits = (bits & 0x007F007F007F007FL) | (bits & 0x7F007F007F007F00L) >>> 1;
-        bits = (bits & 0x00003FFF00003FFFL) | (bits & 0x3FFF00003FFF0000L) >>> 2;
-        return (bits & 0x000000000FFFFFFFL) | (bits & 0x0FFFFFFF00000000L) >>> 4;
+        return Long.compress(word & (stops ^ (stops - 1)), ~LittleEndian.HIGH_BITS);
       }
     }
     return readVarintBytes();

@@ -61,34 +61,12 @@ public final class ByteWriter {
 
   /** Writes an unsigned number, seven bits a byte, lowest first. It is fastest below 128. */
   public void writeVarint(long value) {
-    if ((value & ~0x7FL) == 0) {
-      writeByte((int) value);
-    } else {
-      writeVarintWord(value);
-    }
+    size = Varints.put(value, reserve(Varints.MAX_BYTES), size);
   }
 
-  /** Writes a signed number as Avro does, with no branch on its size for the CPU to mispredict. */
+  /** Writes a signed number as Avro does. */
   public void writeZigzag(long value) {
-    writeVarintWord((value << 1) ^ (value >> 63));
-  }
-
-  private void writeVarintWord(long value) {
-    long bits = (value & 0x000000000FFFFFFFL) | (value & 0x00FFFFFFF0000000L) << 4;
-    bits = (bits & 0x00003FFF00003FFFL) | (bits & 0x0FFFC0000FFFC000L) << 2;
-    bits = (bits & 0x007F007F007F007FL) | (bits & 0x3F803F803F803F80L) << 1;
-    if (value >>> 56 != 0) {
-      writeNineOrTen(bits, (int) (value >>> 56));
-      return;
-    }
-    int lastByteShift = (63 - Long.numberOfLeadingZeros(bits | 1)) & ~7;
-    long more = LittleEndian.HIGH_BITS & ((1L << lastByteShift) - 1);
-    writeLowBytes(bits | more, (lastByteShift >>> 3) + 1);
-  }
-
-  private void writeNineOrTen(long firstEight, int top) {
-    writeFixedLong(firstEight | LittleEndian.HIGH_BITS);
-    writeLowBytes(top | 0x100, 1 + (top >>> 7));
+    size = Varints.putZigzag(value, reserve(Varints.MAX_BYTES), size);
   }
 
   /** Writes the lowest {@code count} bytes of a word, lowest first. */

@@ -7,16 +7,10 @@ package dev.reprise.engine.bytes;
 public final class Utf8 {
   private Utf8() {}
 
-  /** Makes a string of bytes that are known to be ASCII. */
-  @SuppressWarnings("deprecation") // The only constructor that is a plain copy.
-  public static String ascii(byte[] array, int offset, int length) {
-    return new String(array, 0, offset, length);
-  }
-
   /** Decodes what {@link #encode} wrote, or throws {@link Malformed}. */
   public static String decode(byte[] array, int offset, int length) {
     return isShortAscii(array, offset, length)
-        ? ascii(array, offset, length)
+        ? Ascii.string(array, offset, length)
         : decodeAny(array, offset, offset + length);
   }
 
@@ -26,9 +20,7 @@ public final class Utf8 {
     }
     long first = LittleEndian.getLong(array, offset) & LittleEndian.HIGH_BITS;
     long second = LittleEndian.getLong(array, offset + 8) & LittleEndian.HIGH_BITS;
-    int bits = Long.numberOfTrailingZeros(first);
-    bits += Long.numberOfTrailingZeros(second) & -(bits >>> 6);
-    return bits >>> 3 >= length;
+    return LittleEndian.firstMarked(first, second) >= length;
   }
 
   private static String decodeAny(byte[] array, int from, int to) {
@@ -40,7 +32,7 @@ public final class Utf8 {
       at++;
     }
     if (at == to) {
-      return ascii(array, from, to - from);
+      return Ascii.string(array, from, to - from);
     }
     char[] chars = new char[to - from];
     int count = 0;

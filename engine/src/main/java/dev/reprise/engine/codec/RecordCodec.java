@@ -40,26 +40,25 @@ final class RecordCodec {
     return (Codec<?>) maker.make(Codec.class, Coder.class);
   }
 
-  /** Locals: 1 the record, 2 the ByteWriter. */
   private void write(CodeBuilder code, Runnable depth) {
-    call(code.aload(1).loadConstant("A " + type.getSimpleName()), Coder.class, "present");
-    code.pop();
+    var out = new Appender(maker, code, type, Scalars.class, 0);
     RecordComponent[] components = type.getRecordComponents();
     for (int i = 0; i < components.length; i++) {
       RecordComponent component = components[i];
       Shape held = shape.member(i).shape();
       if (ClassMaker.isDirect(component, held)) {
-        maker.getDirect(code, component, 1);
-        call(code.aload(2), Scalars.class, directName("write", component));
-      } else {
+        out.putDirect(component);
+        continue;
+      }
+      out.throughWriter(() -> {
         maker.push(code, Coders.of(component, held), Coder.class);
-        maker.getBoxed(code, component, 1);
-        code.aload(2);
+        maker.getBoxed(code, component, Appender.RECORD);
+        code.aload(Appender.OUT);
         depth.run();
         call(code, Coder.class, "write");
-      }
+      });
     }
-    code.return_();
+    out.finish();
   }
 
   /** Local 1 is the ByteReader. */

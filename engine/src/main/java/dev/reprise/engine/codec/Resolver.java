@@ -56,9 +56,9 @@ final class Resolver {
     return (in, out, _) -> {
       var number = (Number) Scalars.read(was.kind(), in);
       switch (now.kind()) {
-        case FLOAT -> Scalars.writeFloat(number.floatValue(), out);
-        case DOUBLE -> Scalars.writeDouble(number.doubleValue(), out);
-        default -> Scalars.writeLong(number.longValue(), out);
+        case FLOAT -> Scalars.write(Kind.FLOAT, number.floatValue(), out);
+        case DOUBLE -> Scalars.write(Kind.DOUBLE, number.doubleValue(), out);
+        default -> out.writeZigzag(number.longValue());
       }
     };
   }
@@ -170,8 +170,8 @@ final class Resolver {
         Shape gained = now.member(i).shape();
         switch (gained.kind()) {
           case NULLABLE -> Scalars.writeIndex(gained.nullBranch(), out);
-          case FLOAT -> Scalars.writeFloat(0, out);
-          case DOUBLE -> Scalars.writeDouble(0, out);
+          case FLOAT -> out.writeFixedInt(0);
+          case DOUBLE -> out.writeFixedLong(0);
           default -> out.writeByte(0); // Zero, false, and everything empty.
         }
       }

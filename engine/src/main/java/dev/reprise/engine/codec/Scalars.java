@@ -1,9 +1,12 @@
 package dev.reprise.engine.codec;
 
+import dev.reprise.engine.bytes.Ascii;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.LittleEndian;
 import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.bytes.Utf8;
+import dev.reprise.engine.bytes.Varints;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Duration;
@@ -11,7 +14,11 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.UUID;
 
-/** Avro's encoding of each scalar {@link Kind}. Generated codecs call these methods by name. */
+/**
+ * Avro's encoding of each scalar {@link Kind}. Generated codecs call the put and read methods by
+ * name. A put method takes an array with room enough and an offset, and returns the offset after
+ * what it put.
+ */
 public final class Scalars {
   private static final int MAX_NANOS = 999_999_999;
 
@@ -19,11 +26,11 @@ public final class Scalars {
 
   public static void write(Kind kind, Object value, ByteWriter out) {
     switch (kind) {
-      case BOOLEAN -> writeBoolean((Boolean) value, out);
-      case BYTE, SHORT, INT, LONG -> writeLong(((Number) value).longValue(), out);
-      case CHAR -> writeInt((Character) value, out);
-      case FLOAT -> writeFloat((Float) value, out);
-      case DOUBLE -> writeDouble((Double) value, out);
+      case BOOLEAN -> out.writeByte((Boolean) value ? 1 : 0);
+      case BYTE, SHORT, INT, LONG -> out.writeZigzag(((Number) value).longValue());
+      case CHAR -> out.writeZigzag((Character) value);
+      case FLOAT -> out.size(putFloat((Float) value, out.reserve(4), out.size()));
+      case DOUBLE -> out.size(putDouble((Double) value, out.reserve(8), out.size()));
       case STRING -> writeString((String) value, out);
       case BYTES -> writeBytes((byte[]) value, out);
       case INSTANT -> writeInstant((Instant) value, out);
@@ -58,8 +65,9 @@ public final class Scalars {
     };
   }
 
-  static void writeBoolean(boolean value, ByteWriter out) {
-    out.writeByte(value ? 1 : 0);
+  static int putBoolean(boolean value, byte[] to, int at) {
+    to[at] = (byte) (value ? 1 : 0);
+    return at + 1;
   }
 
   static boolean readBoolean(ByteReader in) {
@@ -70,36 +78,39 @@ public final class Scalars {
     return value != 0;
   }
 
-  static void writeInt(int value, ByteWriter out) {
-    out.writeZigzag(value);
+  /** Unlike a long, an int is often a small count, so it takes the path that favours one byte. */
+  static int putInt(int value, byte[] to, int at) {
+    return Varints.put(Integer.toUnsignedLong((value << 1) ^ (value >> 31)), to, at);
   }
 
   static int readInt(ByteReader in) {
-    long value = in.readZigzag();
-    if (value != (int) value) {
-      throw outOfRange(value, Integer.MIN_VALUE, Integer.MAX_VALUE);
+    long bits = in.readVarint();
+    if (bits >>> 32 != 0) {
+      throw new Malformed("an int is longer than 32 bits");
     }
-    return (int) value;
+    return (int) (bits >>> 1) ^ -((int) bits & 1);
   }
 
-  static void writeLong(long value, ByteWriter out) {
-    out.writeZigzag(value);
+  static int putLong(long value, byte[] to, int at) {
+    return Varints.putZigzag(value, to, at);
   }
 
   static long readLong(ByteReader in) {
     return in.readZigzag();
   }
 
-  static void writeFloat(float value, ByteWriter out) {
-    out.writeFixedInt(Float.floatToIntBits(value));
+  static int putFloat(float value, byte[] to, int at) {
+    LittleEndian.putInt(to, at, Float.floatToIntBits(value));
+    return at + 4;
   }
 
   static float readFloat(ByteReader in) {
     return Float.intBitsToFloat(in.readFixedInt());
   }
 
-  static void writeDouble(double value, ByteWriter out) {
-    out.writeFixedLong(Double.doubleToLongBits(value));
+  static int putDouble(double value, byte[] to, int at) {
+    LittleEndian.putLong(to, at, Double.doubleToLongBits(value));
+    return at + 8;
   }
 
   static double readDouble(ByteReader in) {
@@ -135,22 +146,23 @@ public final class Scalars {
     return Long.rotateRight(in.readVarint(), 1);
   }
 
+  /** Returns -1 unless the string is short and ASCII. */
+  static int putString(String value, byte[] to, int at) {
+    int length = value.length();
+    if (length > Appender.SHORT_STRING || !Ascii.copy(value, to, at + 1, false)) {
+      return -1;
+    }
+    to[at] = (byte) (length << 1);
+    return at + 1 + length;
+  }
+
   static void writeString(String value, ByteWriter out) {
     int length = value.length();
-    int start = out.size();
-    writeIndex(length, out);
-    byte[] array = out.reserve(length);
-    int at = out.size();
-    int allBits = 0;
-    for (int i = 0; i < length; i++) {
-      char next = value.charAt(i);
-      allBits |= next;
-      array[at + i] = (byte) next;
-    }
-    if (allBits < 0x80) {
+    byte[] to = out.reserve(Varints.MAX_BYTES + length);
+    int at = Varints.put(2L * length, to, out.size());
+    if (Ascii.copy(value, to, at, false)) {
       out.size(at + length);
     } else {
-      out.size(start);
       writeIndex(Utf8.length(value), out);
       Utf8.encode(value, out);
     }
@@ -189,7 +201,7 @@ public final class Scalars {
   private static void writeDecimal(BigDecimal value, ByteWriter out) {
     var body = new ByteWriter();
     writeBytes(value.unscaledValue().toByteArray(), body);
-    writeInt(value.scale(), body);
+    body.writeZigzag(value.scale());
     writeBytes(body.toArray(), out);
   }
 

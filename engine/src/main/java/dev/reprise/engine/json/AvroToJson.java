@@ -1,11 +1,12 @@
 package dev.reprise.engine.json;
 
+import static dev.reprise.engine.codec.Appender.NUMBER_BYTES;
 import static dev.reprise.engine.json.JsonOutput.writeAscii;
 import static dev.reprise.engine.json.JsonOutput.writeString;
 
+import dev.reprise.engine.bytes.Ascii;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.bytes.Utf8;
 import dev.reprise.engine.codec.Items;
 import dev.reprise.engine.codec.Kind;
 import dev.reprise.engine.codec.Scalars;
@@ -48,10 +49,12 @@ final class AvroToJson {
   private static void printScalar(Object value, ByteWriter out) {
     switch (value) {
       case String text -> writeString(text, out);
-      case Long number -> JsonOutput.writeLong(number, out);
-      case Integer number -> JsonOutput.writeLong(number, out);
-      case Double number -> JsonOutput.writeDouble(number, out);
-      case Float number -> JsonOutput.writeFloat(number, out);
+      case Long number ->
+          out.size(JsonOutput.putLong(number, out.reserve(NUMBER_BYTES), out.size()));
+      case Double number ->
+          out.size(JsonOutput.putDouble(number, out.reserve(NUMBER_BYTES), out.size()));
+      case Float number ->
+          out.size(JsonOutput.putFloat(number, out.reserve(NUMBER_BYTES), out.size()));
       case Number _, Boolean _ -> writeAscii(value.toString(), out);
       case byte[] bytes -> writeString(Base64.getEncoder().encodeToString(bytes), out);
       default -> writeString(value.toString(), out);
@@ -114,7 +117,7 @@ final class AvroToJson {
     int start = out.size();
     print(key, in, out, 0);
     if (out.array()[start] != '"') {
-      String bare = Utf8.ascii(out.array(), start, out.size() - start);
+      String bare = Ascii.string(out.array(), start, out.size() - start);
       out.size(start);
       writeString(bare, out);
     }

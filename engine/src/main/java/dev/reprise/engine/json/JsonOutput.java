@@ -1,56 +1,77 @@
 package dev.reprise.engine.json;
 
+import dev.reprise.engine.bytes.Ascii;
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.LittleEndian;
 import dev.reprise.engine.bytes.Utf8;
+import dev.reprise.engine.codec.Appender;
 import java.util.HexFormat;
 
-/** Writes JSON's scalar values. Generated writers call these methods by name. */
+/**
+ * Writes JSON's scalar values. Generated writers call the put methods by name; each takes an array
+ * with room enough and an offset, and returns the offset after what it put.
+ */
 final class JsonOutput {
-  private static final long ZEROS = 0x3030303030303030L;
+  private static final long ZEROS = '0' * LittleEndian.ONES;
   private static final long EIGHT_DIGITS = 100_000_000;
 
   private JsonOutput() {}
 
-  static void writeAscii(String text, ByteWriter out) {
+  /** Puts the lowest {@code count} bytes of a word. */
+  static int putText(long word, int count, byte[] to, int at) {
+    LittleEndian.putLong(to, at, word);
+    return at + count;
+  }
+
+  private static int putAscii(String text, byte[] to, int at) {
     for (int i = 0; i < text.length(); i++) {
-      out.writeByte(text.charAt(i));
+      to[at + i] = (byte) text.charAt(i);
     }
+    return at + text.length();
   }
 
-  static void writeBoolean(boolean value, ByteWriter out) {
-    writeAscii(value ? "true" : "false", out);
+  static void writeAscii(String text, ByteWriter out) {
+    out.size(putAscii(text, out.reserve(text.length()), out.size()));
   }
 
-  static void writeInt(int value, ByteWriter out) {
-    writeLong(value, out);
+  static int putBoolean(boolean value, byte[] to, int at) {
+    return putAscii(value ? "true" : "false", to, at);
   }
 
-  static void writeLong(long value, ByteWriter out) {
+  /** Unlike a long, an int is often a small count. */
+  static int putInt(int value, byte[] to, int at) {
+    if (value >= 0 && value < 10) {
+      to[at] = (byte) ('0' + value);
+      return at + 1;
+    }
+    return putLong(value, to, at);
+  }
+
+  static int putLong(long value, byte[] to, int at) {
     if (value < 0 || value >= EIGHT_DIGITS * EIGHT_DIGITS) {
-      writeRareLong(value, out);
-    } else if (value < EIGHT_DIGITS) {
-      writeWithoutZeros(value, out);
-    } else {
-      long high = value / EIGHT_DIGITS;
-      writeWithoutZeros(high, out);
-      out.writeFixedLong(digits(value - high * EIGHT_DIGITS) | ZEROS);
+      return putRareLong(value, to, at);
     }
+    if (value < EIGHT_DIGITS) {
+      return putWithoutZeros(value, to, at);
+    }
+    long high = value / EIGHT_DIGITS;
+    return putText(
+        digits(value - high * EIGHT_DIGITS) | ZEROS, 8, to, putWithoutZeros(high, to, at));
   }
 
-  private static void writeRareLong(long value, ByteWriter out) {
+  private static int putRareLong(long value, byte[] to, int at) {
     if (value < 0 && value > -EIGHT_DIGITS) {
-      out.writeByte('-');
-      writeWithoutZeros(-value, out);
-    } else {
-      writeLong(value / EIGHT_DIGITS, out);
-      out.writeFixedLong(digits(Math.abs(value % EIGHT_DIGITS)) | ZEROS);
+      to[at] = '-';
+      return putWithoutZeros(-value, to, at + 1);
     }
+    long low = Math.abs(value % EIGHT_DIGITS);
+    return putText(digits(low) | ZEROS, 8, to, putLong(value / EIGHT_DIGITS, to, at));
   }
 
-  private static void writeWithoutZeros(long value, ByteWriter out) {
+  private static int putWithoutZeros(long value, byte[] to, int at) {
     long digits = digits(value);
     int zeroBits = Long.numberOfTrailingZeros(digits | 1L << 56) & ~7;
-    out.writeLowBytes((digits | ZEROS) >>> zeroBits, 8 - (zeroBits >>> 3));
+    return putText((digits | ZEROS) >>> zeroBits, 8 - (zeroBits >>> 3), to, at);
   }
 
   /** Splits a number below 10^8 into a digit a byte, by halving all lanes of a word at once. */
@@ -63,40 +84,34 @@ final class JsonOutput {
     return high | (twos - high * 10) << 8;
   }
 
-  static void writeFloat(float value, ByteWriter out) {
-    writeReal(Float.toString(value), Float.isFinite(value), out);
+  static int putFloat(float value, byte[] to, int at) {
+    return putAscii(Float.isFinite(value) ? Float.toString(value) : "\"" + value + "\"", to, at);
   }
 
-  static void writeDouble(double value, ByteWriter out) {
-    writeReal(Double.toString(value), Double.isFinite(value), out);
+  static int putDouble(double value, byte[] to, int at) {
+    return putAscii(Double.isFinite(value) ? Double.toString(value) : "\"" + value + "\"", to, at);
   }
 
-  private static void writeReal(String text, boolean finite, ByteWriter out) {
-    if (finite) {
-      writeAscii(text, out);
-    } else {
-      writeString(text, out);
+  /** Returns -1 unless the string is short and plain. */
+  static int putString(String value, byte[] to, int at) {
+    return value.length() <= Appender.SHORT_STRING ? putPlainString(value, to, at) : -1;
+  }
+
+  private static int putPlainString(String value, byte[] to, int at) {
+    if (!Ascii.copy(value, to, at + 1, true)) {
+      return -1;
     }
+    to[at] = '"';
+    to[at + 1 + value.length()] = '"';
+    return at + value.length() + 2;
   }
 
   static void writeString(String value, ByteWriter out) {
-    int length = value.length();
-    byte[] array = out.reserve(length + 2);
-    int at = out.size();
-    for (int i = 0; i < length; i++) {
-      char next = value.charAt(i);
-      if ((char) ((next ^ 2) - 0x21) >= 0x5F || next == '\\') {
-        writeAnyString(value, out);
-        return;
-      }
-      array[at + 1 + i] = (byte) next;
+    int end = putPlainString(value, out.reserve(value.length() + 2), out.size());
+    if (end >= 0) {
+      out.size(end);
+      return;
     }
-    array[at] = '"';
-    array[at + 1 + length] = '"';
-    out.size(at + length + 2);
-  }
-
-  private static void writeAnyString(String value, ByteWriter out) {
     out.writeByte('"');
     for (int i = 0; i < value.length(); ) {
       int point = value.codePointAt(i);

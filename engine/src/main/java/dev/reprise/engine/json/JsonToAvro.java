@@ -52,7 +52,7 @@ final class JsonToAvro {
       case MAP -> AvroToJson.isObject(shape) ? object(shape) : entries(shape);
       case ENUM -> {
         var names = new Names(shape);
-        yield (in, out, _) -> Scalars.writeIndex(in.readMember(names), out);
+        yield (in, out, _) -> Scalars.writeIndex(JsonStrings.readMember(in, names), out);
       }
       default -> (in, out, _) -> Scalars.write(shape.kind(), readScalar(shape.kind(), in), out);
     };
@@ -63,12 +63,12 @@ final class JsonToAvro {
       case BOOLEAN -> in.readBoolean();
       case BYTE -> readBetween(in, Byte.MIN_VALUE, Byte.MAX_VALUE, "byte");
       case SHORT -> readBetween(in, Short.MIN_VALUE, Short.MAX_VALUE, "short");
-      case INT -> in.readInt();
-      case LONG -> in.readLong();
-      case FLOAT -> in.readFloat();
-      case DOUBLE -> in.readDouble();
-      case DECIMAL -> in.readDecimal();
-      case STRING -> in.readString();
+      case INT -> JsonNumbers.readInt(in);
+      case LONG -> JsonNumbers.readLong(in);
+      case FLOAT -> JsonNumbers.readFloat(in);
+      case DOUBLE -> JsonNumbers.readDouble(in);
+      case DECIMAL -> JsonNumbers.readDecimal(in);
+      case STRING -> JsonStrings.readString(in);
       case CHAR -> parse(in, "a string of one character", JsonToAvro::parseChar);
       case BYTES -> parse(in, "a Base64 string", Base64.getDecoder()::decode);
       case INSTANT -> parse(in, "a time such as \"2027-01-31T03:00:00Z\"", Instant::parse);
@@ -79,9 +79,9 @@ final class JsonToAvro {
   }
 
   private static long readBetween(JsonInput in, long min, long max, String type) {
-    long value = in.readLong();
+    long value = JsonNumbers.readLong(in);
     if (value < min || value > max) {
-      throw JsonInput.outOfRange(value, type);
+      throw JsonNumbers.outOfRange(value, type);
     }
     return value;
   }
@@ -91,7 +91,7 @@ final class JsonToAvro {
       throw in.expected(description);
     }
     int start = in.position();
-    String text = in.readString();
+    String text = JsonStrings.readString(in);
     try {
       return parser.apply(text);
     } catch (IllegalArgumentException | DateTimeException e) {
@@ -225,7 +225,7 @@ final class JsonToAvro {
         if (branch >= 0) {
           throw repeated();
         }
-        branch = in.readMember(cases);
+        branch = JsonStrings.readMember(in, cases);
       } catch (BadLine e) {
         throw e.inField(AvroToJson.CASE_FIELD);
       }
@@ -278,7 +278,7 @@ final class JsonToAvro {
     return (in, out, depth) -> {
       var items = new Items(map, out);
       for (boolean more = in.openObject(); more; more = in.moreInObject()) {
-        String name = in.readString();
+        String name = JsonStrings.readString(in);
         try {
           items.beginKey();
           copyText(map.key(), key, name, out);
@@ -308,7 +308,7 @@ final class JsonToAvro {
       return;
     }
     var json = new ByteWriter();
-    if (isText(shape) || text.equals("NaN") || text.endsWith("Infinity")) {
+    if (isText(shape) || JsonNumbers.isNotFinite(text)) {
       JsonOutput.writeString(text, json);
     } else {
       Utf8.encode(text, json);
@@ -318,7 +318,8 @@ final class JsonToAvro {
 
   /** Converts a JSON text that must hold one value and nothing else. */
   static void copyAll(Step step, ByteWriter json, ByteWriter out) {
-    var in = JsonInput.copyOf(json.array(), 0, json.size());
+    var in = new JsonInput();
+    in.resetToCopy(json.array(), 0, json.size());
     step.copy(in, out, 0);
     if (in.peek() != '\n' || in.position() != json.size()) {
       throw in.expected("nothing after the value");

@@ -88,20 +88,18 @@ final class Names {
   }
 
   private int slot(long head, long tail) {
-    return (int) (((head + 31 * tail) * 0x9E3779B97F4A7C15L) >>> 40) & (table.length - 1);
+    return hash(head, tail) & (table.length - 1);
+  }
+
+  static int hash(long first, long second) {
+    return (int) (((first + 31 * second) * 0x9E3779B97F4A7C15L) >>> 48);
   }
 
   private static long head(byte[] array, int offset, int length) {
-    return LittleEndian.getLong(array, offset) & mask(length);
+    return LittleEndian.lowBytes(LittleEndian.getLong(array, offset), length);
   }
 
   private static long tail(byte[] array, int offset, int length) {
-    return LittleEndian.getLong(array, offset + Math.max(0, length - 8)) & mask(length);
-  }
-
-  /** Covers the first {@code length} bytes of a word, or all eight. */
-  static long mask(int length) {
-    int half = Math.min(length, 8) * 4; // In two steps, since a shift by 64 does nothing.
-    return ~(-1L << half << half);
+    return head(array, offset + Math.max(0, length - 8), length);
   }
 }

@@ -145,11 +145,17 @@ final class RecordReader {
 
   private void readValue(CodeBuilder code, int i) {
     if (ClassMaker.isDirect(components[i], held(i))) {
-      call(code.aload(IN), JsonInput.class, ClassMaker.directName("read", components[i]));
+      Class<?> owner =
+          switch (held(i).kind()) {
+            case BOOLEAN -> JsonInput.class;
+            case STRING -> JsonStrings.class;
+            default -> JsonNumbers.class;
+          };
+      call(code.aload(IN), owner, ClassMaker.directName("read", components[i]));
     } else if (held(i).kind() == Kind.ENUM) {
       maker.push(code, components[i].getType().getEnumConstants(), Object[].class);
       maker.push(code.aload(IN), new Names(held(i)), Names.class);
-      call(code, JsonInput.class, "readMember");
+      call(code, JsonStrings.class, "readMember");
       code.aaload();
     } else {
       maker.push(code, viaAvro(i), ViaAvro.class);

@@ -4,14 +4,15 @@ import static dev.reprise.engine.codec.ClassMaker.call;
 
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.bytes.LittleEndian;
+import dev.reprise.engine.codec.Appender;
 import dev.reprise.engine.codec.ClassMaker;
-import dev.reprise.engine.codec.Coder;
 import dev.reprise.engine.codec.Coders;
 import dev.reprise.engine.codec.Shape;
 import java.lang.classfile.CodeBuilder;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Generates the code that writes a record as JSON: each name as constants, then its value. */
 final class RecordWriter {
@@ -19,8 +20,6 @@ final class RecordWriter {
     void print(Object value, ByteWriter out, ByteWriter scratch);
   }
 
-  private static final int VALUE = 1;
-  private static final int OUT = 2;
   private static final int SCRATCH = 3;
 
   private RecordWriter() {}
@@ -32,14 +31,21 @@ final class RecordWriter {
         Printer.class,
         "print",
         code -> {
-          call(code.aload(VALUE).loadConstant("A " + type.getSimpleName()), Coder.class, "present");
-          code.pop();
+          int textBytes =
+              IntStream.range(0, components.length).map(i -> prefix(shape, i).length).sum();
+          var out = new Appender(maker, code, type, JsonOutput.class, textBytes + 1);
           for (int i = 0; i < components.length; i++) {
-            writeText(code, prefix(shape, i));
-            writeValue(code, maker, components[i], shape.member(i).shape());
+            putText(code, out, prefix(shape, i));
+            Shape held = shape.member(i).shape();
+            RecordComponent component = components[i];
+            if (ClassMaker.isDirect(component, held)) {
+              out.putDirect(component);
+            } else {
+              out.throughWriter(() -> writeViaAvro(code, maker, component, held));
+            }
           }
-          writeText(code, new byte[] {'}'});
-          code.return_();
+          putText(code, out, new byte[] {'}'});
+          out.finish();
         });
     return (Printer) maker.make(Printer.class);
   }
@@ -53,23 +59,19 @@ final class RecordWriter {
     return text.toArray();
   }
 
-  private static void writeText(CodeBuilder code, byte[] text) {
+  private static void putText(CodeBuilder code, Appender out, byte[] text) {
     byte[] padded = Arrays.copyOf(text, text.length + 8);
     for (int at = 0; at < text.length; at += 8) {
-      code.aload(OUT).loadConstant(LittleEndian.getLong(padded, at));
-      call(code.loadConstant(Math.min(8, text.length - at)), ByteWriter.class, "writeLowBytes");
+      code.loadConstant(LittleEndian.getLong(padded, at))
+          .loadConstant(Math.min(8, text.length - at));
+      out.put("putText");
     }
   }
 
-  private static void writeValue(
+  private static void writeViaAvro(
       CodeBuilder code, ClassMaker maker, RecordComponent component, Shape held) {
-    if (ClassMaker.isDirect(component, held)) {
-      maker.getDirect(code, component, VALUE);
-      call(code.aload(OUT), JsonOutput.class, ClassMaker.directName("write", component));
-    } else {
-      maker.push(code, new ViaAvro(held, Coders.of(component, held), 1), ViaAvro.class);
-      maker.getBoxed(code, component, VALUE);
-      call(code.aload(OUT).aload(SCRATCH), ViaAvro.class, "write");
-    }
+    maker.push(code, new ViaAvro(held, Coders.of(component, held), 1), ViaAvro.class);
+    maker.getBoxed(code, component, Appender.RECORD);
+    call(code.aload(Appender.OUT).aload(SCRATCH), ViaAvro.class, "write");
   }
 }

@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.alibaba.fastjson2.JSON;
-import com.alibaba.fastjson2.JSONFactory;
-import com.alibaba.fastjson2.JSONReader;
 import com.alibaba.fastjson2.JSONWriter;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -39,13 +37,32 @@ public final class CodecBench {
   }
 
   /** fastjson2 is several times faster when names match exactly. */
-  public record SnakeScan(long scan_id, String parcel, long ts, String depot, String dest, Scan.Status status, int hops_left, int weight_g) {}
+  public record SnakeScan(
+      long scan_id,
+      String parcel,
+      long ts,
+      String depot,
+      String dest,
+      Scan.Status status,
+      int hops_left,
+      int weight_g) {}
 
   private static final List<String> CASES =
       List.of(
-          "parse", "parse-spaced", "parse-reversed", "parse-shuffled", "parse-unknown", "parse-unicode",
-          "parse-fastjson2", "parse-jackson", "encode", "decode", "print", "print-unicode",
-          "print-fastjson2", "print-jackson");
+          "parse",
+          "parse-spaced",
+          "parse-reversed",
+          "parse-shuffled",
+          "parse-unknown",
+          "parse-unicode",
+          "parse-fastjson2",
+          "parse-jackson",
+          "encode",
+          "decode",
+          "print",
+          "print-unicode",
+          "print-fastjson2",
+          "print-jackson");
   private static final int SCANS = 4_000;
 
   private final Random random = new Random(1);
@@ -112,14 +129,23 @@ public final class CodecBench {
       return parse(name, each, (String.join("\n", lines) + "\n").getBytes(UTF_8));
     }
     var reader = JsonLines.reader(Scan.class);
-    List<Scan> scans = each.stream().map(line -> requireNonNull(reader.read(new ByteReader(line)))).toList();
+    List<Scan> scans =
+        each.stream().map(line -> requireNonNull(reader.read(new ByteReader(line)))).toList();
     if (name.startsWith("print")) {
       return print(name, scans.stream().map(this::estimate).toList());
     }
     List<Pass> edges =
         List.of(
-            edge(name, scans, Sighting.class, s -> new Sighting(s.scanId(), s.parcel(), s.ts(), s.depot(), s.hopsLeft(), false)),
-            edge(name, scans, Lane.Load.class, s -> new Lane.Load(new Lane(s.depot(), s.dest()), s.weightG())),
+            edge(
+                name,
+                scans,
+                Sighting.class,
+                s -> new Sighting(s.scanId(), s.parcel(), s.ts(), s.depot(), s.hopsLeft(), false)),
+            edge(
+                name,
+                scans,
+                Lane.Load.class,
+                s -> new Lane.Load(new Lane(s.depot(), s.dest()), s.weightG())),
             edge(name, scans, Progress.class, this::progress));
     return () -> {
       for (Pass edge : edges) {
