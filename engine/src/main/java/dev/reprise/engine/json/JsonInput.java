@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.engine.bytes.LittleEndian;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +27,25 @@ final class JsonInput {
   /** What {@link #nextField} returns at the end of the object. */
   static final int END = -2;
 
+  private static final int LEADS = 64;
   private static final int MAX_NESTING = 1000;
   private static final String FIELD_NAME = "a field name in quotes";
 
-  /** Up to 16 bytes from a comma to a colon, such as {@code , "depot":}, and what they meant. */
-  private record Lead(long first, long second, Names names, int field) {}
+  /** The bytes that led from one value to the next, such as {@code , "depot": }, and their field. */
+  private static final class Lead {
+    long first;
+    long second;
+    long firstMask;
+    long secondMask;
+    int length;
+    int field;
+    @Nullable Names names;
+  }
 
-  private final @Nullable Lead[] leads = new Lead[512];
+  /** The leads that the last line looked up, in order. Most producers write every line alike. */
+  private final Lead[] leads = Stream.generate(Lead::new).limit(LEADS).toArray(Lead[]::new);
+
+  private int nextLead;
   private byte[] array = new byte[0];
   private int position;
   private char[] chars = new char[64];
@@ -43,6 +56,7 @@ final class JsonInput {
       array = newArray;
     }
     position = newPosition;
+    nextLead = 0;
   }
 
   /** Moves to a copy of a line, to which it adds the line feed and the padding. */
@@ -176,72 +190,83 @@ final class JsonInput {
 
   /** Enters an object, and goes on as {@link #nextField}. */
   int firstField(Names names) {
-    if (!openObject()) {
-      return END;
+    if (peek() != '{') {
+      throw expected("an object");
     }
-    int start = position;
-    int field = readName(names);
-    if (field != Names.UNKNOWN) {
-      return field;
-    }
-    skipField(start);
-    return nextField(names);
+    return knownField(names);
   }
 
   /** Moves to the value of the next field that has one of the names, and returns its index. */
   int nextField(Names names) {
-    while (array[position] != '}') {
+    return moreFields() ? knownField(names) : END;
+  }
+
+  /** Passes over the end of the object, or stops at the comma. */
+  private boolean moreFields() {
+    if (peek() == ',') {
+      return true;
+    }
+    expect('}', "',' or '}'");
+    return false;
+  }
+
+  /** Starts at an opening brace or a comma. */
+  private int knownField(Names names) {
+    do {
       int start = position;
       int field = readLead(names);
       if (field != Names.UNKNOWN) {
         return field;
       }
       skipField(start);
-    }
-    position++;
+    } while (moreFields());
     return END;
   }
 
-  /** Reads from the end of one value to the next, by recognising those bytes if it can. */
   @SuppressWarnings("ReferenceEquality")
   private int readLead(Names names) {
+    Lead lead = leads[nextLead++ & (LEADS - 1)];
     int start = position;
     long first = getLong(array, start);
     long second = getLong(array, start + 8);
-    int length = LittleEndian.firstMarked(colons(first), colons(second)) + 1;
-    first = lowBytes(first, length);
-    second = lowBytes(second, Math.max(0, length - 8));
-    int slot = Names.hash(first, second) & (leads.length - 1);
-    Lead lead = leads[slot];
-    if (lead != null && lead.first == first && lead.second == second && lead.names == names) {
-      position = start + length;
+    if ((((first ^ lead.first) & lead.firstMask) | ((second ^ lead.second) & lead.secondMask)) == 0
+        && lead.names == names) {
+      position = start + lead.length;
       return lead.field;
     }
-    int field = moreInObject() ? readName(names) : END;
-    if (length <= 16 && position == start + length) {
-      leads[slot] = new Lead(first, second, names, field);
+    return learnLead(lead, names, first, second);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private int learnLead(Lead lead, Names names, long first, long second) {
+    int start = position++;
+    if (array[start] == '{' && take('}')) {
+      return END;
+    }
+    int field = JsonStrings.readName(this, names, FIELD_NAME);
+    expect(':', "':'");
+    peek();
+    int length = position - start;
+    if (length <= 16) {
+      lead.first = first;
+      lead.second = second;
+      lead.firstMask = lowBytes(-1, length);
+      lead.secondMask = lowBytes(-1, Math.max(0, length - 8));
+      lead.length = length;
+      lead.field = field;
+      if (lead.names != names) {
+        lead.names = names;
+      }
     }
     return field;
   }
 
-  private static long colons(long word) {
-    long zeros = word ^ ':' * ONES;
-    return (zeros - ONES) & ~zeros & HIGH_BITS;
-  }
-
-  private int readName(Names names) {
-    int field = JsonStrings.readName(this, names, FIELD_NAME);
-    expect(':', "':'");
-    return field;
-  }
-
-  /** Skips the value of an unknown field, whose name is the first string after {@code start}. */
+  /** Skips the value of an unknown field, whose lead begins at {@code start}. */
   private void skipField(int start) {
     try {
       skipValue(0);
     } catch (BadLine e) {
-      position = start;
-      take(',');
+      position = start + 1;
       throw e.inField(abbreviated(JsonStrings.readString(this)));
     }
   }

@@ -88,11 +88,7 @@ final class Names {
   }
 
   private int slot(long head, long tail) {
-    return hash(head, tail) & (table.length - 1);
-  }
-
-  static int hash(long first, long second) {
-    return (int) (((first + 31 * second) * 0x9E3779B97F4A7C15L) >>> 48);
+    return (int) (((head + 31 * tail) * 0x9E3779B97F4A7C15L) >>> 40) & (table.length - 1);
   }
 
   private static long head(byte[] array, int offset, int length) {
