@@ -14,6 +14,12 @@ public final class Codecs {
         @Override
         protected Codec<?> computeValue(Class<?> type) {
           Schema schema = Schemas.derive(type);
+          if (type == String.class) {
+            return new Strings(schema);
+          }
+          if (type == Long.class) {
+            return new Longs(schema);
+          }
           return type.isRecord()
               ? RecordCodec.generate(type, schema)
               : new Plain(schema, Coders.of(type, Shape.of(schema), "A " + type.getSimpleName()));
@@ -46,6 +52,32 @@ public final class Codecs {
     var step =
         Resolver.resolve(Shape.of(writtenWith), Shape.of(codec.schema()), type.getSimpleName());
     return new Resolving<>(codec, step);
+  }
+
+  /** Most keys are strings. */
+  private record Strings(Schema schema) implements Codec<String> {
+    @Override
+    public void write(String value, ByteWriter out) {
+      Scalars.writeString((String) Coder.present(value, "A String"), out);
+    }
+
+    @Override
+    public String read(ByteReader in) {
+      return Scalars.readString(in);
+    }
+  }
+
+  /** Most aggregates are longs. */
+  private record Longs(Schema schema) implements Codec<Long> {
+    @Override
+    public void write(Long value, ByteWriter out) {
+      out.writeZigzag((Long) Coder.present(value, "A Long"));
+    }
+
+    @Override
+    public Long read(ByteReader in) {
+      return in.readZigzag();
+    }
   }
 
   private record Plain(Schema schema, Coder coder) implements Codec<Object> {

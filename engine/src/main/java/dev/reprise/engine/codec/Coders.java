@@ -30,7 +30,11 @@ public final class Coders {
 
   public static Coder of(Type type, Shape shape, String where) {
     return switch (shape.kind()) {
-      case RECORD -> new Nested((Class<?>) type, where);
+      case RECORD -> {
+        var record = (Class<?>) type;
+        yield new Nested(
+            shape.isRecursive() ? new Later(record) : (Coder) Codecs.of(record), where);
+      }
       case ENUM -> new Constants(((Class<?>) type).getEnumConstants(), where);
       case SEALED -> {
         List<Class<?>> cases = Schemas.cases((Class<?>) type);
@@ -78,15 +82,13 @@ public final class Coders {
     }
   }
 
-  /** Finds a record's codec on first use, since a recursive type's is still being made. */
-  private static final class Nested implements Coder {
+  /** Finds a recursive record's codec on first use, since it may still be being made. */
+  private static final class Later implements Coder {
     private final Class<?> type;
-    private final String where;
-    private @Nullable Coder coder; // Racy, but generated codecs have only final fields.
+    private @Nullable Coder coder; // Racy, but generated codecs have no fields.
 
-    Nested(Class<?> type, String where) {
+    Later(Class<?> type) {
       this.type = type;
-      this.where = where;
     }
 
     private Coder coder() {
@@ -100,16 +102,28 @@ public final class Coders {
 
     @Override
     public void write(@Nullable Object value, ByteWriter out, int depth) {
-      if (depth >= Shape.MAX_DEPTH) {
-        throw new IllegalArgumentException(
-            where + " nests records more than " + Shape.MAX_DEPTH + " deep. Use a List instead.");
-      }
-      coder().write(present(value, where), out, depth + 1);
+      coder().write(value, out, depth);
     }
 
     @Override
     public @Nullable Object read(ByteReader in, int depth) {
-      return coder().read(in, Shape.deeper(depth));
+      return coder().read(in, depth);
+    }
+  }
+
+  private record Nested(Coder coder, String where) implements Coder {
+    @Override
+    public void write(@Nullable Object value, ByteWriter out, int depth) {
+      if (depth >= Shape.MAX_DEPTH) {
+        throw new IllegalArgumentException(
+            where + " nests records more than " + Shape.MAX_DEPTH + " deep. Use a List instead.");
+      }
+      coder.write(present(value, where), out, depth + 1);
+    }
+
+    @Override
+    public @Nullable Object read(ByteReader in, int depth) {
+      return coder.read(in, Shape.deeper(depth));
     }
   }
 

@@ -236,10 +236,8 @@ final class Schemas {
   private static @Nullable Object defaultOf(Schema schema) {
     return switch (kindOf(schema)) {
       case BOOLEAN -> false;
-      case BYTE, SHORT, CHAR, INT -> 0;
-      case LONG -> 0L;
-      case FLOAT -> 0f;
-      case DOUBLE -> 0d;
+      case BYTE, SHORT, CHAR, INT, LONG -> 0;
+      case FLOAT, DOUBLE -> 0d;
       case STRING, BYTES -> "";
       case LIST, SET, MAP -> schema.getType() == Schema.Type.MAP ? Map.of() : List.of();
       case NULLABLE -> JsonProperties.NULL_VALUE;

@@ -4,8 +4,10 @@ import dev.reprise.engine.bytes.Malformed;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +71,21 @@ public final class Shape {
   /** Which of a nullable's branches is null: the first, or the one after a sealed type's cases. */
   public int nullBranch() {
     return element().kind == Kind.SEALED ? element().memberCount() : 0;
+  }
+
+  /** Whether a value of this shape can hold another. */
+  boolean isRecursive() {
+    var inside = new HashSet<Shape>();
+    addInside(inside);
+    return inside.contains(this);
+  }
+
+  private void addInside(Set<Shape> found) {
+    for (Shape part : parts.isEmpty() ? members.stream().map(Member::shape).toList() : parts) {
+      if (found.add(part)) {
+        part.addInside(found);
+      }
+    }
   }
 
   /** The depth inside a record that is being read at {@code depth}. */

@@ -12,6 +12,11 @@ public final class BadLine extends RuntimeException {
     this("", message);
   }
 
+  BadLine(String message, Throwable cause) {
+    this(message);
+    initCause(cause);
+  }
+
   private BadLine(String path, String problem) {
     super(path.isEmpty() ? problem : "field " + path + ": " + problem);
     this.path = path;

@@ -1,12 +1,9 @@
 package dev.reprise.engine.json;
 
-import static dev.reprise.engine.bytes.LittleEndian.HIGH_BITS;
-import static dev.reprise.engine.bytes.LittleEndian.ONES;
 import static dev.reprise.engine.bytes.LittleEndian.getLong;
 import static dev.reprise.engine.bytes.LittleEndian.lowBytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.reprise.engine.bytes.LittleEndian;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +28,9 @@ final class JsonInput {
   private static final int MAX_NESTING = 1000;
   private static final String FIELD_NAME = "a field name in quotes";
 
-  /** The bytes that led from one value to the next, such as {@code , "depot": }, and their field. */
+  /**
+   * The bytes that led from one value to the next, such as {@code , "depot": }, and their field.
+   */
   private static final class Lead {
     long first;
     long second;

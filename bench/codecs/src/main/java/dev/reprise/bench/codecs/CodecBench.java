@@ -57,6 +57,8 @@ public final class CodecBench {
           "parse-unicode",
           "parse-fastjson2",
           "parse-jackson",
+          "parse-shuffled-fastjson2",
+          "parse-shuffled-jackson",
           "encode",
           "decode",
           "print",
@@ -104,7 +106,7 @@ public final class CodecBench {
   }
 
   private UnaryOperator<String> variation(String name) {
-    return switch (name.substring(name.indexOf('-') + 1)) {
+    return switch (name.replaceAll("^[a-z]+-?|-(fastjson2|jackson)$", "")) {
       case "spaced" -> line -> line.replace(",", ", ").replace(":", ": ");
       case "reversed" -> line -> reorder(line, false);
       case "shuffled" -> line -> reorder(line, true);
