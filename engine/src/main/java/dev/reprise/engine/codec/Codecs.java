@@ -46,7 +46,8 @@ public final class Codecs {
    */
   public static <T> Codec<T> reading(Class<T> type, Schema writtenWith) {
     Codec<T> codec = of(type);
-    if (codec.schema().equals(writtenWith)) {
+    // A parsed schema is not equal to its original: a default of 0L comes back as 0.
+    if (codec.schema().toString().equals(writtenWith.toString())) {
       return codec;
     }
     var step =
