@@ -86,7 +86,7 @@ final class Attempt {
     openEpoch = history.lastEpoch() + 1;
     steeredAt = context.now();
     recordings = new Recordings(context, version, number, members.size());
-    Set<String> capture = recordings.open(openEpoch);
+    Set<String> capture = recordings.open(openEpoch, true);
     List<Plan.Task> tasks = version.plan().tasks();
     for (Member member : members) {
       nodes.computeIfAbsent(member, _ -> new Node()).heardAt = context.now();
@@ -240,11 +240,7 @@ final class Attempt {
         && context.placement.couldSpread(version.width(), nodes.size(), context.now())) {
       retiring = "more nodes became available";
     }
-    boolean last = drained || retiring != null;
-    barrier = new Barrier(openEpoch, last ? Set.of() : recordings.open(openEpoch + 1));
-    if (last) {
-      recordings.skip(openEpoch + 1);
-    }
+    barrier = new Barrier(openEpoch, recordings.open(openEpoch + 1, !drained && retiring == null));
     openEpoch++;
     closedStartWall = openedAtWall;
     openedAtWall = context.env.wallMillis();

@@ -90,7 +90,9 @@ final class Housekeeper {
   void propose(Draft draft, boolean writing, long wroteAt) {
     long now = draft.nowMillis();
     History base = draft.history();
-    boolean full = full() && context.now() - roomMadeAt >= FULL_ECHO_MILLIS;
+    // One round of expiry must be swept, and have had time to help, before the next.
+    boolean midRound = sweptChange < urgentChange && urgentChange < draft.number();
+    boolean full = full() && !midRound && context.now() - roomMadeAt >= FULL_ECHO_MILLIS;
     long patience = base.ended() ? 1_000 : 60_000;
     if (!writing && !full && context.now() - Math.max(wroteAt, consideredAt) < patience) {
       return;

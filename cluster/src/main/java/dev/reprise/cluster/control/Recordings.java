@@ -27,7 +27,11 @@ final class Recordings {
     final Level level;
     final Set<String> operators;
     final Map<Member, Report.Recorded> reports = new LinkedHashMap<>();
+    long closedAt;
     long committedAt = -1;
+
+    /** Whether it has committed and no node has more of it to upload. */
+    boolean landed;
 
     /** Once made it never changes, because a write of it may land at any time. */
     @Nullable Entry verdict;
@@ -65,18 +69,23 @@ final class Recordings {
   }
 
   /** Chooses the operators to record in an epoch that is about to begin. */
-  Set<String> open(long epoch) {
-    boolean behind =
-        epochs.values().stream().anyMatch(r -> r.committedAt >= 0 && r.verdict == null);
-    Level level = shedding.next(context.storeFull(), behind, context.now());
+  Set<String> open(long epoch, boolean expectedToCommit) {
+    boolean behind = false;
+    for (Recording earlier : epochs.values()) {
+      if (earlier.committedAt >= 0 && !earlier.landed) {
+        behind = true;
+        if (context.now() - earlier.closedAt >= patienceMillis() * 2 / 5) {
+          shedding.overloaded(earlier.level);
+        }
+      }
+    }
+    if (!epochs.isEmpty()) {
+      epochs.lastEntry().getValue().closedAt = context.now();
+    }
+    Level level = expectedToCommit ? shedding.next(context.storeFull(), behind) : Level.NOTHING;
     var recording = new Recording(level, shedding.operators(level));
     epochs.put(epoch, recording);
     return recording.operators;
-  }
-
-  /** Records nothing in an epoch that is not expected to commit. */
-  void skip(long epoch) {
-    epochs.put(epoch, new Recording(Level.NOTHING, Set.of()));
   }
 
   List<String> shed() {
@@ -84,7 +93,7 @@ final class Recordings {
   }
 
   void pressure(Pressure pressure) {
-    shedding.pressure(pressure, context.now());
+    shedding.pressure(pressure);
   }
 
   void add(Member node, Report.Recorded report) {
@@ -97,11 +106,17 @@ final class Recordings {
     }
   }
 
-  /** Starts the wait for the logs of the epochs up to {@code lastEpoch}. */
+  /**
+   * Notes that the epochs up to {@code lastEpoch} have committed, and which of them have landed.
+   */
   void committed(long lastEpoch) {
     for (Recording recording : epochs.headMap(lastEpoch, true).values()) {
       if (recording.committedAt < 0) {
         recording.committedAt = context.now();
+      }
+      if (!recording.landed && reported(recording)) {
+        recording.landed = true;
+        shedding.landed(recording.level, context.now() - recording.closedAt);
       }
     }
   }
@@ -116,9 +131,9 @@ final class Recordings {
     return epochs.headMap(lastEpoch, true).keySet().stream().allMatch(e -> verdict(e) != null);
   }
 
-  /** Forgets the epochs before the first that the manifest has yet to settle. */
+  /** Forgets the epochs that the manifest has settled, once their uploads have ended too. */
   void settledBefore(long epoch) {
-    epochs.headMap(epoch).clear();
+    epochs.headMap(epoch).values().removeIf(recording -> recording.landed);
   }
 
   /**
@@ -146,16 +161,24 @@ final class Recordings {
     if (recording.verdict != null) {
       return recording.verdict;
     }
-    long patience = Math.max(LEAST_PATIENCE_MILLIS, 2 * version.submission().epochMillis());
-    if (recording.operators.isEmpty() || recording.reports.size() == nodes) {
+
+    if (reported(recording)) {
       recording.verdict = judge(epoch, recording, "a task's log is missing");
     } else if (ended != null) {
       recording.verdict = judge(epoch, recording, "its attempt ended first: " + ended);
-    } else if (recording.committedAt >= 0 && context.now() - recording.committedAt > patience) {
-      shedding.overloaded(recording.level);
+    } else if (recording.committedAt >= 0
+        && context.now() - recording.committedAt > patienceMillis()) {
       recording.verdict = judge(epoch, recording, "its logs did not reach the store in time");
     }
     return recording.verdict;
+  }
+
+  private boolean reported(Recording recording) {
+    return recording.operators.isEmpty() || recording.reports.size() == nodes;
+  }
+
+  private long patienceMillis() {
+    return Math.max(LEAST_PATIENCE_MILLIS, 2 * version.submission().epochMillis());
   }
 
   private Entry judge(long epoch, Recording recording, String whyMissing) {

@@ -3,6 +3,8 @@ package dev.reprise.cluster.control;
 import dev.reprise.cluster.control.Environment.Pressure;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Version;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -12,8 +14,14 @@ import org.jspecify.annotations.Nullable;
  * Chooses how much to record while the store can't take it all. One choice holds for every node,
  * because nodes that each gave up different epochs would leave nothing whole to list.
  *
- * <p>It steps down only after a log was really lost. Recording nothing lasts just until the backlog
- * has drained, so that what is captured comes in runs of epochs.
+ * <pre>
+ * EVERYTHING --overloaded--&gt; NO_SOURCES --overloaded--&gt; NOTHING
+ *            &lt;---calm------             &lt;---drained----
+ * </pre>
+ *
+ * <p>Trying the sources too soon would cost the other operators their run of epochs, and a queue
+ * that is empty says nothing of the room to spare. An epoch's <em>lag</em> does: the time from its
+ * barrier until all that it wrote is durable. The store is calm once that is back to normal.
  */
 final class Shedding {
   enum Level {
@@ -27,49 +35,72 @@ final class Shedding {
   /** Sources are tried again after this many epochs, even if the store still looks slow. */
   private static final int PROBE_EPOCHS = 16;
 
+  private static final int NORMAL_LAGS = 9;
+  private static final long LAG_NOISE_MILLIS = 100;
+
   private final Version version;
+
+  /** Of the last epochs that were recorded in full with no sign of pressure. */
+  private final Deque<Long> normalLags = new ArrayDeque<>();
+
   private Level level = Level.EVERYTHING;
-  private @Nullable Level overloaded;
   private int epochsAtLevel;
-  private long pressedAt = -1;
-  private long choseAt;
+
+  // What has been seen since the last choice.
+  private @Nullable Level overloaded;
+  private boolean pressed;
+  private long lag = Long.MAX_VALUE;
 
   Shedding(Version version) {
     this.version = version;
   }
 
-  void pressure(Pressure pressure, long now) {
-    if (pressure != Pressure.NONE) {
-      pressedAt = now;
-    }
+  void pressure(Pressure pressure) {
+    pressed |= pressure != Pressure.NONE;
   }
 
-  /** An epoch that was recorded at this level lost a log. */
+  /** An epoch that was recorded at this level has lost a log, or is well on the way to. */
   void overloaded(Level at) {
     if (overloaded == null || at.compareTo(overloaded) > 0) {
       overloaded = at;
     }
   }
 
+  /** All that an epoch wrote was durable this long after its barrier. */
+  void landed(Level at, long lagMillis) {
+    lag = lagMillis;
+    if (at == Level.EVERYTHING && overloaded == null && !pressed) {
+      normalLags.add(lagMillis);
+      if (normalLags.size() > NORMAL_LAGS) {
+        normalLags.remove();
+      }
+    }
+  }
+
   /** The next epoch's level. {@code behind}: a committed epoch's logs are still uploading. */
-  Level next(boolean storeFull, boolean behind, long now) {
-    boolean pressed = pressedAt >= Math.min(choseAt, now - 2 * Context.BEAT_MILLIS);
+  Level next(boolean storeFull, boolean behind) {
     boolean halfway = !operators(Level.NO_SOURCES).equals(operators(Level.EVERYTHING));
     Level next = level;
     if (storeFull) {
       next = Level.NOTHING;
     } else if (level == Level.NOTHING) {
-      next = behind ? level : halfway ? Level.NO_SOURCES : Level.EVERYTHING;
-    } else if (pressed && overloaded != null && overloaded.compareTo(level) >= 0) {
+      next = behind ? level : halfway && !calm() ? Level.NO_SOURCES : Level.EVERYTHING;
+    } else if ((pressed || behind) && overloaded != null && overloaded.compareTo(level) >= 0) {
       next = level == Level.EVERYTHING && halfway ? Level.NO_SOURCES : Level.NOTHING;
-    } else if (!pressed || epochsAtLevel >= PROBE_EPOCHS) {
+    } else if (!behind && (calm() || epochsAtLevel >= PROBE_EPOCHS)) {
       next = Level.EVERYTHING;
     }
     epochsAtLevel = next == level ? epochsAtLevel + 1 : 1;
     level = next;
     overloaded = null;
-    choseAt = now;
+    pressed = false;
+    lag = Long.MAX_VALUE;
     return level;
+  }
+
+  private boolean calm() {
+    long normal = normalLags.stream().sorted().skip(normalLags.size() / 2).findFirst().orElse(0L);
+    return lag <= normal + normal / 2 + LAG_NOISE_MILLIS;
   }
 
   Set<String> operators(Level at) {

@@ -35,7 +35,7 @@ final class Ledger {
     final Set<String> staged = new HashSet<>();
     final Set<String> logs = new HashSet<>();
     final Set<String> unpublished = new HashSet<>();
-    long simulatedMillis;
+
     List<String> listed = List.of();
     boolean open = true;
 
@@ -54,6 +54,9 @@ final class Ledger {
 
   /** When tasks of a new attempt last started, in simulated time. */
   long startedAt;
+
+  /** The epoch that the last barrier began. */
+  long runningEpoch;
 
   /** Changes that a stale leader created under a number that had been trimmed. */
   int forgeries;
@@ -160,6 +163,7 @@ final class Ledger {
   }
 
   void barrier(long epoch) {
+    runningEpoch = epoch + 1;
     check(epoch <= epochs.size() + 1, "one barrier is in flight at a time", epoch);
     check(publishedUpTo(epoch - 9), "the backlog of output is bounded", epoch);
   }
@@ -211,7 +215,7 @@ final class Ledger {
 
   private void committed(Entry.EpochCommitted commit) {
     var epoch = new Committed();
-    epoch.simulatedMillis = world.time.now();
+
     epochs.add(epoch);
     check(commit.epoch() == epochs.size(), "each epoch commits once", commit.epoch());
     check(

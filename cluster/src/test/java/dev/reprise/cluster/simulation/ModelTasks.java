@@ -255,11 +255,12 @@ final class ModelTasks implements Deployment {
         Layout.data(assignment.submission().name(), assignment.attempt(), epoch, kind, unique);
     group.outstanding++;
     long millis = time.between(1, 40);
+    if (node.world.captureBottleneck != Bottleneck.NONE) {
+      millis += 400;
+    }
     if (kind == Kind.LOG) {
       millis += time.between(0, node.world.captureDelayMillis);
-      if (millis > 2_000 || node.world.captureBottleneck != Bottleneck.NONE) {
-        node.sawSlowStore(millis + assignment.submission().epochMillis());
-      }
+      node.sawSlowStore(millis - 2_000);
     }
     node.after(millis, () -> land(name, content, group));
     return content == LOG || content == RUN

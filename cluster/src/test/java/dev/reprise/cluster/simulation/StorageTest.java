@@ -1,0 +1,152 @@
+package dev.reprise.cluster.simulation;
+
+import static dev.reprise.cluster.simulation.Rig.EPOCH_MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.cluster.control.PipelineStatus;
+import dev.reprise.cluster.control.Reply;
+import dev.reprise.cluster.control.Request;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Hold;
+import dev.reprise.store.manifest.Retention;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Shedding, retention and a full store, in simulated time. */
+class StorageTest {
+  private final Rig rig = new Rig(1, 3);
+  private final World world = rig.world;
+
+  @Test
+  void sourcesAreShedFirstAndTheRestComesInRuns() {
+    Ledger ledger = rig.start("p", 3);
+    world.captureBottleneck = Bottleneck.SOURCES;
+    rig.time.run(5 * EPOCH_MILLIS);
+    assertThat(rig.status("p").shed()).containsExactly("read");
+    int from = ledger.epochs().size();
+    rig.time.run(101 * EPOCH_MILLIS);
+    List<Ledger.Committed> epochs = ledger.epochs().subList(from, from + 100);
+    assertThat(epochs.stream().filter(epoch -> epoch.listed.equals(List.of("count"))))
+        .hasSizeGreaterThan(85);
+    assertThat(ledger.history().epoch(from + 1).orElseThrow().gaps())
+        .containsEntry("read", "shed under storage pressure");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SOURCES", "ALL"})
+  void captureIsBackWithinTwoEpochsOfThePressureEnding(Bottleneck bottleneck) {
+    Ledger ledger = rig.start("p", 3);
+    for (int round = 0; round < 30; round++) {
+      world.captureBottleneck = bottleneck;
+      rig.time.run(rig.time.between(5 * EPOCH_MILLIS, 10 * EPOCH_MILLIS));
+      world.captureBottleneck = Bottleneck.NONE;
+      long running = ledger.runningEpoch;
+      rig.time.run(5 * EPOCH_MILLIS);
+      assertThat(ledger.history().epoch(running + 2).orElseThrow().operators())
+          .as(rig.time::story)
+          .isEqualTo(World.OPERATORS);
+    }
+    assertThat(ledger.history().attempt()).isOne();
+  }
+
+  @Test
+  void storageStaysBoundedOnAPipelineThatRunsOn() {
+    rig.start("p", 3, new Retention(60_000, Retention.NO_BUDGET));
+    rig.time.run(300_000);
+    int early = world.shared.list("", "").size();
+    for (int node = 0; node < 3; node++) {
+      world.kill(world.nodes.get(node), false);
+      world.restart();
+      rig.time.run(900_000);
+      assertThat(world.shared.list("", "").size()).isLessThan(early * 5 / 4);
+    }
+  }
+
+  @Test
+  void capturesStayWithinTheirBudget() {
+    rig.start("p", 3, new Retention(Retention.DEFAULT.millis(), 1_000_000));
+    rig.time.run(300_000);
+    for (int i = 0; i < 50; i++) {
+      rig.time.run(1_700);
+      long stored =
+          world.shared.list("pipelines/p/data/", "").stream().mapToLong(o -> o.length()).sum();
+      assertThat(stored).isBetween(800_000L, 1_100_000L);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 100, 5_000, 300_000})
+  void aFullStoreCostsOldCapturesAndNotCommits(long room) {
+    Ledger ledger = rig.start("p", 3);
+    rig.time.run(100_000);
+    rig.status(
+        new Request.Keep(
+            "p", new Hold(0, ledger.history().epochs().getFirst().commitMillis(), Long.MAX_VALUE)));
+    world.everFull = true;
+    world.shared.capacityBytes = world.shared.usedBytes() + room;
+    long epoch = ledger.history().lastEpoch();
+    rig.time.run(600_000);
+    assertThat(ledger.history().lastEpoch() - epoch).as(rig.time::story).isGreaterThan(270);
+    assertThat(rig.status("p").listed()).as(rig.time::story).isGreaterThan(15);
+    assertThat(ledger.history().epoch(1).orElseThrow().status()).isEqualTo(Epoch.Status.LISTED);
+  }
+
+  @Test
+  void aFinishedPipelinesCapturesMakeRoomForARunningOne() {
+    rig.status(
+        World.submission("old", 3, 200_000, EPOCH_MILLIS, World.OPERATORS, Retention.DEFAULT));
+    long listed = rig.status(new Request.Await("old")).listed();
+    world.everFull = true;
+    world.shared.capacityBytes = world.shared.usedBytes() + 50_000;
+    rig.status(
+        World.submission("new", 3, 60_000, EPOCH_MILLIS, World.OPERATORS, Retention.DEFAULT));
+    assertThat(rig.status(new Request.Await("new")).listed()).isPositive();
+    assertThat(rig.status("old").listed()).isBetween(1L, listed - 1);
+  }
+
+  @Test
+  void aHoldOutlastsRetentionRefusesAPurgeAndEnds() {
+    Ledger ledger = rig.start("p", 3, new Retention(10_000, Retention.NO_BUDGET));
+    long moment = ledger.history().epoch(2).orElseThrow().commitMillis() - EPOCH_MILLIS / 2;
+    rig.status(new Request.Keep("p", new Hold(moment, moment, rig.wall() + 200_000)));
+    rig.time.run(150_000);
+    assertThat(ledger.history().epoch(2).orElseThrow().status()).isEqualTo(Epoch.Status.LISTED);
+    assertThat(ledger.history().epoch(3)).isEmpty();
+    assertThat(world.call(new Request.Purge("p", 0, moment))).isInstanceOf(Reply.Refused.class);
+    rig.time.run(70_000);
+    assertThat(ledger.history().epoch(2)).isEmpty();
+    assertThat(ledger.epochs().get(1).logs).isNotEmpty().noneMatch(world.shared::has);
+  }
+
+  @Test
+  void aPurgeTakesItsRangeAndNoMore() {
+    Ledger ledger = rig.start("p", 3);
+    rig.time.run(10 * EPOCH_MILLIS);
+    long from = ledger.history().epoch(4).orElseThrow().commitMillis() - EPOCH_MILLIS / 2;
+    rig.status(new Request.Purge("p", from, from + EPOCH_MILLIS));
+    for (int number = 1; number <= 10; number++) {
+      Ledger.Committed epoch = ledger.epochs().get(number - 1);
+      boolean kept = number != 4 && number != 5;
+      assertThat(epoch.logs).isNotEmpty().allMatch(name -> world.shared.has(name) == kept);
+      assertThat(epoch.staged).isNotEmpty().allMatch(name -> world.shared.has(name) == kept);
+    }
+  }
+
+  @Test
+  void anOutputFolderThatIsDownStopsThePipelineUntilItReturns() {
+    Ledger ledger = rig.start("p", 3);
+    world.output.down = true;
+    rig.time.run(120_000);
+    PipelineStatus status = rig.status("p");
+    assertThat(status.epoch() - status.published()).isEqualTo(8);
+    assertThat(status.state()).isNotEqualTo(PipelineStatus.State.RUNNING);
+    assertThat(status.problem()).startsWith("can't publish its output");
+    world.output.down = false;
+    assertThat(rig.timeToResume(ledger)).isLessThan(2_000);
+    rig.status(new Request.Cancel("p"));
+    ledger.closed();
+  }
+}
