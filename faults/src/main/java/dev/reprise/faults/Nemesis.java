@@ -77,7 +77,10 @@ final class Nemesis {
     Map<LedgerJob, Set<Integer>> homes = new HashMap<>();
     for (LedgerJob job : List.of(ledger, bystander)) {
       attempts.put(job, job.history().attempt());
-      Set<Integer> home = new TreeSet<>(job.nodes());
+      // One that is short of nodes moves to more of them in its own time.
+      boolean spread =
+          job.nodes().size() >= Math.min(job.history().version().width(), cluster.nodes().size());
+      Set<Integer> home = new TreeSet<>(spread ? job.nodes() : cluster.all());
       home.add(stage.leaderOf(job.name()));
       homes.put(job, home);
     }
@@ -101,12 +104,12 @@ final class Nemesis {
     for (LedgerJob job : List.of(ledger, bystander)) {
       boolean spared =
           Collections.disjoint(stage.hit(), requireNonNull(homes.get(job)))
-              && !(job.equals(ledger) && fault.name().equals("rescale"));
+              && !(job.equals(ledger) && stage.hit().isEmpty());
       gaps = Math.max(gaps, judge(fault, job, spared, requireNonNull(attempts.get(job))));
     }
     Optional<Recovery> recovery =
         stage.outlasted()
-            ? Recovery.measure(cluster, ledger, attempt, stage.struckMillis())
+            ? Recovery.measure(cluster, ledger, stage.struckMillis())
             : Optional.empty();
     round.log("  cost " + gaps + " gaps " + recovery.map(Recovery::toString).orElse(""));
     if (stage.struckMillis() != 0) {

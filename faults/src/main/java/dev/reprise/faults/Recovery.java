@@ -20,9 +20,10 @@ import java.util.Optional;
 record Recovery(long resumed, long committed, long caughtUp) {
   static final long BEHIND_MILLIS = 500;
 
-  /** Empty if no attempt after {@code attempt} has committed and caught up. */
-  static Optional<Recovery> measure(Cluster cluster, LedgerJob ledger, long attempt, long struck)
+  /** Empty if no attempt that began after the fault has committed and caught up. */
+  static Optional<Recovery> measure(Cluster cluster, LedgerJob ledger, long struck)
       throws IOException {
+    long attempt = ledger.manifest().attemptAt(struck);
     List<Commit> commits =
         ledger.manifest().commits().values().stream()
             .filter(commit -> commit.epoch().attempt() > attempt)

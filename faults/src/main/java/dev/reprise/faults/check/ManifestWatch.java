@@ -76,6 +76,16 @@ public final class ManifestWatch {
     return epoch.status() != Epoch.Status.LISTED || !epoch.gaps().isEmpty();
   }
 
+  /** The newest attempt that had begun by a time, on its leader's clock. */
+  public long attemptAt(long millis) {
+    return changes.values().stream()
+        .filter(change -> change.timeMillis() <= millis)
+        .flatMap(change -> change.entries().stream())
+        .mapToLong(entry -> entry instanceof Entry.AttemptStarted started ? started.attempt() : 0)
+        .max()
+        .orElse(0);
+  }
+
   public String changeName(long number) {
     return Layout.pipeline(pipeline) + "manifest/changes/" + Layout.number(number);
   }

@@ -24,7 +24,9 @@ public final class Needs {
       Path file = store.resolve(manifest.changeName(change.number()));
       List<StoredObject> objects = new ArrayList<>();
       List<Path> needed = new ArrayList<>();
-      needed.add(store.resolve(manifest.changeName(change.number() - 1)));
+      if (change.number() > 1) {
+        needed.add(store.resolve(manifest.changeName(change.number() - 1)));
+      }
       for (Entry entry : change.entries()) {
         switch (entry) {
           case Entry.Submitted submitted -> objects.add(submitted.submission().code());

@@ -89,7 +89,7 @@ public final class PowerLossModel {
     Pattern paths = name.contains("write") || name.contains("sync") ? DESCRIPTOR : QUOTED;
     List<Path> files =
         paths.matcher(call.group(4)).results().map(path -> Path.of(path.group(1))).toList();
-    if (!files.isEmpty() && files.getLast().startsWith(root)) {
+    if (!files.isEmpty() && (name.contains("sync") || files.getLast().startsWith(root))) {
       long start = Long.parseLong(call.group(1) + call.group(2));
       calls.add(
           new Call(start, start + Long.parseLong(call.group(5) + call.group(6)), name, files));

@@ -38,7 +38,10 @@ public record Cli(Map<String, String> environment, Path scratch) {
     public String toString() {
       String text = err + out;
       return "`%s` exited with %d: %s"
-          .formatted(command, exit, text.substring(0, Math.min(text.length(), 1500)).strip());
+          .formatted(
+              command,
+              exit,
+              text.substring(0, Math.min(text.length(), 1500)).strip().replace('\n', ' '));
     }
   }
 

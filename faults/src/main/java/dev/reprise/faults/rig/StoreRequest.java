@@ -3,6 +3,8 @@ package dev.reprise.faults.rig;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,6 +12,7 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.URLDecoder;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -75,12 +78,14 @@ public final class StoreRequest {
   public byte[] forward() throws IOException {
     try (var upstream = new Socket(server.getAddress(), server.getPort())) {
       upstream.setTcpNoDelay(true);
-      OutputStream out = upstream.getOutputStream();
+      // One write: a server that refuses a small request unread would reset the connection.
+      OutputStream out = new BufferedOutputStream(upstream.getOutputStream(), 1 << 16);
       // With a connection for each request, the reply ends where the stream does.
       out.write(
           (withoutConnection(head) + "\r\nConnection: close" + END_OF_HEAD).getBytes(ISO_8859_1));
       out.write(body);
-      String reply = new String(upstream.getInputStream().readAllBytes(), ISO_8859_1);
+      out.flush();
+      String reply = readReply(upstream);
       int start = reply.startsWith("HTTP/1.1 100") ? reply.indexOf(END_OF_HEAD) + 4 : 0;
       int end = reply.indexOf(END_OF_HEAD, start);
       if (end < 0) {
@@ -110,6 +115,19 @@ public final class StoreRequest {
 
   boolean answered() {
     return answered;
+  }
+
+  private static String readReply(Socket upstream) throws IOException {
+    var reply = new ByteArrayOutputStream();
+    try {
+      upstream.getInputStream().transferTo(reply);
+    } catch (SocketException reset) {
+      // MinIO resets the connection after it has refused a conditional write.
+      if (reply.size() == 0) {
+        throw reset;
+      }
+    }
+    return reply.toString(ISO_8859_1);
   }
 
   private static String withoutConnection(String head) {
