@@ -12,10 +12,13 @@ public interface KeyState<S> {
     return value == null ? fallback : value;
   }
 
+  /** One of the key's lists, maps or totals, which {@link KeyedFlow#keeping} must have declared. */
+  <V> V get(StateField<V> field);
+
   /** Replaces the key's value, and returns {@code value}. */
   S set(S value);
 
-  /** Removes the key's value, and returns it. The timer stays. */
+  /** Removes the key's value, and returns it. The timer and the fields stay. */
   @Nullable S remove();
 
   /**

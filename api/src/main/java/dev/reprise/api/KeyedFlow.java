@@ -1,5 +1,7 @@
 package dev.reprise.api;
 
+import java.time.Duration;
+
 /** A stream divided by key. Operators are named because snapshots and bundles refer to them. */
 public interface KeyedFlow<K, T> {
   /** Handles one record. Its results take the record's event time. */
@@ -13,6 +15,16 @@ public interface KeyedFlow<K, T> {
   interface OnTimer<K, S, R> {
     void handle(K key, KeyState<S> state, Emitter<R> out);
   }
+
+  /** Gives each key of the next {@code process} these lists, maps and totals beside its value. */
+  KeyedFlow<K, T> keeping(StateField<?>... fields);
+
+  /**
+   * Makes the state of the next {@code process} expire. The value, each total, each list element
+   * and each map entry is gone once the watermark is {@code lifetime} past the latest event time at
+   * which it was written. A timer does not expire, and finds all that was there at its time.
+   */
+  KeyedFlow<K, T> expireAfter(Duration lifetime);
 
   /** Adds an operator that keeps state and an event-time timer for each key. */
   <S, R> Flow<R> process(

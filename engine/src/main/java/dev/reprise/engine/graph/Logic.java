@@ -2,9 +2,11 @@ package dev.reprise.engine.graph;
 
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.KeyedFlow;
+import dev.reprise.api.StateField;
 import dev.reprise.api.WindowedFlow;
 import dev.reprise.api.Windows;
 import dev.reprise.engine.codec.Codecs;
+import dev.reprise.engine.collection.TreeSchemas;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.apache.avro.Schema;
@@ -28,16 +30,29 @@ public sealed interface Logic {
     Schema stateSchema();
   }
 
+  /** Calls functions. A {@code lifetimeMillis} of 0 means that state never expires. */
   record Processed<K, T, S, R>(
       Class<K> keyType,
       Class<T> inputType,
       Class<S> stateType,
+      List<StateField<?>> fields,
+      long lifetimeMillis,
       KeyedFlow.OnRecord<T, S, R> onRecord,
       KeyedFlow.OnTimer<K, S, R> onTimer)
       implements Keyed {
     @Override
     public Schema stateSchema() {
-      return Codecs.of(stateType).schema();
+      return isPlain() ? Codecs.of(stateType).schema() : TreeSchemas.withFields(stateType, fields);
+    }
+
+    /** Whether a key's value is the pipeline's own and nothing more. */
+    public boolean isPlain() {
+      return fields.isEmpty() && lifetimeMillis == 0;
+    }
+
+    public static IllegalArgumentException notKept(StateField<?> field) {
+      return new IllegalArgumentException(
+          "this operator has no field " + field.name() + ": pass that same field to keeping");
     }
   }
 
@@ -55,14 +70,32 @@ public sealed interface Logic {
       WindowedFlow.Result<K, List<Object>, R> result,
       List<Step> lateSteps)
       implements Keyed {
-    /** A key's panes, newest first, each with its start and totals. */
+    /** A key's panes, newest first, each with its start and totals; or, if many, a tree of them. */
     @Override
     public Schema stateSchema() {
       var pane = SchemaBuilder.record("dev.reprise.Pane").fields().requiredLong("start");
       for (int i = 0; i < aggregates.size(); i++) {
         pane.name("total" + i).type(Codecs.of(aggregates.get(i).type()).schema()).noDefault();
       }
-      return Schema.createArray(pane.endRecord());
+      Schema tree =
+          TreeSchemas.optionalTree("panes", aggregates.stream().map(Aggregate::type).toList());
+      Schema many =
+          SchemaBuilder.record("dev.reprise.ManyPanes")
+              .fields()
+              .requiredLong("next_part")
+              .name("tree")
+              .type(tree)
+              .noDefault()
+              .endRecord();
+      return SchemaBuilder.record("dev.reprise.Panes")
+          .fields()
+          .name("panes")
+          .type(Schema.createArray(pane.endRecord()))
+          .noDefault()
+          .name("many")
+          .type(Schema.createUnion(Schema.create(Schema.Type.NULL), many))
+          .noDefault()
+          .endRecord();
     }
   }
 }

@@ -1,7 +1,9 @@
 package dev.reprise.engine.log;
 
+import dev.reprise.engine.state.Cell;
 import dev.reprise.store.Json;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +24,15 @@ public record Crash(
     byte @Nullable [] key,
     byte @Nullable [] value,
     long wake,
+    List<Cell.Part> parts,
     String exception,
     @Nullable String message) {
   public static final int VERSION = 1;
+
+  /** The key's state before the event; null for a source. */
+  public @Nullable Cell cell() {
+    return key == null ? null : new Cell(key, value, wake, parts);
+  }
 
   public static Crash decode(byte[] json) throws IOException {
     Crash crash = Json.parse(json, Crash.class);

@@ -275,6 +275,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
             before == null ? null : before.key(),
             before == null ? null : before.value(),
             before == null ? KeyedState.NO_WAKE : before.wake(),
+            before == null ? List.of() : before.parts(),
             thrown.getClass().getName(),
             thrown.getMessage());
     ByteBuffer evidence = ByteBuffer.wrap(Json.bytes(crash));

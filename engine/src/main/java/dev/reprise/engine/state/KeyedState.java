@@ -18,6 +18,14 @@ public interface KeyedState extends AutoCloseable {
   long NO_WAKE = Long.MAX_VALUE;
   int MAX_VALUE_BYTES = 16 << 20;
 
+  static void checkSize(int length) {
+    if (length > MAX_VALUE_BYTES) {
+      throw new IllegalArgumentException(
+          "a value in state is %,d bytes, and the most is %,d; keep it in a list or map"
+              .formatted(length, MAX_VALUE_BYTES));
+    }
+  }
+
   /**
    * Says which keys are about to be selected, so that their slots are touched and their cold
    * entries read together. Key {@code i} is at {@code keyOffsets[i]} of {@code keys}.

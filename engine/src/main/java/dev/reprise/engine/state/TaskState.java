@@ -102,21 +102,13 @@ final class TaskState implements KeyedState {
 
   @Override
   public void write(byte[] value, int offset, int length) {
-    checkSize(length);
+    KeyedState.checkSize(length);
     if (entry == Table.NONE) {
       entry = table.create(key, keyOffset, keyLength, hash, length, true);
     } else {
       coverWake();
     }
     entry = table.write(entry, value, offset, length);
-  }
-
-  private static void checkSize(int length) {
-    if (length > MAX_VALUE_BYTES) {
-      throw new IllegalArgumentException(
-          "a value in state is %,d bytes, and the most is %,d; keep it in a list or map"
-              .formatted(length, MAX_VALUE_BYTES));
-    }
   }
 
   /** The run that covers a clean entry's wake time can't be relied on once the entry changes. */
@@ -167,7 +159,7 @@ final class TaskState implements KeyedState {
   @Override
   public void writePart(long id, byte @Nullable [] bytes) {
     int length = bytes == null ? 0 : bytes.length;
-    checkSize(length);
+    KeyedState.checkSize(length);
     byte[] partKey = partKey(id);
     long partHash = PartKeys.hash(hash, partKey);
     boolean complete = residency.isComplete();

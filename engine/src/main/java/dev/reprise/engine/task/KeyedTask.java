@@ -69,6 +69,8 @@ public final class KeyedTask implements Task {
   private KeyedLogic link(Chain chain, Logic.Keyed keyed, Codec<?> input) {
     var out = chain.link(chain.stage.steps());
     return switch (keyed) {
+      case Logic.Processed<?, ?, ?, ?> process when !process.isPlain() ->
+          FieldsLogic.of(process, input, slot, outbox, out);
       case Logic.Processed<?, ?, ?, ?> process ->
           chain.specialized.create(ProcessLogic.class, process, input, slot, outbox, out);
       case Logic.Windowed<?, ?, ?> windowed ->
@@ -126,6 +128,7 @@ public final class KeyedTask implements Task {
     outbox.time(times[i]);
     try {
       logic.onRecord(value.reset(array, valueOffsets[i], ends[i]));
+      slot.checkSize();
     } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
       throw recordFailed(input, i, e);
     }
@@ -180,6 +183,7 @@ public final class KeyedTask implements Task {
     outbox.time(time);
     try {
       logic.onTimer();
+      slot.checkSize();
     } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
       throw timerFailed(time, e);
     }

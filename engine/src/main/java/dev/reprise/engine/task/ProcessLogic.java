@@ -3,6 +3,7 @@ package dev.reprise.engine.task;
 import dev.reprise.api.Emitter;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
+import dev.reprise.api.StateField;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.codec.Codec;
 import dev.reprise.engine.codec.Codecs;
@@ -76,6 +77,11 @@ final class ProcessLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   }
 
   @Override
+  public <V> V get(StateField<V> field) {
+    throw Logic.Processed.notKept(field);
+  }
+
+  @Override
   public S set(S newValue) {
     value = Objects.requireNonNull(newValue, "state can't be set to null; call remove");
     changed = true;
@@ -92,8 +98,7 @@ final class ProcessLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
 
   @Override
   public void wakeAt(long timeMillis) {
-    // The two extreme values mean "no timer" and "no watermark yet".
-    slot.wake = Math.clamp(timeMillis, Long.MIN_VALUE + 1, KeyedState.NO_WAKE - 1);
+    slot.wake = Slot.wakeTime(timeMillis);
   }
 
   @Override

@@ -5,7 +5,7 @@ import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.record.Keys;
 import dev.reprise.engine.state.Cell;
 import dev.reprise.engine.state.KeyedState;
-import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The current event's key and state. Changes reach the task's state only when the event ends, so a
@@ -13,6 +13,9 @@ import java.util.Arrays;
  * a failure of the store.
  */
 final class Slot {
+  /** A crash keeps no more than this of its key's lists and maps. */
+  private static final int CRASH_PART_BYTES = 32 << 20;
+
   private final KeyedState state;
   private final ByteReader key = new ByteReader();
   private final ByteReader stored = new ByteReader();
@@ -24,6 +27,7 @@ final class Slot {
   private boolean wasPresent;
   private boolean present;
   private boolean changed;
+  private @Nullable SlotParts parts;
 
   /** The key's wake time, as the event will leave it. */
   long wake;
@@ -33,6 +37,18 @@ final class Slot {
 
   Slot(KeyedState state) {
     this.state = state;
+  }
+
+  /** The two extreme values mean "no timer" and "no watermark yet". */
+  static long wakeTime(long asked) {
+    return Math.clamp(asked, Long.MIN_VALUE + 1, KeyedState.NO_WAKE - 1);
+  }
+
+  SlotParts parts() {
+    if (parts == null) {
+      parts = new SlotParts(state);
+    }
+    return parts;
   }
 
   void open(byte[] keys, int offset, int length, long hash) {
@@ -75,6 +91,13 @@ final class Slot {
     present = false;
   }
 
+  /** Makes a value that is too large the event's failure, and not the store's. */
+  void checkSize() {
+    if (changed && present) {
+      KeyedState.checkSize(written.size());
+    }
+  }
+
   /** A hash of the key and of the state that the event leaves. Call it before {@link #commit}. */
   long hash() {
     long value;
@@ -85,11 +108,17 @@ final class Slot {
     } else {
       value = Keys.hash(stored.array(), storedOffset, stored.limit() - storedOffset);
     }
+    if (parts != null) {
+      value += parts.hash();
+    }
     long mixed = (value ^ keyHash) * 0xBF58476D1CE4E5B9L + wake;
     return (mixed ^ (mixed >>> 31)) * 0x94D049BB133111EBL;
   }
 
   void commit() {
+    if (parts != null) {
+      parts.commit();
+    }
     if (changed && present) {
       state.write(written.array(), 0, written.size());
     } else if (changed && wasPresent) {
@@ -102,9 +131,9 @@ final class Slot {
 
   /** The key's state before this event. */
   Cell before() {
-    return new Cell(
-        Arrays.copyOfRange(key.array(), keyOffset, key.limit()),
-        wasPresent ? Arrays.copyOfRange(stored.array(), storedOffset, stored.limit()) : null,
-        storedWake);
+    if (parts != null) {
+      parts.checkReads();
+    }
+    return state.cell(CRASH_PART_BYTES);
   }
 }

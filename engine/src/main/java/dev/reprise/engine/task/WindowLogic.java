@@ -1,5 +1,6 @@
 package dev.reprise.engine.task;
 
+import dev.reprise.api.Aggregate;
 import dev.reprise.api.Emitter;
 import dev.reprise.api.Window;
 import dev.reprise.api.WindowedFlow;
@@ -18,10 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Aggregates by pane, the longest span that no window's edge divides, so that a record updates one
- * total however many windows hold it. A key's value is its panes, newest first, as an Avro array;
- * its timer is the last instant of its first window that has yet to fire.
+ * total however many windows hold it. A key's value is its panes, newest first, as an Avro array,
+ * until it has so many that they move to a {@link PaneTree}; its timer is the last instant of its
+ * first window that has yet to fire.
  */
 final class WindowLogic<K, T, R> implements KeyedLogic {
+  private static final int MOST_INLINE_PANES = 24;
+
   private final long size;
   private final long slide;
   private final long paneSize;
@@ -35,6 +39,8 @@ final class WindowLogic<K, T, R> implements KeyedLogic {
   private final Outbox outbox;
   private final Emitter<R> out;
   private final Emitter<T> late;
+  private final List<Aggregate<T, ?>> aggregates;
+  private @Nullable PaneTree<T> many;
 
   // The last record's pane and the end of its first window, which spares most records a division.
   private long paneStart = Long.MAX_VALUE;
@@ -67,6 +73,7 @@ final class WindowLogic<K, T, R> implements KeyedLogic {
     this.outbox = outbox;
     this.out = out;
     this.late = late;
+    this.aggregates = windowed.aggregates();
   }
 
   @Override
@@ -111,10 +118,16 @@ final class WindowLogic<K, T, R> implements KeyedLogic {
     if (panes == null) {
       to.writeZigzag(1);
       writePane(record, null, to);
-      to.writeByte(0);
+      endInline(to);
       return;
     }
     long count = panes.readZigzag();
+    if (count == 0 || count > MOST_INLINE_PANES) {
+      PaneTree<T> tree = tree(count, panes);
+      tree.add(record, paneStart, slot.watermark);
+      tree.write(to);
+      return;
+    }
     int first = panes.position();
     int own = first;
     boolean exists = false;
@@ -132,6 +145,20 @@ final class WindowLogic<K, T, R> implements KeyedLogic {
     writePane(record, exists ? panes : null, to);
     int rest = exists ? panes.position() : own;
     to.write(panes.array(), rest, panes.limit() - rest);
+  }
+
+  /** Ends the array of panes, and says that there is no tree. */
+  private static void endInline(ByteWriter to) {
+    to.writeByte(0);
+    to.writeByte(0);
+  }
+
+  private PaneTree<T> tree(long count, ByteReader panes) {
+    if (many == null) {
+      many = new PaneTree<>(aggregates, size, paneSize, slot.parts());
+    }
+    many.load(count, panes);
+    return many;
   }
 
   private void writePane(T record, @Nullable ByteReader totals, ByteWriter to) {
@@ -157,6 +184,9 @@ final class WindowLogic<K, T, R> implements KeyedLogic {
   /** Emits the window that ends at {@code end}, and returns the panes that later windows need. */
   private @Nullable ByteWriter fire(long end, ByteReader panes) {
     long count = panes.readZigzag();
+    if (count == 0) {
+      return fire(end, tree(count, panes));
+    }
     int first = panes.position();
     Object[] totals = new Object[ofOne.length];
     int keptEnd = first;
@@ -176,20 +206,45 @@ final class WindowLogic<K, T, R> implements KeyedLogic {
         oldestKept = start;
       }
     }
+    emit(end, totals);
+    if (kept == 0) {
+      clear();
+      return null;
+    }
+    ByteWriter to = keep(end, oldestKept);
+    to.writeZigzag(kept);
+    to.write(panes.array(), first, keptEnd - first);
+    endInline(to);
+    return to;
+  }
+
+  private @Nullable ByteWriter fire(long end, PaneTree<T> tree) {
+    emit(end, tree.totals(end - size, end));
+    Long oldestKept = tree.keepFrom(end - size + slide);
+    if (oldestKept == null) {
+      clear();
+      return null;
+    }
+    ByteWriter to = keep(end, oldestKept);
+    tree.write(to);
+    return to;
+  }
+
+  private void emit(long end, Object[] totals) {
     outbox.time(end - 1);
     K key = keyCodec.read(slot.key());
     out.emit(result.of(key, new Window(end - size, end), Arrays.asList(totals)));
-    if (kept == 0) {
-      slot.remove();
-      slot.wake = KeyedState.NO_WAKE;
-      return null;
-    }
-    ByteWriter to = slot.replace();
-    to.writeZigzag(kept);
-    to.write(panes.array(), first, keptEnd - first);
-    to.writeByte(0);
-    slot.wake = Math.max(end + slide, firstEndAfter(oldestKept)) - 1;
-    return to;
+  }
+
+  private void clear() {
+    slot.remove();
+    slot.wake = KeyedState.NO_WAKE;
+  }
+
+  /** Sets the timer for the next window that has a pane, and returns a writer for the panes. */
+  private ByteWriter keep(long firedEnd, long oldestKept) {
+    slot.wake = Math.max(firedEnd + slide, firstEndAfter(oldestKept)) - 1;
+    return slot.replace();
   }
 
   /** The end of the first window that holds {@code time}. */

@@ -296,7 +296,7 @@ class StateModelTest {
 
     void snapshot() {
       clock.addAndGet(random.nextInt(20) == 0 ? CompactionPolicy.MAX_AGE.toMillis() + 1 : 1000);
-      long epoch = saved.size() + 1;
+      long epoch = saved.size() + 1L;
       saved.add(
           new Saved(
               tasks.stream().map(task -> task.snapshot(epoch)).toList(), new TreeMap<>(cells)));

@@ -1,0 +1,23 @@
+package dev.reprise.api;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One key's map. It may be larger than memory: a change rewrites a few kilobytes, and iteration
+ * reads as it goes. Entries come in the order of their keys' encoded bytes, which depends on the
+ * keys alone but is not their natural order. It may be changed while it is being iterated. It is
+ * valid only during the call that it was got in.
+ */
+public interface MapState<K, V> extends Iterable<Map.Entry<K, V>> {
+  @Nullable V get(K key);
+
+  void put(K key, V value);
+
+  /** Returns the value that the key had, or null. */
+  @Nullable V remove(K key);
+
+  long size();
+
+  void clear();
+}

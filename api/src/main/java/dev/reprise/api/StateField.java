@@ -1,0 +1,32 @@
+package dev.reprise.api;
+
+/**
+ * A named list, map or total that each key keeps beside its value. Declare it with {@link
+ * KeyedFlow#keeping}, and reach it with {@link KeyState#get(StateField)}.
+ *
+ * @param <V> what the operator's functions see
+ */
+public sealed interface StateField<V> {
+  /** Letters, digits and underscores. Snapshots and bundles refer to it. */
+  String name();
+
+  static <E> StateField<ListState<E>> list(String name, Class<E> elementType) {
+    return new OfList<>(name, elementType);
+  }
+
+  static <K, V> StateField<MapState<K, V>> map(String name, Class<K> keyType, Class<V> valueType) {
+    return new OfMap<>(name, keyType, valueType);
+  }
+
+  static <T, A> StateField<TotalState<T, A>> total(String name, Aggregate<T, A> aggregate) {
+    return new OfTotal<>(name, aggregate);
+  }
+
+  record OfList<E>(String name, Class<E> elementType) implements StateField<ListState<E>> {}
+
+  record OfMap<K, V>(String name, Class<K> keyType, Class<V> valueType)
+      implements StateField<MapState<K, V>> {}
+
+  record OfTotal<T, A>(String name, Aggregate<T, A> aggregate)
+      implements StateField<TotalState<T, A>> {}
+}

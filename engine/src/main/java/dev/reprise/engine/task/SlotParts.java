@@ -1,0 +1,99 @@
+package dev.reprise.engine.task;
+
+import dev.reprise.engine.collection.Parts;
+import dev.reprise.engine.record.Keys;
+import dev.reprise.engine.state.KeyedState;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The current event's parts. As with its {@link Slot}, changes wait until the event ends. */
+final class SlotParts implements Parts {
+  /** Enough for the paths to a few leaves; an iteration must not pile up. */
+  private static final int MOST_REMEMBERED = 32;
+
+  private final KeyedState state;
+  private final Map<Long, byte[]> read = new HashMap<>();
+
+  /** In the order of first change. Null stands for removal. */
+  private Map<Long, byte @Nullable []> changed = new LinkedHashMap<>();
+
+  private @Nullable RuntimeException failure;
+
+  /** Kept in the key's value, by the logic that uses the parts. */
+  long nextId;
+
+  SlotParts(KeyedState state) {
+    this.state = state;
+  }
+
+  @Override
+  public byte[] read(long id) {
+    byte[] bytes = changed.get(id);
+    return bytes != null ? bytes : stored(id);
+  }
+
+  private byte[] stored(long id) {
+    byte[] bytes = read.get(id);
+    if (bytes != null) {
+      return bytes;
+    }
+    try {
+      bytes = state.readPart(id);
+      if (bytes == null) {
+        throw new IllegalStateException("part " + id + " of the key's state is missing");
+      }
+    } catch (RuntimeException e) {
+      failure = e;
+      throw e;
+    }
+    if (read.size() == MOST_REMEMBERED) {
+      read.clear();
+    }
+    read.put(id, bytes);
+    return bytes;
+  }
+
+  @Override
+  public void write(long id, byte[] bytes) {
+    changed.put(id, bytes);
+  }
+
+  @Override
+  public void remove(long id) {
+    changed.put(id, null);
+  }
+
+  @Override
+  public long newId() {
+    return nextId++;
+  }
+
+  /** Parts are read inside the pipeline's code, which may have caught the failure to read one. */
+  void checkReads() {
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  /** A hash of the event's changes. */
+  long hash() {
+    long hash = 0;
+    for (var change : changed.entrySet()) {
+      byte[] bytes = change.getValue();
+      hash = (hash + change.getKey() + 1) * 0x9E3779B97F4A7C15L;
+      hash ^= bytes == null ? 0 : Keys.hash(bytes, 0, bytes.length);
+    }
+    return hash;
+  }
+
+  void commit() {
+    checkReads();
+    read.clear();
+    if (!changed.isEmpty()) {
+      changed.forEach(state::writePart);
+      changed = new LinkedHashMap<>();
+    }
+  }
+}
