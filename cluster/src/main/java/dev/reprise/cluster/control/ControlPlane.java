@@ -137,8 +137,11 @@ public final class ControlPlane {
     beatAt = context.now();
     Map<String, Fence> leading = new TreeMap<>();
     Map<String, Fence> deposed = new TreeMap<>();
-    leaders.forEach(
-        (name, leader) -> (leader.stopped() ? deposed : leading).put(name, leader.fence()));
+    leaders.forEach((name, leader) -> {
+      if (leader.inOffice() || leader.stopped()) {
+        (leader.stopped() ? deposed : leading).put(name, leader.fence());
+      }
+    });
     Roster roster = context.roster();
     context.env.send(
         term.controller(),

@@ -8,8 +8,10 @@ import dev.reprise.cluster.control.Message.Roster;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Fence;
 import dev.reprise.store.manifest.Manifest;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,6 +31,10 @@ import org.slf4j.LoggerFactory;
 final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
   private static final long GATHER_MILLIS = 2_000;
+
+  /** How long a majority that has gone gets to elect a controller of its own. */
+  private static final long SECESSION_MILLIS = 4_000;
+
   private static final long DISCOVER_MILLIS = 10_000;
 
   /** A roster goes to every node, so a larger cluster gets one less often. */
@@ -39,6 +45,7 @@ final class Controller {
     final Member member;
     Heartbeat last;
     long heardAt;
+    boolean reconnecting;
 
     Node(Member member, Heartbeat first) {
       this.member = member;
@@ -59,6 +66,7 @@ final class Controller {
   private final Map<Member, Node> nodes = new LinkedHashMap<>();
   private final Map<String, Appointment> pipelines = new TreeMap<>();
   private final Set<String> vacant = new LinkedHashSet<>();
+  private final Deque<Long> departedAt = new ArrayDeque<>();
   private final Set<Member> awaited;
   private final boolean inherited;
   private final long electedAt;
@@ -134,9 +142,16 @@ final class Controller {
     step();
   }
 
+  /** One connection may close by accident, so a node is dead only if the next fails too. */
   void disconnected(Member peer) {
-    remove(peer, "closed its connection");
-    step();
+    Node node = nodes.get(peer);
+    if (node != null && !node.reconnecting) {
+      node.reconnecting = true;
+      context.env.send(peer, orders(null));
+    } else {
+      remove(peer, "closed its connection");
+      step();
+    }
   }
 
   void receive(Member from, Heartbeat beat) {
@@ -159,6 +174,7 @@ final class Controller {
     }
     Node node = nodes.computeIfAbsent(member, _ -> new Node(member, beat));
     node.last = beat;
+    node.reconnecting = false;
     // A node that can't hear the controller is of no use, however well it is heard.
     node.heardAt = context.now() - Math.max(0, beat.silentMillis() - Context.BEAT_MILLIS);
     awaited.remove(member);
@@ -183,6 +199,7 @@ final class Controller {
     if (node != null) {
       LOG.warn("{} {}, and is out of the cluster", member, why);
       rosterStale = true;
+      departedAt.add(context.now());
       new TreeMap<>(node.appointed).forEach((pipeline, fence) -> appoint(pipeline, null, fence));
     }
   }
@@ -192,6 +209,9 @@ final class Controller {
         context.now() - electedAt >= GATHER_MILLIS
             || (awaited.isEmpty() && (inherited || pipelines.isEmpty()));
     if (nodes.isEmpty() || !(ready() || (gathered && discoveredAt >= 0))) {
+      return;
+    }
+    if ((rosterStale || !vacant.isEmpty()) && outnumbered()) {
       return;
     }
     Set<Node> toTell = new LinkedHashSet<>();
@@ -206,6 +226,21 @@ final class Controller {
     }
     fillVacancies(toTell);
     toTell.forEach(node -> context.env.send(node.member, orders(node.member, node.last)));
+  }
+
+  /**
+   * Whether most nodes have just gone or are going. Then this one is more likely to be the one cut
+   * off, and by taking their pipelines it would only fence healthy leaders.
+   */
+  private boolean outnumbered() {
+    long now = context.now();
+    departedAt.removeIf(time -> now - time > SECESSION_MILLIS);
+    long quiet =
+        nodes.values().stream()
+            .filter(node -> node.reconnecting || now - node.heardAt > SILENCE_MILLIS / 2)
+            .count();
+    return !departedAt.isEmpty()
+        && 2 * (quiet + departedAt.size()) > nodes.size() + departedAt.size();
   }
 
   private void fillVacancies(Set<Node> toTell) {

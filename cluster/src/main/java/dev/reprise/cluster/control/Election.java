@@ -38,9 +38,13 @@ final class Election {
   private final Context context;
   private final Consumer<Term> changed;
   private final Set<Member> supporters = new HashSet<>();
-  private final Set<Member> closed = new HashSet<>();
+
   private @Nullable Term term;
   private long heardAt;
+
+  /** Whether the connection to the controller has failed since it last spoke. */
+  private boolean closed;
+
   private long pulseSeenAt;
   private long polledAt = -QUIET_POLL_MILLIS;
   private long canvassedAt = -BEAT_MILLIS;
@@ -80,17 +84,16 @@ final class Election {
       return false;
     }
     heardAt = context.now();
-    closed.clear();
+    closed = false;
     supporters.clear();
     return true;
   }
 
   void disconnected(Member peer) {
-    if (term != null && (peer.equals(term.controller()) || electors().contains(peer))) {
-      supporters.remove(peer);
-      if (closed.add(peer)) {
-        canvass();
-      }
+    supporters.remove(peer);
+    if (term != null && peer.equals(term.controller()) && !closed) {
+      closed = true;
+      canvass();
     }
   }
 
@@ -100,10 +103,9 @@ final class Election {
   }
 
   void receive(Member from, Canvassed answer) {
-    closed.remove(from);
     if (term != null && term.number() == answer.term() && answer.lost()) {
       supporters.add(from);
-      count(term);
+      count();
     } else {
       supporters.remove(from);
     }
@@ -112,7 +114,7 @@ final class Election {
   private boolean lost() {
     return term != null
         && !term.controller().equals(context.self)
-        && (closed.contains(term.controller()) || silentMillis() > SILENCE_MILLIS);
+        && (closed || silentMillis() > SILENCE_MILLIS);
   }
 
   /** None unless this node has had a roster from the present controller. */
@@ -136,13 +138,11 @@ final class Election {
     }
   }
 
-  private void count(Term current) {
-    List<Member> electors = electors();
-    boolean majority = 2 * supporters.size() > electors.size() + 1;
-    boolean unopposed =
-        closed.contains(current.controller())
-            && electors.stream().allMatch(e -> supporters.contains(e) || closed.contains(e));
-    if (lost() && (majority || unopposed)) {
+  private void count() {
+    int electors = electors().size();
+    // Of two nodes neither is a majority, but a connection that closes on a talker means a death.
+    boolean alone = electors == 1 && closed && silentMillis() <= 3 * BEAT_MILLIS;
+    if (lost() && (2 * supporters.size() > electors + 1 || alone)) {
       claim();
     }
   }
@@ -178,13 +178,15 @@ final class Election {
       return false;
     }
     long still = Math.min(polledAt - pulseSeenAt, context.storeSteadyMillis());
+    // A starting node has no pulses to compare, and trusts the clocks rather than wait for some.
     boolean longDead =
-        closed.contains(controller)
+        closed
+            && context.roster().members().isEmpty()
             && current.pulseMillis() > 0
             && context.env.wallMillis() - current.pulseMillis() > 3 * PULSE_MILLIS;
     return longDead
         || controller.address().equals(context.self.address())
-        || still > (lost() ? SILENCE_MILLIS : STORELESS_MILLIS);
+        || still > (closed ? 3 * PULSE_MILLIS : lost() ? SILENCE_MILLIS : STORELESS_MILLIS);
   }
 
   private void claim() {
@@ -213,7 +215,7 @@ final class Election {
       term = found;
       heardAt = context.now();
       pulseSeenAt = context.now();
-      closed.clear();
+      closed = false;
       supporters.clear();
       changed.accept(found);
     } else if (found.number() == term.number() && found.pulseMillis() != 0 && !found.equals(term)) {

@@ -2,6 +2,7 @@ package dev.reprise.cluster.control;
 
 import dev.reprise.cluster.control.Attempt.Outcome;
 import dev.reprise.cluster.control.Attempt.Phase;
+import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
@@ -11,6 +12,7 @@ import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Position;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -78,6 +80,11 @@ final class Leader {
     return stopped;
   }
 
+  /** Whether it has read the manifest, and found no reason to stop. */
+  boolean inOffice() {
+    return history != null;
+  }
+
   void stop() {
     if (!stopped) {
       stopped = true;
@@ -128,7 +135,7 @@ final class Leader {
     History now = history;
     if (now == null) {
       if (writer.idle()) {
-        refresh(History.EMPTY);
+        load();
       }
       clients.postpone(writer.problem());
       return;
@@ -144,6 +151,18 @@ final class Leader {
     if (writer.idle()) {
       write(now);
     }
+  }
+
+  /** A controller that has been replaced, and does not know it yet, appoints nobody. */
+  private void load() {
+    long begunAt = context.now();
+    Store store = context.env.store();
+    writer.run(
+        () ->
+            Term.current(store).orElseThrow().number() > fence.term()
+                ? Optional.<History>empty()
+                : Optional.of(manifest.read()),
+        read -> read.ifPresentOrElse(found -> adopt(found, begunAt), this::stop));
   }
 
   private void refresh(History known) {

@@ -94,6 +94,37 @@ class FailoverTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  void aNodeThatIsCutOffOrPausedDisturbsNoOtherPipeline(long seed) {
+    var rig = new Rig(seed, 4);
+    List<String> names = List.of("a", "b", "c", "d");
+    names.forEach(name -> rig.start(name, 1));
+    SimulatedNode victim =
+        seed % 2 == 0 ? rig.controller() : rig.except(rig.controller()).getFirst();
+    List<String> elsewhere =
+        names.stream().filter(name -> !rig.leader(name).equals(victim)).toList();
+    if (seed % 3 == 0) {
+      victim.pause();
+    }
+    for (SimulatedNode other : rig.except(victim)) {
+      rig.world.network.cut(victim.member, other.member);
+      rig.world.network.cut(other.member, victim.member);
+    }
+    // Its connections fail at once, or when they time out.
+    rig.time.run(seed % 3 == 1 ? 0 : 8_000);
+    for (int second = 0; second < 20; second++) {
+      rig.except(victim).forEach(other -> rig.world.network.reset(victim.member, other.member));
+      rig.time.run(1_000);
+    }
+    victim.resume();
+    rig.world.network.heal();
+    rig.time.run(20_000);
+    assertThat(elsewhere)
+        .hasSize(3)
+        .allSatisfy(name -> assertThat(rig.status(name).attempt()).isOne());
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
   void aNodeThatLosesTheStoreIsLeftOut(long seed) {
     var rig = new Rig(seed, 3);
     Ledger ledger = rig.start("p", 3);
