@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
+import java.util.function.UnaryOperator;
 import org.apache.avro.Schema;
 
 /** Derives codecs from classes. */
@@ -53,6 +54,20 @@ public final class Codecs {
     var step =
         Resolver.resolve(Shape.of(writtenWith), Shape.of(codec.schema()), type.getSimpleName());
     return new Resolving<>(codec, step);
+  }
+
+  /**
+   * Returns what rewrites a value's bytes for another version of its schema.
+   *
+   * @throws IllegalArgumentException naming the field, if the versions are not compatible
+   */
+  public static UnaryOperator<byte[]> upgrade(Schema was, Schema now) {
+    var step = Resolver.resolve(Shape.of(was), Shape.of(now), now.getName());
+    return value -> {
+      var rewritten = new ByteWriter();
+      step.copy(new ByteReader(value), rewritten, 0);
+      return rewritten.toArray();
+    };
   }
 
   /** Most keys are strings. */

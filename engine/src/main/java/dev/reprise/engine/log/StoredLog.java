@@ -4,22 +4,34 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.store.Checked;
+import dev.reprise.store.ReadAhead;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.TaskLog;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Iterator;
 
 /** The bytes of a log in the store, checked and decompressed a block at a time. */
 public final class StoredLog extends InputStream {
-  private final Store store;
-  private final Iterator<LogIndex.Block> blocks;
+  private static final int BLOCKS_AHEAD = 16;
+
+  private final ReadAhead<byte[]> blocks;
+  private long passed;
   private byte[] block = new byte[0];
   private int position;
 
   public StoredLog(Store store, TaskLog log) throws IOException {
-    this.store = store;
-    this.blocks = LogIndex.decode(Checked.read(store, log.index())).blocks().iterator();
+    this(store, log, BLOCKS_AHEAD);
+  }
+
+  /** Keeps reads of {@code ahead} blocks under way. */
+  public StoredLog(Store store, TaskLog log, int ahead) throws IOException {
+    LogIndex index = LogIndex.decode(Checked.read(store, log.index()));
+    this.blocks = ReadAhead.of(index.blocks(), ahead, next -> load(store, next));
+  }
+
+  /** How many bytes have been read. */
+  public long position() {
+    return passed + position;
   }
 
   @Override
@@ -46,13 +58,14 @@ public final class StoredLog extends InputStream {
       if (!blocks.hasNext()) {
         return false;
       }
-      block = load(blocks.next());
+      passed += block.length;
+      block = blocks.next();
       position = 0;
     }
     return true;
   }
 
-  private byte[] load(LogIndex.Block next) throws IOException {
+  private static byte[] load(Store store, LogIndex.Block next) throws IOException {
     byte[] stored = Checked.read(store, next.stored());
     try {
       return switch (next.compression()) {

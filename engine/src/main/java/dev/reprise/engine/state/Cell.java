@@ -33,8 +33,11 @@ public record Cell(byte[] key, byte @Nullable [] value, long wake, List<Part> pa
     }
   }
 
-  public Cell {
-    parts =
+  public Cell(byte[] key, byte @Nullable [] value, long wake, List<Part> parts) {
+    this.key = key;
+    this.value = value;
+    this.wake = wake;
+    this.parts =
         parts.isEmpty()
             ? List.of()
             : parts.stream().sorted(Comparator.comparingLong(Part::id)).toList();
@@ -42,6 +45,11 @@ public record Cell(byte[] key, byte @Nullable [] value, long wake, List<Part> pa
 
   public Cell(byte[] key, byte @Nullable [] value, long wake) {
     this(key, value, wake, List.of());
+  }
+
+  /** The cell of a key that holds nothing. */
+  public static Cell empty(byte[] key) {
+    return new Cell(key, null, KeyedState.NO_WAKE);
   }
 
   /** Joins stored cells to their parts, in {@link Runs#ORDER}. */

@@ -1,0 +1,41 @@
+package dev.reprise.store;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+
+/** A read that runs on a virtual thread until its result is needed. */
+public final class Ahead<T> {
+  public interface Read<T> {
+    T read() throws IOException;
+  }
+
+  private final FutureTask<T> task;
+
+  private Ahead(Read<T> read) {
+    this.task = new FutureTask<>(read::read);
+    Thread.startVirtualThread(task);
+  }
+
+  public static <T> Ahead<T> of(Read<T> read) {
+    return new Ahead<>(read);
+  }
+
+  /** Waits for the result, or throws what the read threw. */
+  public T get() throws IOException {
+    try {
+      return task.get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while reading the store");
+    } catch (ExecutionException e) {
+      switch (e.getCause()) {
+        case IOException failure -> throw failure;
+        case RuntimeException failure -> throw failure;
+        case Error failure -> throw failure;
+        case null, default -> throw new IOException(e);
+      }
+    }
+  }
+}
