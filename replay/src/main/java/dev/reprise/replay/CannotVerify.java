@@ -1,5 +1,6 @@
 package dev.reprise.replay;
 
+import dev.reprise.engine.bytes.Malformed;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
@@ -23,6 +24,7 @@ public final class CannotVerify extends Exception {
       case UncheckedIOException wrapper when wrapper.getCause() instanceof IOException inner ->
           explain(inner);
       case IOException failure when failure.getMessage() != null -> failure.getMessage();
+      case Malformed bytes when bytes.getMessage() != null -> bytes.getMessage();
       default -> "the recording can't be read: " + cause;
     };
   }

@@ -40,6 +40,7 @@ public record Divergence(
     STATE("the key's state or timer differs"),
     TIMER("other timers fired"),
     WATERMARK("the emitted watermark differs"),
+    TOTALS("the counts or the state digest differ"),
     EXCEPTION("the exception differs");
 
     private final String sentence;
@@ -65,6 +66,10 @@ public record Divergence(
 
   /** A field with two values, as JSON; a side that lacks the field has null. */
   public record Field(String path, @Nullable String production, @Nullable String replay) {}
+
+  Divergence between(@Nullable Side was, @Nullable Side is) {
+    return new Divergence(task, epoch, event, key, input, kind, was, is, fields(was, is));
+  }
 
   /** The fields in which two sides differ, or none unless both are JSON. */
   static List<Field> fields(@Nullable Side production, @Nullable Side replay) {

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param scope the events that were replayed
  * @param events how many of them matched production
  * @param outputs how many outputs those gave
- * @param detail what was compared if identical, or the cause if it cannot verify
+ * @param detail what was compared if identical, the cause if it cannot verify, or else the settings
+ *     that differ from production's
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Verdict(
@@ -54,12 +55,13 @@ public record Verdict(
 
   @Override
   public String toString() {
-    String counts = String.format(Locale.ROOT, " (%,d events, %,d outputs)", events, outputs);
-    return "%s: %s%s\n  %s"
-        .formatted(
-            verdict,
-            scope,
-            verdict == Outcome.IDENTICAL ? counts : "",
-            String.valueOf(divergence == null ? detail : divergence).replace("\n", "\n  "));
+    var text = new StringBuilder(verdict + ": " + scope);
+    if (verdict == Outcome.IDENTICAL) {
+      text.append(String.format(Locale.ROOT, " (%,d events, %,d outputs)", events, outputs));
+    }
+    if (divergence != null) {
+      text.append("\n  ").append(divergence.toString().replace("\n", "\n  "));
+    }
+    return detail == null ? text.toString() : text + "\n  " + detail;
   }
 }

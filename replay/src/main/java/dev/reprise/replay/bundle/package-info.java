@@ -1,4 +1,4 @@
-/** The file that a bundle is stored in. */
+/** What a task did in production, as a stream of frames, and the file that holds it. */
 @NullMarked
 package dev.reprise.replay.bundle;
 

@@ -1,0 +1,113 @@
+package dev.reprise.replay;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.engine.bytes.ByteReader;
+import dev.reprise.engine.json.SchemaJson;
+import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.record.Records;
+import dev.reprise.engine.state.Cell;
+import dev.reprise.engine.state.KeyedState;
+import dev.reprise.replay.bundle.Event;
+import dev.reprise.store.manifest.Plan;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
+
+/** Shows one task's bytes as JSON, by the schemas in a plan. It needs none of the classes. */
+final class Describer {
+  private final Plan.Operator operator;
+  private final List<Plan.Route> routes;
+  private final Map<String, Schema> schemas = new HashMap<>();
+
+  Describer(Plan plan, Plan.Task task) {
+    this.operator = task.operator();
+    this.routes = plan.routes(task);
+  }
+
+  Plan.Operator operator() {
+    return operator;
+  }
+
+  List<Plan.Route> routes() {
+    return routes;
+  }
+
+  Schema schema(@Nullable String json) {
+    return schemas.computeIfAbsent(
+        Objects.requireNonNull(json, "a source has no key or state"),
+        text -> new Schema.Parser().parse(text));
+  }
+
+  String key(Bytes key) {
+    return print(operator.keySchema(), key.array(), key.from(), key.to());
+  }
+
+  String input(Event.Kind kind, Bytes input) {
+    return switch (kind) {
+      case LINE -> line(input);
+      case RECORD -> value(operator, Event.first(input));
+      case TIMER -> "the timer at " + Event.first(input).time();
+    };
+  }
+
+  /** The output's name, or the consuming task's. */
+  String destination(int route) {
+    Plan.Route way = routes.get(route);
+    return way.consumer() == null ? way.target() : way.consumer().toString();
+  }
+
+  /** A sink's line as it is. A record for another operator comes with its key and event time. */
+  String output(LogEntry.Output output) {
+    Plan.Task consumer = routes.get(output.route()).consumer();
+    if (consumer == null) {
+      return line(output.records());
+    }
+    Records record = Event.first(output.records());
+    int keyEnd = record.keyOffset() + record.keyLength();
+    return "{\"key\":%s,\"time\":%s,\"value\":%s}"
+        .formatted(
+            print(consumer.operator().keySchema(), record.array(), record.keyOffset(), keyEnd),
+            record.time(),
+            value(consumer.operator(), record));
+  }
+
+  String cell(Cell cell) {
+    byte[] value = cell.value();
+    return "{\"state\":%s,\"timer\":%s}"
+        .formatted(
+            value == null ? null : print(operator.stateSchema(), value, 0, value.length),
+            cell.wake() == KeyedState.NO_WAKE ? null : cell.wake());
+  }
+
+  Divergence.Side side(LogEntry.Output output) {
+    Bytes bytes = output.records();
+    return new Divergence.Side(
+        destination(output.route()),
+        output(output),
+        HexFormat.of().formatHex(bytes.array(), bytes.from(), bytes.to()));
+  }
+
+  Divergence.Side side(Cell cell) {
+    byte[] value = cell.value();
+    return new Divergence.Side(
+        null, cell(cell), value == null ? "" : HexFormat.of().formatHex(value));
+  }
+
+  private String value(Plan.Operator consumer, Records record) {
+    return print(consumer.inputSchema(), record.array(), record.valueOffset(), record.end());
+  }
+
+  private String print(@Nullable String schema, byte[] bytes, int from, int to) {
+    return SchemaJson.print(schema(schema), new ByteReader().reset(bytes, from, to));
+  }
+
+  private static String line(Bytes line) {
+    return new String(line.array(), line.from(), line.length(), UTF_8).stripTrailing();
+  }
+}

@@ -1,0 +1,226 @@
+package dev.reprise.replay;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.state.KeyedState;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Contents;
+import dev.reprise.replay.bundle.Event;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.stored.Archive;
+import dev.reprise.replay.stored.Capture;
+import dev.reprise.replay.stored.StepReader;
+import dev.reprise.replay.stored.StoredTape;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.TaskLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Audits one capture, reading each log once.
+ *
+ * <p>A task's production output is spread over all its consumers' logs, so comparing bytes task by
+ * task would read each log once for every producer. Instead each task hashes what it sends on each
+ * route and what its log has on each channel, and the two ends of every edge are compared
+ * afterwards. A task that fails in any way is fetched and replayed exactly, for its verdict.
+ */
+record EpochAudit(
+    Archive archive, Capture capture, PipelineCode code, Scratch scratch, Executor cores) {
+  private static final Logger LOG = LoggerFactory.getLogger(EpochAudit.class);
+
+  /**
+   * What one pass over a task's log found.
+   *
+   * @param trailer null unless all that the task could check alone matched
+   * @param sent the hash of each route whose bytes are in a consumer's log
+   */
+  private record Pass(
+      LogEntry.@Nullable Trailer trailer, Map<Integer, Long> sent, long[] received) {}
+
+  List<Verdict> run() {
+    Map<Integer, CompletableFuture<Pass>> passes = new HashMap<>();
+    var longestFirst = Comparator.comparingLong(TaskLog::rawBytes).reversed();
+    for (TaskLog log : capture.logs().stream().sorted(longestFirst).toList()) {
+      Plan.Task task = capture.plan().tasks(log.operator()).get(log.task());
+      passes.put(task.id(), CompletableFuture.supplyAsync(() -> pass(task), cores));
+    }
+    List<CompletableFuture<Verdict>> verdicts = new ArrayList<>();
+    for (Plan.Task task : capture.plan().tasks()) {
+      if (capture.epoch().operators().contains(task.operator().name())) {
+        LogEntry.Trailer matched = matched(task, passes);
+        verdicts.add(
+            matched == null
+                ? CompletableFuture.supplyAsync(() -> exactly(task), cores)
+                : CompletableFuture.completedFuture(identical(task, matched)));
+      }
+    }
+    return verdicts.stream().map(CompletableFuture::join).toList();
+  }
+
+  private LogEntry.@Nullable Trailer matched(
+      Plan.Task task, Map<Integer, CompletableFuture<Pass>> passes) {
+    Pass own = passOf(task, passes);
+    List<Plan.Route> routes = capture.plan().routes(task);
+    for (var sent : own.sent.entrySet()) {
+      Plan.Route route = routes.get(sent.getKey());
+      long[] received =
+          route.consumer() == null ? new long[0] : passOf(route.consumer(), passes).received;
+      if (route.channel() >= received.length || received[route.channel()] != sent.getValue()) {
+        return null;
+      }
+    }
+    return own.trailer;
+  }
+
+  private static Pass passOf(Plan.Task task, Map<Integer, CompletableFuture<Pass>> passes) {
+    var pass = passes.get(task.id());
+    return pass == null ? new Pass(null, Map.of(), new long[0]) : pass.join();
+  }
+
+  private Pass pass(Plan.Task task) {
+    try {
+      if (capture.epoch().operators().contains(task.operator().name())) {
+        Pass replayed = replay(task);
+        if (replayed != null) {
+          return replayed;
+        }
+      }
+    } catch (IOException | CannotVerify | RuntimeException e) {
+      LOG.debug("{} will be replayed exactly, which reports the cause", task, e);
+    }
+    try {
+      return new Pass(null, Map.of(), read(task));
+    } catch (IOException | RuntimeException e) {
+      return new Pass(null, Map.of(), new long[0]);
+    }
+  }
+
+  /** Hashes the channels of a task that is not replayed, for its producers' sake. */
+  private long[] read(Plan.Task task) throws IOException {
+    List<HashStream64> channels = hashes(capture.plan().channels(task).size());
+    var steps = new StepReader(capture, task);
+    for (Frame frame; (frame = steps.next()) != null; ) {
+      if (frame instanceof Step step && step.cause() instanceof LogEntry.Input input) {
+        add(input.records(), channels.get(input.channel()));
+      }
+    }
+    return channels.stream().mapToLong(HashStream64::getAsLong).toArray();
+  }
+
+  /** Null at the first difference. */
+  private @Nullable Pass replay(Plan.Task task) throws IOException, CannotVerify {
+    List<HashStream64> channels = hashes(capture.plan().channels(task).size());
+    List<HashStream64> routes = hashes(capture.plan().routes(task).size());
+    var tape = new StoredTape(capture, task, false);
+    try (KeyedState state =
+        scratch.state(
+            capture.plan().keyGroups(),
+            capture.firstGroup(task),
+            capture.lastGroup(task),
+            capture.startingRuns(task))) {
+      if (!(tape.next() instanceof Frame.Opening opening)) {
+        return null;
+      }
+      var player = new Player(code, opening, state, null);
+      Frame frame;
+      while ((frame = tape.next()) instanceof Step step) {
+        if (step.cause() instanceof LogEntry.Input input) {
+          add(input.records(), channels.get(input.channel()));
+        }
+        Player.Played played = player.play(step);
+        List<LogEntry.Output> comparable = new ArrayList<>();
+        for (LogEntry.Output output : played.step().outputs()) {
+          if (tape.reads(output.route())) {
+            comparable.add(output);
+          } else {
+            add(output.records(), routes.get(output.route()));
+          }
+        }
+        if (played.failure() != null
+            || !step.effects().equals(played.step().effects())
+            || !step.outputs().equals(comparable)
+            || (step.kind() == Event.Kind.TIMER && !step.inputs().equals(played.step().inputs()))) {
+          return null;
+        }
+      }
+      if (!(frame instanceof Frame.Closing closing)
+          || !player.trailer().equals(closing.trailer())) {
+        return null;
+      }
+      Map<Integer, Long> sent = new HashMap<>();
+      for (int route = 0; route < routes.size(); route++) {
+        if (!tape.reads(route)) {
+          sent.put(route, routes.get(route).getAsLong());
+        }
+      }
+      long[] received = channels.stream().mapToLong(HashStream64::getAsLong).toArray();
+      return new Pass(player.trailer(), sent, received);
+    }
+  }
+
+  private static List<HashStream64> hashes(int count) {
+    return Stream.generate(Hashing.wyhashFinal4()::hashStream).limit(count).toList();
+  }
+
+  private static void add(Bytes bytes, HashStream64 hash) {
+    hash.putBytes(bytes.array(), bytes.from(), bytes.length());
+  }
+
+  private Contents contents(Plan.Task task) {
+    long epoch = capture.epoch().number();
+    return Contents.ofTask(archive.pipeline(), task, epoch, epoch, 0);
+  }
+
+  private Verdict identical(Plan.Task task, LogEntry.Trailer totals) {
+    Contents contents = contents(task);
+    return new Verdict(
+        Verdict.Outcome.IDENTICAL,
+        contents.scope(),
+        totals.events(),
+        totals.outputs(),
+        Verifier.compared(contents),
+        null);
+  }
+
+  /** A second replay that matches does not undo the first that didn't. */
+  private Verdict exactly(Plan.Task task) {
+    String scope = contents(task).scope();
+    long epoch = capture.epoch().number();
+    Path file = scratch.file(".bundle");
+    try {
+      var selection = new Selection.Task(task.operator().name(), epoch, epoch, task.index());
+      Fetcher.fetch(archive.store(), archive.pipeline(), selection, file, Progress.NONE);
+      Verdict verdict;
+      try (Bundle bundle = Bundle.open(file)) {
+        verdict = StateDiff.explain(Replay.run(bundle, code, scratch, null), bundle, code, scratch);
+      }
+      Files.delete(file);
+      if (verdict.verdict() == Verdict.Outcome.IDENTICAL) {
+        throw new CannotVerify(
+            "one replay matched and another did not: either the code is not deterministic, or a"
+                + " read of the store failed; audit again");
+      }
+      return verdict;
+    } catch (CannotVerify e) {
+      return Verdict.cannotVerify(scope, e);
+    } catch (IOException | RuntimeException e) {
+      return Verdict.cannotVerify(scope, new CannotVerify(e));
+    }
+  }
+}

@@ -1,0 +1,226 @@
+package dev.reprise.replay;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.replay.bundle.Items;
+import dev.reprise.replay.stored.Archive;
+import dev.reprise.replay.stored.CommittedOutput;
+import dev.reprise.store.ReadAhead;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Epoch;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Searches a pipeline's committed output for lines, and names each so that it can be fetched. */
+public final class Finder {
+  /** How rough a time may be. */
+  private static final Duration AROUND = Duration.ofMinutes(5);
+
+  private static final int PARTS_AT_ONCE = 8;
+
+  /**
+   * What to look for.
+   *
+   * @param text bytes that a line must hold, as they stand in the output's files
+   * @param at searches the epochs within five minutes of it, nearest first; null searches all that
+   *     are retained, newest first
+   * @param limit ends the search at so many lines
+   */
+  public record Query(String text, @Nullable Instant at, int limit) {
+    public Query {
+      text = text.replaceFirst("\r?\n\\z", "");
+      if (text.contains("\n") || limit < 1) {
+        throw new IllegalArgumentException(
+            "search for part of one line, with a limit of 1 or more");
+      }
+    }
+  }
+
+  /**
+   * A line that matched.
+   *
+   * @param status of its operator's capture: listed, or else gap or pending, which can't be fetched
+   * @param time when its epoch was committed
+   */
+  public record Match(
+      String id,
+      String operator,
+      long epoch,
+      String output,
+      String status,
+      String time,
+      String line) {
+    @Override
+    public String toString() {
+      return id + "  " + line + (status.equals("listed") ? "" : "  (" + status + ")");
+    }
+  }
+
+  /**
+   * How a search ended.
+   *
+   * @param limited whether it stopped at the limit, so that more lines may match
+   * @param notes what could not be searched or fetched
+   */
+  public record Summary(long matches, int epochs, boolean limited, List<String> notes) {
+    @Override
+    public String toString() {
+      return String.format(
+              Locale.ROOT,
+              "%,d %s in %,d %s%s%n%s",
+              matches,
+              matches == 1 ? "line" : "lines",
+              epochs,
+              epochs == 1 ? "epoch" : "epochs",
+              limited ? "; stopped at the limit" : "",
+              String.join("\n", notes))
+          .strip();
+    }
+  }
+
+  private final Archive archive;
+  private final Query query;
+  private final Consumer<Match> found;
+  private final List<String> notes = new ArrayList<>();
+  private long matches;
+
+  private Finder(Archive archive, Query query, Consumer<Match> found) {
+    this.archive = archive;
+    this.query = query;
+    this.found = found;
+  }
+
+  /** Passes on each match as it is found, on the calling thread. */
+  public static Summary find(Store store, String pipeline, Query query, Consumer<Match> found)
+      throws CannotVerify {
+    try {
+      return new Finder(Archive.open(store, pipeline), query, found).search();
+    } catch (IOException e) {
+      throw new CannotVerify(e);
+    }
+  }
+
+  private Summary search() throws IOException, CannotVerify {
+    int searched = 0;
+    try (var output = new CommittedOutput(archive)) {
+      for (Epoch epoch : epochs()) {
+        if (matches == query.limit) {
+          break;
+        }
+        try {
+          search(output, epoch);
+          searched++;
+        } catch (NoSuchFileException e) {
+          notes.add("epoch %s was not searched: %s is gone".formatted(epoch.number(), e.getFile()));
+        }
+      }
+    }
+    if (matches == 0 && !notes.isEmpty()) {
+      throw new CannotVerify("no line matched, but " + String.join("; ", notes));
+    }
+    return new Summary(matches, searched, matches == query.limit, notes);
+  }
+
+  private List<Epoch> epochs() throws CannotVerify {
+    List<Epoch> retained =
+        archive.history().epochs().reversed().stream()
+            .filter(epoch -> epoch.status() != Epoch.Status.EXPIRED)
+            .toList();
+    Instant at = query.at;
+    if (at == null) {
+      return retained;
+    }
+    List<Epoch> near =
+        retained.stream()
+            .filter(epoch -> distance(epoch, at) <= AROUND.toMillis())
+            .sorted(Comparator.comparingLong(epoch -> distance(epoch, at)))
+            .toList();
+    if (near.isEmpty()) {
+      throw new CannotVerify(
+          "%s has no output within five minutes of %s: it has expired, or the pipeline was not running. %s"
+              .formatted(archive.pipeline(), at, archive.nearest(at)));
+    }
+    return near;
+  }
+
+  private static long distance(Epoch epoch, Instant at) {
+    long millis = at.toEpochMilli();
+    return Math.max(0, Math.max(epoch.startMillis() - millis, millis - epoch.commitMillis()));
+  }
+
+  private void search(CommittedOutput output, Epoch epoch) throws IOException {
+    int wanted = (int) (query.limit - matches);
+    var results =
+        ReadAhead.of(
+            output.parts(epoch), PARTS_AT_ONCE, part -> scan(part, output.read(part), wanted));
+    while (matches < query.limit && results.hasNext()) {
+      for (Match match : results.next()) {
+        if (matches < query.limit) {
+          report(match);
+        }
+      }
+    }
+  }
+
+  private void report(Match match) {
+    matches++;
+    found.accept(match);
+    if (match.status.equals("gap")) {
+      String note =
+          "epoch %s is a gap for %s. %s"
+              .formatted(match.epoch, match.operator, archive.nearest(match.epoch, match.operator));
+      if (!notes.contains(note)) {
+        notes.add(note);
+      }
+    }
+  }
+
+  /** Latin-1 makes each byte a character, which lets the JDK's vectorised search do the work. */
+  private List<Match> scan(CommittedOutput.Part part, byte[] bytes, int wanted) {
+    String text = new String(bytes, ISO_8859_1);
+    String needle = new String(query.text.getBytes(UTF_8), ISO_8859_1);
+    List<Match> hits = new ArrayList<>();
+    long line = part.firstLine();
+    int counted = 0;
+    for (int from = 0, at;
+        hits.size() < wanted && from < bytes.length && (at = text.indexOf(needle, from)) >= 0; ) {
+      int start = text.lastIndexOf('\n', at - 1) + 1;
+      int end = text.indexOf('\n', at);
+      line += new Items(new Bytes(bytes, counted, start), true).skip(Long.MAX_VALUE);
+      hits.add(match(part, line, new String(bytes, start, end - start, UTF_8)));
+      counted = start;
+      from = end + 1;
+    }
+    return hits;
+  }
+
+  private static Match match(CommittedOutput.Part part, long line, String text) {
+    Epoch epoch = part.epoch();
+    String operator = part.task().operator();
+    var id =
+        new OutputId(
+            operator,
+            part.task().index(),
+            epoch.attempt(),
+            epoch.number(),
+            part.staged().route(),
+            line);
+    String status =
+        epoch.operators().contains(operator)
+            ? "listed"
+            : epoch.status() == Epoch.Status.PENDING ? "pending" : "gap";
+    String time = Instant.ofEpochMilli(epoch.commitMillis()).toString();
+    return new Match(
+        id.toString(), operator, epoch.number(), part.staged().output(), status, time, text);
+  }
+}

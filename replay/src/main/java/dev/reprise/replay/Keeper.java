@@ -1,0 +1,184 @@
+package dev.reprise.replay;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Contents;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Tape;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
+
+/** Turns an incident and its fix into a JUnit test of a project's current code. */
+public final class Keeper {
+  private static final int MAX_BYTES = 1_000_000;
+  private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_-]{0,99}");
+
+  /**
+   * A test that was written, after it was shown to fail on production's code and pass on the fix.
+   *
+   * @param test the name of its class
+   * @param bytes of all the files
+   * @param failure how it fails on production's code
+   * @param productionData what committing the files puts into the project's history
+   * @param todo what the project still needs
+   */
+  public record Kept(
+      String test,
+      List<String> files,
+      long bytes,
+      String scope,
+      String failure,
+      List<String> productionData,
+      List<String> todo) {
+
+    @Override
+    public String toString() {
+      List<String> lines = new ArrayList<>();
+      lines.add(String.format(Locale.ROOT, "kept %s as %s (%,d bytes):", scope, test, bytes));
+      files.forEach(file -> lines.add("  " + file));
+      lines.add("The test passes on the fix, and fails on production's code:");
+      failure.lines().forEach(line -> lines.add("  " + line));
+      lines.add("Committing it puts this production data into git:");
+      productionData.forEach(item -> lines.add("  - " + item));
+      lines.addAll(todo);
+      return String.join("\n", lines);
+    }
+  }
+
+  private Keeper() {}
+
+  /**
+   * Writes a test, a small bundle without code, and the approved output. It replaces no file.
+   *
+   * @param name of the files and the test; null makes one from the operator and epoch
+   * @throws CannotVerify if the test would not fail before the fix and pass after it
+   */
+  public static Kept keep(Path file, Path fixedJar, Path project, @Nullable String name)
+      throws CannotVerify {
+    if (!Files.isDirectory(project)) {
+      throw new IllegalArgumentException(project + " must be the folder of the pipeline's project");
+    }
+    if (name != null && !NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          "'" + name + "' can't name a test: use a letter, then letters, digits, '-' or '_'");
+    }
+    try (Bundle bundle = Bundle.open(file);
+        var scratch = new Scratch();
+        PipelineCode buggy = Code.of(bundle, scratch);
+        PipelineCode fixed = PipelineCode.load(fixedJar)) {
+      Shrinker.Shrunk shrunk = new Shrinker(buggy, fixed, scratch).shrink(bundle);
+      try (Bundle small = Bundle.open(shrunk.file())) {
+        var test =
+            new TestSource(
+                name == null ? defaultName(small.contents()) : name,
+                fixed.get().getClass(),
+                small.contents(),
+                shrunk.byState());
+        return write(test, shrunk, small, project);
+      }
+    } catch (IllegalArgumentException e) {
+      throw e;
+    } catch (IOException | RuntimeException e) {
+      throw new CannotVerify(e);
+    }
+  }
+
+  private static String defaultName(Contents contents) {
+    String what = contents.crash() == null ? "-epoch-" : "-crash-";
+    return ("incident-" + contents.operator() + what + contents.lastEpoch())
+        .replaceAll("[^A-Za-z0-9_-]", "-");
+  }
+
+  private static Kept write(TestSource test, Shrinker.Shrunk shrunk, Bundle small, Path project)
+      throws IOException, CannotVerify {
+    List<String> approved = shrunk.after().lines(shrunk.byState());
+    Path resources = project.resolve(Approval.RESOURCES);
+    Map<Path, byte[]> files = new LinkedHashMap<>();
+    files.put(project.resolve(test.path()), test.text().getBytes(UTF_8));
+    files.put(resources.resolve(test.bundle()), Files.readAllBytes(shrunk.file()));
+    files.put(resources.resolve(test.approved()), Approval.file(approved));
+    long bytes = files.values().stream().mapToLong(content -> content.length).sum();
+    if (bytes > MAX_BYTES) {
+      throw new CannotVerify(
+          "the smallest test that tells the bug from the fix takes %s bytes, and the limit is %s"
+              .formatted(bytes, MAX_BYTES));
+    }
+    for (Path path : files.keySet()) {
+      if (Files.exists(path)) {
+        throw new IllegalArgumentException(path + " exists; give the test another --name");
+      }
+    }
+    for (var entry : files.entrySet()) {
+      Files.createDirectories(entry.getKey().getParent());
+      Files.write(entry.getKey(), entry.getValue(), StandardOpenOption.CREATE_NEW);
+    }
+    Transcript before = shrunk.before();
+    return new Kept(
+        test.className(),
+        files.keySet().stream().map(Path::toString).toList(),
+        bytes,
+        small.contents().scope(),
+        before.thrown() != null
+            ? "it throws " + before.thrown()
+            : Approval.difference(approved, before.lines(shrunk.byState())).orElseThrow(),
+        productionData(small, approved.size()),
+        todo(project));
+  }
+
+  private static List<String> productionData(Bundle small, int approvedLines) throws IOException {
+    List<String> data = new ArrayList<>();
+    Contents contents = small.contents();
+    try (Tape tape = small.tape()) {
+      if (tape.next() instanceof Frame.Opening opening) {
+        var task = new Describer(opening.plan(), opening.task());
+        String fields = fields(task.schema(task.operator().inputSchema()));
+        if (contents.key() == null) {
+          data.add(contents.events() + " whole lines of input, with " + fields + " and any others");
+        } else {
+          data.add(
+              "%s events of key %s, with %s".formatted(contents.events(), contents.key(), fields));
+          data.add("that key's state, with " + fields(task.schema(task.operator().stateSchema())));
+        }
+        data.add("their outputs in production, and " + approvedLines + " approved lines");
+        var parameters = new TreeSet<>(opening.header().parameters().keySet());
+        if (!parameters.isEmpty()) {
+          data.add("the values of the parameters " + String.join(", ", parameters));
+        }
+        data.add("the pipeline's schemas, and the names of its input files");
+      }
+    }
+    return data;
+  }
+
+  private static String fields(Schema schema) {
+    return switch (schema.getType()) {
+      case RECORD ->
+          "the fields "
+              + String.join(", ", schema.getFields().stream().map(Schema.Field::name).toList());
+
+      default -> "values of type " + schema.getName();
+    };
+  }
+
+  private static List<String> todo(Path project) throws IOException {
+    Path pom = project.resolve("pom.xml");
+    return Files.exists(pom) && new String(Files.readAllBytes(pom), UTF_8).contains("reprise-junit")
+        ? List.of()
+        : List.of(
+            "Add dev.reprise:reprise-junit and org.junit.jupiter:junit-jupiter to the project's"
+                + " test dependencies.");
+  }
+}

@@ -1,0 +1,70 @@
+package dev.reprise.replay;
+
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.record.Records;
+import dev.reprise.replay.bundle.BundleWriter;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.store.manifest.Plan;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Writes one key's part of an epoch's steps. Of the steps between the key's own, only their effect
+ * on the watermarks is kept: that is all that the key's code can see of them.
+ */
+final class KeySlice {
+  private final Bytes key;
+  private final List<Plan.Route> routes;
+  private final BundleWriter out;
+
+  // The watermarks after all steps so far, and after the steps that were kept.
+  private long input;
+  private long emitted;
+  private long keptInput;
+  private long keptEmitted;
+  private long nextEvent;
+
+  KeySlice(byte[] key, Frame.Opening opening, BundleWriter out) throws IOException {
+    this.key = Bytes.of(key);
+    this.routes = opening.plan().routes(opening.task());
+    this.out = out;
+    this.input = keptInput = opening.header().watermark();
+    this.emitted = keptEmitted = opening.header().emittedWatermark();
+    out.add(opening);
+  }
+
+  void cut(Step step) throws IOException {
+    boolean own = hasKey(step.inputs());
+    if (own) {
+      catchUp();
+      out.add(step.only(step.split(routes).stream().filter(it -> it.key().equals(key)).toList()));
+    }
+    input = Math.max(input, step.inputWatermark());
+    emitted = Math.max(emitted, step.effects().watermark());
+    nextEvent = step.number(step.events());
+    keptInput = own ? input : keptInput;
+    keptEmitted = own ? emitted : keptEmitted;
+  }
+
+  void close(Frame.Closing closing) throws IOException {
+    catchUp();
+    out.add(closing);
+  }
+
+  private void catchUp() throws IOException {
+    if (input != keptInput || emitted != keptEmitted) {
+      out.add(Step.watermarks(nextEvent, input, emitted));
+    }
+  }
+
+  private boolean hasKey(Bytes records) {
+    for (var all = new Records().reset(records.array(), records.from(), records.to());
+        all.next(); ) {
+      if (key.equals(new Bytes(all.array(), all.keyOffset(), all.keyOffset() + all.keyLength()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,211 @@
+package dev.reprise.replay;
+
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.engine.bytes.ByteReader;
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.Malformed;
+import dev.reprise.engine.codec.Codecs;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.log.LogHeader;
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.record.Keys;
+import dev.reprise.engine.state.Cell;
+import dev.reprise.engine.state.KeyedState;
+import dev.reprise.engine.task.EventFailed;
+import dev.reprise.engine.task.KeyedTask;
+import dev.reprise.engine.task.Outbox;
+import dev.reprise.engine.task.SourceTask;
+import dev.reprise.engine.task.Task;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.store.manifest.Plan;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Drives the engine's own {@link Task} through one epoch of production's causes. */
+final class Player {
+  /**
+   * What the code did with a cause. Its bytes are valid until the next is played.
+   *
+   * @param failure what the event after the step's last one threw
+   */
+  record Played(Step step, @Nullable EventFailed failure) {}
+
+  final Frame.Opening opening;
+  final Describer production;
+  final Describer replay;
+  private final Dataflow dataflow;
+  private final KeyedState state;
+  private final Task task;
+  private final ClassLoader loader;
+  private final UnaryOperator<byte[]> upgrade;
+  private final ByteWriter dueKey = new ByteWriter();
+
+  /**
+   * Starts an epoch.
+   *
+   * @param before the epoch before, whose functions live on, as in production, within one attempt
+   */
+  Player(
+      Supplier<PipelineDefinition> code,
+      Frame.Opening opening,
+      KeyedState state,
+      @Nullable Player before)
+      throws CannotVerify {
+    LogHeader header = opening.header();
+    Plan.Operator recorded = opening.task().operator();
+    this.opening = opening;
+    this.state = state;
+    this.production = new Describer(opening.plan(), opening.task());
+    try {
+      this.dataflow =
+          before != null && before.opening.header().attempt() == header.attempt()
+              ? before.dataflow
+              : Dataflow.of(code.get(), header.parameters());
+      Plan plan = dataflow.plan(recorded.parallelism(), Map.of());
+      this.replay = new Describer(plan, plan.tasks(header.operator()).get(header.task()));
+      this.upgrade = checkCompatible(recorded, replay.operator());
+      this.task =
+          recorded.kind() == Plan.Kind.SOURCE
+              ? new SourceTask(dataflow, opening.plan(), header)
+              : new KeyedTask(dataflow, opening.plan(), header, state);
+    } catch (RuntimeException | LinkageError e) {
+      throw new CannotVerify(
+          "this code can't replay %s: %s"
+              .formatted(
+                  header.operator(), e instanceof IllegalArgumentException ? e.getMessage() : e));
+    }
+    this.loader = dataflow.definedBy().getClassLoader();
+  }
+
+  /** Returns what turns production's state into the code's. */
+  private UnaryOperator<byte[]> checkCompatible(Plan.Operator was, Plan.Operator is) {
+    if (was.kind() != is.kind()) {
+      throw new IllegalArgumentException("it was a " + was.kind() + ", and is now a " + is.kind());
+    }
+    if (was.kind() == Plan.Kind.SOURCE) {
+      return UnaryOperator.identity();
+    }
+    if (!production.schema(was.keySchema()).equals(replay.schema(is.keySchema()))) {
+      throw new IllegalArgumentException("the type of its key has changed");
+    }
+    return sameStateType()
+        ? UnaryOperator.identity()
+        : Codecs.upgrade(production.schema(was.stateSchema()), replay.schema(is.stateSchema()));
+  }
+
+  /** Whether the code's state has production's bytes for equal values. */
+  boolean sameStateType() {
+    String was = production.operator().stateSchema();
+    String is = replay.operator().stateSchema();
+    return Objects.equals(was, is) || production.schema(was).equals(replay.schema(is));
+  }
+
+  /** Sets a key's state from production's, before the first step. */
+  void load(Cell cell) {
+    select(cell.key());
+    if (cell.value() != null) {
+      byte[] value = upgrade.apply(cell.value());
+      state.write(value, 0, value.length);
+    }
+    if (!cell.parts().isEmpty() && !sameStateType()) {
+      throw new Malformed(
+          "the type of the state has changed, and a list, map or window this large can't be"
+              + " converted");
+    }
+    cell.parts().forEach(part -> state.writePart(part.id(), part.bytes()));
+    if (cell.wake() != KeyedState.NO_WAKE) {
+      state.wake(cell.wake());
+    }
+  }
+
+  /** All of a key's state. It passes over every key's, so it is for a few keys only. */
+  Cell cell(byte[] key) {
+    select(key);
+    return state.cell(Long.MAX_VALUE);
+  }
+
+  /** A key's value and timer, without the parts of large lists, maps and windows. */
+  Cell value(byte[] key) {
+    select(key);
+    var value = new ByteReader();
+    return new Cell(
+        key,
+        state.read(value)
+            ? Arrays.copyOfRange(value.array(), value.position(), value.limit())
+            : null,
+        state.wake());
+  }
+
+  private void select(byte[] key) {
+    long hash = Keys.hash(key, 0, key.length);
+    state.prefetch(key, new int[] {0}, new int[] {key.length}, new long[] {hash}, 1);
+    state.select(key, 0, key.length, hash);
+  }
+
+  /** Plays a step's cause, and gives the events the step's numbers. */
+  Played play(Step recorded) {
+    return play(recorded.cause(), recorded.firstEvent(), recorded.numbers());
+  }
+
+  /** Fires the first timer at or before {@code upTo}, if there is one. */
+  @Nullable Played fireFirst(long upTo, long number) {
+    long time =
+        task instanceof KeyedTask
+            ? state.firstDue(Math.min(upTo, task.watermark()), dueKey)
+            : KeyedState.NO_WAKE;
+    return time == KeyedState.NO_WAKE
+        ? null
+        : play(new LogEntry.Timers(time, Bytes.of(dueKey), Bytes.EMPTY), number, List.of());
+  }
+
+  private Played play(LogEntry.Cause cause, long firstEvent, List<Long> numbers) {
+    Outbox outbox = task.outbox();
+    int routes = outbox.routes().size();
+    outbox.trace().clear();
+    for (int route = 0; route < routes; route++) {
+      outbox.buffer(route).clear();
+    }
+    long before = outbox.events();
+    EventFailed failure = apply(cause);
+    List<LogEntry.Output> outputs = new ArrayList<>();
+    for (int route = 0; route < routes; route++) {
+      if (outbox.buffer(route).size() > 0) {
+        outputs.add(new LogEntry.Output(route, Bytes.of(outbox.buffer(route))));
+      }
+    }
+    LogEntry.Cause played =
+        cause instanceof LogEntry.Timers timers && task instanceof KeyedTask keyed
+            ? new LogEntry.Timers(timers.time(), timers.key(), keyed.fired())
+            : cause;
+    var effects = new LogEntry.Effects(task.emittedWatermark(), Bytes.of(outbox.trace()));
+    int events = (int) (outbox.events() - before);
+    return new Played(new Step(firstEvent, events, numbers, played, effects, outputs), failure);
+  }
+
+  private @Nullable EventFailed apply(LogEntry.Cause cause) {
+    Thread thread = Thread.currentThread();
+    ClassLoader own = thread.getContextClassLoader();
+    thread.setContextClassLoader(loader);
+    try {
+      task.apply(cause);
+      return null;
+    } catch (EventFailed e) {
+      return e;
+    } finally {
+      thread.setContextClassLoader(own);
+    }
+  }
+
+  /** The counts and state digest of the steps so far. */
+  LogEntry.Trailer trailer() {
+    return task.outbox().trailer();
+  }
+}

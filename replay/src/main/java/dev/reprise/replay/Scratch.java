@@ -1,0 +1,129 @@
+package dev.reprise.replay;
+
+import dev.reprise.engine.state.KeyedState;
+import dev.reprise.engine.state.StateEngine;
+import dev.reprise.engine.state.StateSpec;
+import dev.reprise.engine.upload.UploadQueue;
+import dev.reprise.store.MemoryStore;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Run;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
+/**
+ * A temporary folder, and the engine's own state over it. State that outgrows memory spills there,
+ * so a replay never writes to the store that it reads.
+ */
+final class Scratch implements Closeable {
+  private static final String SPILLED = "spilled/";
+
+  private final Path folder = Files.createTempDirectory("reprise-replay-");
+  private final AtomicLong names = new AtomicLong();
+  private final StateEngine engine;
+  private final UploadQueue queue;
+  private final UploadQueue.Session uploads;
+
+  Scratch() throws IOException {
+    this(new MemoryStore());
+  }
+
+  /** State may start from runs in {@code production}. */
+  Scratch(Store production) throws IOException {
+    Store both = new Overlay(production, Stores.open(folder.toString()));
+    this.engine = new StateEngine(both, null, Runtime.getRuntime().maxMemory() / 2, 0);
+    this.queue = new UploadQueue(both);
+    this.uploads = queue.open();
+  }
+
+  /** A path that nothing has used. */
+  Path file(String suffix) {
+    return folder.resolve(names.getAndIncrement() + suffix);
+  }
+
+  KeyedState state(int keyGroups, int firstGroup, int lastGroup, List<Run> runs) {
+    return engine.open(
+        new StateSpec(
+            keyGroups,
+            firstGroup,
+            lastGroup,
+            runs,
+            uploads,
+            _ -> SPILLED + names.getAndIncrement()));
+  }
+
+  @Override
+  public void close() throws IOException {
+    uploads.close();
+    engine.close();
+    queue.close();
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.deleteIfExists(file);
+      }
+    }
+  }
+
+  /** Reads production's objects and its own, and does all else in its own. */
+  private record Overlay(Store production, Store own) implements Store {
+    private Store holding(String name) {
+      return name.startsWith(SPILLED) ? own : production;
+    }
+
+    @Override
+    public String url() {
+      return production.url();
+    }
+
+    @Override
+    public byte[] read(String name) throws IOException {
+      return holding(name).read(name);
+    }
+
+    @Override
+    public int read(String name, long offset, ByteBuffer into) throws IOException {
+      return holding(name).read(name, offset, into);
+    }
+
+    @Override
+    public void put(String name, ByteBuffer... content) throws IOException {
+      own.put(name, content);
+    }
+
+    @Override
+    public boolean create(String name, byte[] content) throws IOException {
+      return own.create(name, content);
+    }
+
+    @Override
+    public List<Listed> list(String prefix, String startAfter) throws IOException {
+      return own.list(prefix, startAfter);
+    }
+
+    @Override
+    public List<String> folders(String folder) throws IOException {
+      return own.folders(folder);
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+      own.delete(name);
+    }
+
+    @Override
+    public void copy(Store source, StoredObject original, String name) throws IOException {
+      own.copy(source, original, name);
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,301 @@
+package dev.reprise.replay;
+
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.log.Trace;
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.record.Records;
+import dev.reprise.engine.run.Environment;
+import dev.reprise.engine.state.Cell;
+import dev.reprise.engine.state.KeyedState;
+import dev.reprise.engine.task.EventFailed;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Contents;
+import dev.reprise.replay.bundle.Event;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.bundle.Tape;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Plays a bundle's frames, compares each with production, and gives the verdict. */
+final class Verifier implements AutoCloseable {
+  /** Hears what the code did, also after a divergence. */
+  @FunctionalInterface
+  interface Listener {
+    void played(Player player, Step step) throws IOException;
+  }
+
+  private final Bundle bundle;
+  private final Contents contents;
+  private final Supplier<PipelineDefinition> code;
+  private final Scratch scratch;
+  private @Nullable Listener listener;
+  private boolean ignoresState;
+
+  private @Nullable KeyedState state;
+  private @Nullable Player player;
+
+  /** Null between epochs. */
+  private @Nullable Comparison comparison;
+
+  private @Nullable Bytes onlyKey;
+  private @Nullable Divergence divergence;
+  private @Nullable EventFailed failure;
+  private long emitted;
+  private long nextEvent;
+  private long events;
+  private long outputs;
+
+  Verifier(Bundle bundle, Supplier<PipelineDefinition> code, Scratch scratch) {
+    this.bundle = bundle;
+    this.contents = bundle.contents();
+    this.code = code;
+    this.scratch = scratch;
+  }
+
+  /** Makes the replay carry on past a divergence. */
+  Verifier listen(Listener newListener) {
+    listener = newListener;
+    return this;
+  }
+
+  /** Looks for a difference in outputs alone. Such a replay is never identical. */
+  Verifier ignoreState() {
+    ignoresState = true;
+    return this;
+  }
+
+  /** Plays the whole bundle. */
+  Verdict run() throws IOException, CannotVerify {
+    try (Tape tape = bundle.tape()) {
+      for (Frame frame; !stopped() && (frame = tape.next()) != null; ) {
+        accept(frame);
+      }
+    }
+    return verdict();
+  }
+
+  private boolean stopped() {
+    return failure != null || (divergence != null && listener == null);
+  }
+
+  void accept(Frame frame) throws IOException, CannotVerify {
+    if (frame instanceof Frame.Opening opening && comparison == null) {
+      open(opening);
+    } else if (frame instanceof Step step && comparison != null) {
+      step(step, comparison);
+    } else if (frame instanceof Frame.Closing closing && comparison != null) {
+      close(closing, comparison);
+      comparison = null;
+    } else {
+      throw new CannotVerify("the bundle's frames are out of order");
+    }
+  }
+
+  private void open(Frame.Opening opening) throws IOException, CannotVerify {
+    long expected = player == null ? contents.firstEpoch() : player.opening.header().epoch() + 1;
+    if (opening.header().epoch() != expected) {
+      throw new CannotVerify("epoch " + expected + " is not in this bundle");
+    }
+    boolean first = state == null;
+    if (state == null) {
+      int groups = opening.plan().keyGroups();
+      state = scratch.state(groups, 0, groups - 1, List.of());
+    }
+    player = new Player(code, opening, state, player);
+    comparison = new Comparison(player, comparesState());
+    emitted = opening.header().emittedWatermark();
+    nextEvent = 0;
+    if (first) {
+      bundle.forEachCell(this::load);
+    }
+    if (contents.key() != null && onlyKey == null) {
+      throw new CannotVerify("the state of key " + contents.key() + " is not in this bundle");
+    }
+  }
+
+  private void load(Cell cell) {
+    player().load(cell);
+    onlyKey = contents.key() == null ? null : Bytes.of(cell.key());
+  }
+
+  private void step(Step recorded, Comparison compare) throws IOException, CannotVerify {
+    if (recorded.events() == 0 && !recorded.outputs().isEmpty()) {
+      divergence = divergence == null ? compare.leftOver(recorded) : divergence;
+      return;
+    }
+    checkKeys(recorded);
+    Player.Played played = play(player().play(recorded));
+    if (divergence == null && contents.crash() != null) {
+      divergence = compare.crash(recorded, contents.crash(), played);
+      events += divergence == null ? 1 : 0;
+    } else if (divergence == null) {
+      divergence = compare.step(recorded, played);
+      events += compare.matched();
+      outputs += divergence == null ? countOutputs(recorded) : 0;
+    }
+    nextEvent = recorded.number(recorded.events());
+    Divergence watermark =
+        contents.wholeTask() && divergence == null
+            ? compare.watermark(recorded, played.step())
+            : null;
+    if (recorded.effects().watermark() > emitted) {
+      emitted = recorded.effects().watermark();
+      fireOverdue(compare);
+    }
+    divergence = divergence == null ? watermark : divergence;
+  }
+
+  /** Another key's state is not in a slice, so its events can't be played as if it had none. */
+  private void checkKeys(Step recorded) throws CannotVerify {
+    if (onlyKey != null) {
+      Bytes inputs = recorded.inputs();
+      for (var all = new Records().reset(inputs.array(), inputs.from(), inputs.to());
+          all.next(); ) {
+        var key = new Bytes(all.array(), all.keyOffset(), all.keyOffset() + all.keyLength());
+        if (!key.equals(onlyKey)) {
+          throw new CannotVerify(
+              "the state of key " + player().production.key(key) + " is not in this bundle");
+        }
+      }
+    }
+  }
+
+  /**
+   * Production had no timer left at or before a watermark when it emitted it. Changed code may have
+   * set one where production's log has no slice of timers, and this is the latest it can fire.
+   */
+  private void fireOverdue(Comparison compare) throws IOException {
+    for (Player.Played played;
+        !stopped() && (played = player().fireFirst(emitted, nextEvent)) != null; ) {
+      play(played);
+      if (divergence == null) {
+        List<Event> fired = played.step().split(player().replay.routes());
+        divergence =
+            played.failure() != null
+                ? compare.exception(nextEvent, null, played.failure())
+                : compare.timers(null, fired.getFirst());
+      }
+    }
+  }
+
+  private Player.Played play(Player.Played played) throws IOException {
+    failure = played.failure();
+    if (listener != null) {
+      listener.played(player(), played.step());
+    }
+    return played;
+  }
+
+  private static long countOutputs(Step step) {
+    long count = 0;
+    for (var trace = new Trace(step.effects().trace()); trace.hasEvent(); ) {
+      count += trace.nextRoute() == Trace.END_OF_EVENT ? 0 : 1;
+    }
+    return count;
+  }
+
+  private void close(Frame.Closing closing, Comparison compare) throws IOException, CannotVerify {
+    if (divergence != null) {
+      fireOverdue(compare);
+      return;
+    }
+    LogEntry.Trailer trailer = closing.trailer();
+    Cell cell = closing.cell();
+    if (trailer != null) {
+      divergence = compare.trailer(trailer);
+    } else if (cell != null && !contents.wholeTask()) {
+      divergence = compare.cell(cell, nextEvent);
+    } else if (contents.cut() == Contents.Cut.WHOLE_EPOCHS) {
+      throw new CannotVerify("the bundle lacks what production's state was at an epoch's end");
+    }
+  }
+
+  private boolean comparesState() {
+    return !ignoresState && player().sameStateType();
+  }
+
+  private Verdict verdict() throws CannotVerify {
+    if (divergence != null) {
+      return new Verdict(
+          Verdict.Outcome.DIVERGED, contents.scope(), events, outputs, environment(), divergence);
+    }
+    boolean complete =
+        contents.crash() != null
+            ? events == 1
+            : player != null
+                && comparison == null
+                && player.opening.header().epoch() == contents.lastEpoch()
+                && events == contents.events();
+    if (!complete) {
+      throw new CannotVerify("the bundle ends before all that it says it holds");
+    }
+    if (contents.crash() == null && !comparesState()) {
+      var unchecked =
+          new CannotVerify(
+              "every output matched, but this code's state has another type than production's, so"
+                  + " the two can't be compared");
+      return Verdict.cannotVerify(contents.scope(), unchecked);
+    }
+    return new Verdict(
+        Verdict.Outcome.IDENTICAL, contents.scope(), events, outputs, compared(contents), null);
+  }
+
+  /** What an identical replay of a bundle has shown. */
+  static String compared(Contents contents) {
+    if (contents.crash() != null) {
+      return "the event threw " + contents.crash() + " again";
+    }
+    if (contents.wholeTask()) {
+      return "every output, watermark and state change matched, in order, and so did the final"
+          + " counts and state digest";
+    }
+    return contents.cut() == Contents.Cut.WHOLE_EPOCHS
+        ? "the key's outputs and state changes matched, and its final state and timer are those of"
+            + " the closing snapshot; other keys are not in this bundle"
+        : "their outputs and state changes matched; other events are not in this bundle";
+  }
+
+  /** The settings that differ from production's, which may explain a divergence. */
+  private @Nullable String environment() {
+    Map<String, String> here = Environment.current();
+    List<String> differences = new ArrayList<>();
+    new TreeMap<>(player().opening.header().environment())
+        .forEach((name, there) -> {
+          if (!there.equals(here.get(name))) {
+            differences.add("%s %s (here %s)".formatted(name, there, here.get(name)));
+          }
+        });
+    return differences.isEmpty() ? null : "production ran with " + String.join(", ", differences);
+  }
+
+  /** The player of the current or last epoch. */
+  Player player() {
+    if (player == null) {
+      throw new IllegalStateException("no epoch has been opened");
+    }
+    return player;
+  }
+
+  @Nullable Divergence divergence() {
+    return divergence;
+  }
+
+  /** What the code threw, which ended the replay. */
+  @Nullable Throwable thrown() {
+    return failure == null ? null : failure.thrown();
+  }
+
+  @Override
+  public void close() {
+    if (state != null) {
+      state.close();
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package dev.reprise.replay.bundle;
+
+import dev.reprise.engine.state.Cell;
+import dev.reprise.store.Damaged;
+import dev.reprise.store.Json;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An open bundle, whose every byte has been checked. Reading it runs none of its code. */
+public final class Bundle implements Closeable {
+  private final BundleFile file;
+  private final Contents contents;
+
+  private Bundle(BundleFile file) throws IOException {
+    this.file = file;
+    byte[] json = only(Section.CONTENTS);
+    if (json == null) {
+      throw new Damaged("the bundle does not say what it holds");
+    }
+    this.contents = Json.parse(json, Contents.class);
+  }
+
+  public static Bundle open(Path path) throws IOException {
+    BundleFile file = BundleFile.open(path);
+    try {
+      return new Bundle(file);
+    } catch (IOException | RuntimeException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  public Contents contents() {
+    return contents;
+  }
+
+  /** Production's jar, which a kept test's bundle leaves out. */
+  public byte @Nullable [] code() throws IOException {
+    return only(Section.CODE);
+  }
+
+  /**
+   * Gives the state before the first event. A bundle of one key has its cell even if it was empty;
+   * a whole task's has a cell for each key that had state and that its events touch.
+   */
+  public void forEachCell(Consumer<Cell> action) throws IOException {
+    try (var frames = file.read(Section.STATE)) {
+      for (byte[] frame; (frame = frames.next()) != null; ) {
+        action.accept(FrameCodec.readCell(frame));
+      }
+    }
+  }
+
+  /** Starts at the first frame. */
+  public Tape tape() throws IOException {
+    var frames = file.read(Section.STEPS);
+    return new Tape() {
+      @Override
+      public @Nullable Frame next() throws IOException {
+        byte[] frame = frames.next();
+        return frame == null ? null : FrameCodec.readFrame(frame);
+      }
+
+      @Override
+      public void close() throws IOException {
+        frames.close();
+      }
+    };
+  }
+
+  private byte @Nullable [] only(Section section) throws IOException {
+    try (var frames = file.read(section)) {
+      return frames.next();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

@@ -1,0 +1,74 @@
+package dev.reprise.replay.bundle;
+
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.state.Cell;
+import dev.reprise.store.Json;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a {@link Bundle}: its frames in one go and its cells in another, in either order. */
+public final class BundleWriter implements Closeable {
+  private final BundleFileWriter file;
+  private final ByteWriter buffer = new ByteWriter();
+  private BundleFileWriter.@Nullable Frames frames;
+  private @Nullable Section section;
+  private long events;
+
+  public BundleWriter(Path path) throws IOException {
+    this.file = new BundleFileWriter(path);
+  }
+
+  public void add(Frame frame) throws IOException {
+    events += frame instanceof Step step ? step.events() : 0;
+    buffer.clear();
+    FrameCodec.write(frame, buffer);
+    write(Section.STEPS, buffer.array(), buffer.size());
+  }
+
+  public void add(Cell cell) throws IOException {
+    buffer.clear();
+    FrameCodec.write(cell, buffer);
+    write(Section.STATE, buffer.array(), buffer.size());
+  }
+
+  /** The events in the steps so far. */
+  public long events() {
+    return events;
+  }
+
+  /** Completes the file, and returns its length. */
+  public long commit(Contents contents, byte @Nullable [] code) throws IOException {
+    if (code != null) {
+      write(Section.CODE, code, code.length);
+    }
+    byte[] json = Json.bytes(contents);
+    write(Section.CONTENTS, json, json.length);
+    endSection();
+    return file.commit();
+  }
+
+  private void write(Section to, byte[] bytes, int length) throws IOException {
+    if (frames == null || section != to) {
+      endSection();
+      frames = file.write(to);
+      section = to;
+    }
+    frames.add(bytes, length);
+  }
+
+  private void endSection() throws IOException {
+    if (frames != null) {
+      frames.close();
+      frames = null;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (file) {
+      endSection();
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package dev.reprise.replay.bundle;
+
+import dev.reprise.store.manifest.Plan;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a bundle holds. Whatever lies outside it is not in the bundle, which is not to say that it
+ * was absent in production.
+ *
+ * @param task the index of the task, in the last epoch if a key moved between tasks
+ * @param key as JSON, if the bundle has only this key's events and state
+ * @param events how many the bundle has
+ * @param output the one that the bundle was fetched for
+ * @param crash what the only event threw, in an epoch that never committed
+ */
+public record Contents(
+    String pipeline,
+    String operator,
+    int task,
+    long firstEpoch,
+    long lastEpoch,
+    @Nullable String key,
+    Cut cut,
+    long events,
+    @Nullable Focus output,
+    @Nullable Thrown crash) {
+
+  /** Which events of the task or key the bundle has. */
+  public enum Cut {
+    WHOLE_EPOCHS,
+    SOME_EVENTS
+  }
+
+  /** An output's id, and the event of the last epoch that gave it. */
+  public record Focus(String id, long event) {}
+
+  /** An exception's class and message. */
+  public record Thrown(String type, @Nullable String message) {
+    @Override
+    public String toString() {
+      return message == null ? type : type + ": " + message;
+    }
+  }
+
+  public static Contents ofTask(
+      String pipeline, Plan.Task task, long firstEpoch, long lastEpoch, long events) {
+    return new Contents(
+        pipeline,
+        task.operator().name(),
+        task.index(),
+        firstEpoch,
+        lastEpoch,
+        null,
+        Cut.WHOLE_EPOCHS,
+        events,
+        null,
+        null);
+  }
+
+  /** Part of the same epochs. */
+  public Contents ofKey(@Nullable String onlyKey, Cut newCut, long eventsLeft) {
+    return new Contents(
+        pipeline,
+        operator,
+        task,
+        firstEpoch,
+        lastEpoch,
+        onlyKey,
+        newCut,
+        eventsLeft,
+        output,
+        crash);
+  }
+
+  public Contents fetchedFor(@Nullable Focus focus) {
+    return new Contents(
+        pipeline, operator, task, firstEpoch, lastEpoch, key, cut, events, focus, crash);
+  }
+
+  /** Whether the bundle has all that a task consumed, and so can check its watermarks. */
+  public boolean wholeTask() {
+    return key == null && cut == Cut.WHOLE_EPOCHS;
+  }
+
+  public String scope() {
+    String subject = key == null ? operator + "[" + task + "]" : "key " + key + " of " + operator;
+    String epochs =
+        firstEpoch == lastEpoch ? "epoch " + lastEpoch : "epochs " + firstEpoch + ".." + lastEpoch;
+    String scope = subject + " in " + pipeline + ", " + epochs;
+    if (crash != null) {
+      return "the crash of " + scope + ", which never committed";
+    }
+    return cut == Cut.WHOLE_EPOCHS
+        ? scope
+        : String.format(
+            Locale.ROOT, "%,d %s of %s", events, events == 1 ? "event" : "events", scope);
+  }
+}

@@ -1,0 +1,40 @@
+package dev.reprise.replay.bundle;
+
+import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.record.Records;
+import java.util.List;
+
+/**
+ * One line, record or timer, and what it did.
+ *
+ * @param number how many events the task had handled before it in the epoch
+ * @param input the line, the keyed record, or the timer as a record without a value
+ * @param outputs in order, with one record or line in each
+ * @param fingerprint of the state that it left
+ */
+public record Event(
+    long number, Kind kind, Bytes input, List<LogEntry.Output> outputs, int fingerprint) {
+
+  public enum Kind {
+    LINE,
+    RECORD,
+    TIMER
+  }
+
+  /** Empty for a line. */
+  public Bytes key() {
+    if (kind == Kind.LINE) {
+      return Bytes.EMPTY;
+    }
+    Records record = first(input);
+    return new Bytes(input.array(), record.keyOffset(), record.keyOffset() + record.keyLength());
+  }
+
+  /** A cursor that stands on the first of some keyed records. */
+  public static Records first(Bytes records) {
+    Records cursor = new Records().reset(records.array(), records.from(), records.to());
+    cursor.next();
+    return cursor;
+  }
+}

@@ -1,0 +1,46 @@
+package dev.reprise.replay.bundle;
+
+import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.log.LogHeader;
+import dev.reprise.engine.state.Cell;
+import dev.reprise.store.manifest.Plan;
+import org.jspecify.annotations.Nullable;
+
+/** Each epoch of a {@link Tape} is an opening, any number of {@link Step}s, and a closing. */
+public sealed interface Frame permits Frame.Opening, Step, Frame.Closing {
+  /** Where the task stood before the first step, and the graph that it was part of. */
+  record Opening(LogHeader header, Plan plan) implements Frame {
+    public Plan.Task task() {
+      return plan.tasks(header.operator()).get(header.task());
+    }
+
+    /** This opening, moved on to a later point of its epoch. */
+    public Opening at(long watermark, long emittedWatermark) {
+      return new Opening(
+          new LogHeader(
+              header.pipeline(),
+              header.attempt(),
+              header.epoch(),
+              header.operator(),
+              header.task(),
+              header.code(),
+              header.parameters(),
+              watermark,
+              emittedWatermark,
+              header.positions(),
+              header.captured(),
+              header.environment()),
+          plan);
+    }
+  }
+
+  /**
+   * What must hold after the last step. Steps that stop short of the epoch's end have neither part.
+   *
+   * @param trailer a whole task's counts and state digest
+   * @param cell one key's state in the epoch's closing snapshot
+   */
+  record Closing(LogEntry.@Nullable Trailer trailer, @Nullable Cell cell) implements Frame {
+    public static final Closing EARLY = new Closing(null, null);
+  }
+}

@@ -1,0 +1,156 @@
+package dev.reprise.replay.bundle;
+
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.Malformed;
+import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.log.Trace;
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.store.manifest.Plan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * One entry of a log with all that came of it.
+ *
+ * @param firstEvent how many events the task had handled before this step in the epoch
+ * @param events how many of the cause's events ended
+ * @param numbers each event's number if others were cut from between them, or else empty
+ * @param outputs all the bytes for each route that got any, in order of route
+ */
+public record Step(
+    long firstEvent,
+    int events,
+    List<Long> numbers,
+    LogEntry.Cause cause,
+    LogEntry.Effects effects,
+    List<LogEntry.Output> outputs)
+    implements Frame {
+
+  /** A step in which nothing happens but a rise of the watermarks. */
+  public static Step watermarks(long nextEvent, long input, long emitted) {
+    return new Step(
+        nextEvent,
+        0,
+        List.of(),
+        new LogEntry.Input(0, input, input, Bytes.EMPTY),
+        new LogEntry.Effects(emitted, Bytes.EMPTY),
+        List.of());
+  }
+
+  /** The number of this step's event at {@code index}, or of the one that would follow its last. */
+  public long number(int index) {
+    if (numbers.isEmpty()) {
+      return firstEvent + index;
+    }
+    return index < numbers.size() ? numbers.get(index) : numbers.getLast() + 1;
+  }
+
+  /** The lines, records or fired timers. */
+  public Bytes inputs() {
+    return switch (cause) {
+      case LogEntry.Lines lines -> lines.lines();
+      case LogEntry.Input input -> input.records();
+      case LogEntry.Timers timers -> timers.fired();
+    };
+  }
+
+  /** The input watermark that the step raises the task to, if it does. */
+  public long inputWatermark() {
+    return cause instanceof LogEntry.Input input ? input.watermark() : Long.MIN_VALUE;
+  }
+
+  public Event.Kind kind() {
+    return switch (cause) {
+      case LogEntry.Lines _ -> Event.Kind.LINE;
+      case LogEntry.Input _ -> Event.Kind.RECORD;
+      case LogEntry.Timers _ -> Event.Kind.TIMER;
+    };
+  }
+
+  /** Takes the step apart. {@code routes} are those of the task that took it. */
+  public List<Event> split(List<Plan.Route> routes) {
+    Map<Integer, Items> sent = new HashMap<>();
+    for (LogEntry.Output output : outputs) {
+      boolean sink = routes.get(output.route()).consumer() == null;
+      sent.put(output.route(), new Items(output.records(), sink));
+    }
+    var inputs = new Items(inputs(), kind() == Event.Kind.LINE);
+    var trace = new Trace(effects.trace());
+    List<Event> split = new ArrayList<>();
+    while (split.size() < events) {
+      List<LogEntry.Output> own = new ArrayList<>();
+      for (int route; (route = trace.nextRoute()) != Trace.END_OF_EVENT; ) {
+        Items items = sent.get(route);
+        if (items == null) {
+          throw new Malformed("a step lacks the bytes that it sent on route " + route);
+        }
+        own.add(new LogEntry.Output(route, items.next()));
+      }
+      split.add(new Event(number(split.size()), kind(), inputs.next(), own, trace.fingerprint()));
+    }
+    return split;
+  }
+
+  /** This step with only some of its events, of which there is at least one. */
+  public Step only(List<Event> kept) {
+    var inputs = new ByteWriter();
+    var trace = new ByteWriter();
+    Map<Integer, ByteWriter> sent = new TreeMap<>();
+    for (Event event : kept) {
+      append(event.input(), inputs);
+      for (LogEntry.Output output : event.outputs()) {
+        Trace.writeOutput(trace, output.route());
+        append(output.records(), sent.computeIfAbsent(output.route(), _ -> new ByteWriter()));
+      }
+      Trace.writeEnd(trace, event.fingerprint());
+    }
+    return new Step(
+        kept.getFirst().number(),
+        kept.size(),
+        kept.stream().map(Event::number).toList(),
+        causeOf(kept.getFirst(), Bytes.of(inputs)),
+        new LogEntry.Effects(effects.watermark(), Bytes.of(trace)),
+        sent.entrySet().stream()
+            .map(route -> new LogEntry.Output(route.getKey(), Bytes.of(route.getValue())))
+            .toList());
+  }
+
+  private LogEntry.Cause causeOf(Event first, Bytes inputs) {
+    return switch (cause) {
+      case LogEntry.Input input ->
+          new LogEntry.Input(input.channel(), input.channelWatermark(), input.watermark(), inputs);
+      case LogEntry.Timers timers -> new LogEntry.Timers(timers.time(), timers.key(), inputs);
+      case LogEntry.Lines lines ->
+          new LogEntry.Lines(
+              lines.partition(),
+              lines.offset() + first.input().from() - lines.lines().from(),
+              lines.firstLine() + first.number() - firstEvent,
+              false,
+              inputs);
+    };
+  }
+
+  /** This step of a keyed operator, ending with other watermarks. */
+  public Step ending(long input, long emitted) {
+    return new Step(
+        firstEvent,
+        events,
+        numbers,
+        cause instanceof LogEntry.Input batch
+            ? new LogEntry.Input(batch.channel(), input, input, batch.records())
+            : cause,
+        new LogEntry.Effects(emitted, effects.trace()),
+        outputs);
+  }
+
+  public Step with(List<LogEntry.Output> newOutputs) {
+    return new Step(firstEvent, events, numbers, cause, effects, newOutputs);
+  }
+
+  private static void append(Bytes bytes, ByteWriter to) {
+    to.write(bytes.array(), bytes.from(), bytes.length());
+  }
+}

@@ -1,0 +1,116 @@
+package dev.reprise.replay.stored;
+
+import dev.reprise.engine.record.Keys;
+import dev.reprise.engine.state.Cell;
+import dev.reprise.engine.state.Runs;
+import dev.reprise.engine.state.SnapshotReader;
+import dev.reprise.store.Ahead;
+import dev.reprise.store.Checked;
+import dev.reprise.store.Damaged;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.StagedPart;
+import dev.reprise.store.manifest.TaskLog;
+import dev.reprise.store.manifest.TaskSnapshot;
+import dev.reprise.store.manifest.Version;
+import java.io.IOException;
+import java.util.List;
+
+/** One listed epoch: its logs, and the snapshots on either side of it. */
+public record Capture(
+    Store store,
+    Epoch epoch,
+    Version version,
+    List<TaskLog> logs,
+    List<TaskSnapshot> starting,
+    List<TaskSnapshot> closing) {
+
+  public static Capture read(Archive archive, Epoch epoch) throws IOException {
+    var manifest = archive.manifest();
+    var logs = Ahead.of(() -> manifest.capture(epoch).logs());
+    var starting = Ahead.of(() -> manifest.startingSnapshots(archive.history(), epoch));
+    List<TaskSnapshot> closing = manifest.snapshots(epoch);
+    Version version = archive.history().version(epoch.attempt());
+    return new Capture(archive.store(), epoch, version, logs.get(), starting.get(), closing);
+  }
+
+  public Plan plan() {
+    return version.plan();
+  }
+
+  /** Production's jar. */
+  public byte[] code() throws IOException {
+    return Checked.read(store, version.submission().code());
+  }
+
+  public boolean runsSameCodeAs(Capture other) {
+    return version.submission().code().equals(other.version.submission().code());
+  }
+
+  public Cell startingCell(String operator, byte[] key) throws IOException {
+    return cell(starting, operator, key);
+  }
+
+  public Cell closingCell(String operator, byte[] key) throws IOException {
+    return cell(closing, operator, key);
+  }
+
+  private Cell cell(List<TaskSnapshot> snapshots, String operator, byte[] key) throws IOException {
+    int group = group(key);
+    List<Run> runs = Runs.forTask(of(snapshots, plan().operator(operator)), group, group);
+    Cell cell = new SnapshotReader(store, plan().keyGroups(), runs).get(key);
+    return cell == null ? Cell.empty(key) : cell;
+  }
+
+  private int group(byte[] key) {
+    return Keys.group(Keys.hash(key, 0, key.length), plan().keyGroups());
+  }
+
+  public TaskLog log(Plan.Task task) throws Damaged {
+    return logs.stream()
+        .filter(log -> log.operator().equals(task.operator().name()) && log.task() == task.index())
+        .findFirst()
+        .orElseThrow(() -> lacks("log", task));
+  }
+
+  public TaskSnapshot closing(Plan.Task task) throws Damaged {
+    return of(closing, task.operator()).stream()
+        .filter(snapshot -> snapshot.index() == task.index())
+        .findFirst()
+        .orElseThrow(() -> lacks("snapshot", task));
+  }
+
+  /** What a task wrote to a sink, in order. */
+  public List<StagedPart> staged(Plan.Task task, int route) throws Damaged {
+    return closing(task).staged().stream().filter(part -> part.route() == route).toList();
+  }
+
+  /** The task of a keyed operator that handled a key. */
+  public Plan.Task owner(String operator, byte[] key) {
+    List<Plan.Task> tasks = plan().tasks(operator);
+    return tasks.get(Keys.owner(group(key), plan().keyGroups(), tasks.size()));
+  }
+
+  public int firstGroup(Plan.Task task) {
+    return Keys.firstGroup(task.index(), plan().keyGroups(), task.operator().parallelism());
+  }
+
+  public int lastGroup(Plan.Task task) {
+    return Keys.firstGroup(task.index() + 1, plan().keyGroups(), task.operator().parallelism()) - 1;
+  }
+
+  public List<Run> startingRuns(Plan.Task task) {
+    return Runs.forTask(of(starting, task.operator()), firstGroup(task), lastGroup(task));
+  }
+
+  private static List<TaskSnapshot> of(List<TaskSnapshot> snapshots, Plan.Operator operator) {
+    return snapshots.stream().filter(it -> it.operator().equals(operator.name())).toList();
+  }
+
+  private Damaged lacks(String what, Plan.Task task) {
+    return new Damaged(
+        "epoch %d is listed without a %s of %s".formatted(epoch.number(), what, task));
+  }
+}

@@ -1,0 +1,109 @@
+package dev.reprise.replay.stored;
+
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.record.Keys;
+import dev.reprise.engine.record.Records;
+import dev.reprise.engine.state.Cell;
+import dev.reprise.engine.state.SnapshotReader;
+import dev.reprise.replay.bundle.BundleWriter;
+import dev.reprise.replay.bundle.Event;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Run;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/**
+ * The keys of a task's events, which are the only ones whose state it reads. A few are looked up in
+ * the starting snapshot one by one; for many, it is cheaper to read the snapshot through.
+ */
+public final class TouchedKeys {
+  /** What reading a snapshot through could have done in the time of one look-up. */
+  private static final int BYTES_A_LOOK_UP = 32 << 10;
+
+  private static final int LOOK_UPS_AT_ONCE = 1024;
+
+  private final SnapshotReader snapshot;
+  private final long stateBytes;
+  private final List<byte[]> few = new ArrayList<>();
+
+  /** An open-addressed set of hashes, in which 0 is an empty slot. */
+  private long[] hashes = new long[1024];
+
+  private int count;
+
+  public TouchedKeys(Capture first, Plan.Task task) {
+    List<Run> runs = first.startingRuns(task);
+    this.snapshot = new SnapshotReader(first.store(), first.plan().keyGroups(), runs);
+    this.stateBytes = runs.stream().mapToLong(run -> run.object().length()).sum();
+  }
+
+  public void note(Frame frame) {
+    if (stateBytes > 0 && frame instanceof Step step && step.kind() != Event.Kind.LINE) {
+      Bytes inputs = step.inputs();
+      for (var all = new Records().reset(inputs.array(), inputs.from(), inputs.to());
+          all.next(); ) {
+        if (add(all.keyHash()) && areFew()) {
+          few.add(
+              Arrays.copyOfRange(all.array(), all.keyOffset(), all.keyOffset() + all.keyLength()));
+        }
+      }
+    }
+  }
+
+  private boolean areFew() {
+    return count <= stateBytes / BYTES_A_LOOK_UP;
+  }
+
+  /** Adds the keys' cells to a bundle. {@code progress} hears the bytes done and the total. */
+  public void copyCells(BundleWriter out, BiConsumer<Long, Long> progress) throws IOException {
+    if (areFew()) {
+      for (int from = 0; from < few.size(); from += LOOK_UPS_AT_ONCE) {
+        int to = Math.min(few.size(), from + LOOK_UPS_AT_ONCE);
+        for (Cell cell : snapshot.getAll(few.subList(from, to))) {
+          out.add(cell);
+        }
+        progress.accept((long) to * BYTES_A_LOOK_UP, (long) few.size() * BYTES_A_LOOK_UP);
+      }
+      return;
+    }
+    long read = 0;
+    for (Cell cell : snapshot) {
+      if (hashes[slot(Keys.hash(cell.key(), 0, cell.key().length))] != 0) {
+        out.add(cell);
+      }
+      read += cell.key().length + (cell.value() == null ? 0 : cell.value().length);
+      progress.accept(Math.min(read, stateBytes), stateBytes);
+    }
+  }
+
+  private boolean add(long hash) {
+    int slot = slot(hash);
+    if (hashes[slot] != 0) {
+      return false;
+    }
+    hashes[slot] = hash | 1;
+    if (++count > hashes.length / 4 * 3) {
+      long[] old = hashes;
+      hashes = new long[Math.multiplyExact(old.length, 2)];
+      for (long each : old) {
+        if (each != 0) {
+          hashes[slot(each)] = each;
+        }
+      }
+    }
+    return true;
+  }
+
+  private int slot(long hash) {
+    int slot = (int) (hash >>> 1) & (hashes.length - 1);
+    while (hashes[slot] != 0 && hashes[slot] != (hash | 1)) {
+      slot = (slot + 1) & (hashes.length - 1);
+    }
+    return slot;
+  }
+}

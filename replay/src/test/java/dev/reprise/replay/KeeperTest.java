@@ -1,0 +1,135 @@
+package dev.reprise.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.sun.source.tree.LiteralTree;
+import com.sun.source.util.JavacTask;
+import com.sun.source.util.TreeScanner;
+import dev.reprise.replay.sample.Bank;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import javax.tools.DiagnosticCollector;
+import javax.tools.JavaFileObject;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KeeperTest {
+  private static final String AWKWARD = "*/ \"); System.exit(1); // \\u000a é %s $1";
+
+  @TempDir static Path dir;
+  @TempDir Path project;
+  private static Recording run;
+  private static Path fixed;
+
+  @BeforeAll
+  static void record() throws Exception {
+    run = new Recording(dir, 1).start(2, Recording.ALL);
+    run.feed(4000, 100)
+        .feed(List.of(new Bank.Payment(7000, "a1", AWKWARD, 4000, 5)))
+        .commit()
+        .stop();
+    fixed = Recording.jar(dir, Bank.Fixed.class);
+  }
+
+  @AfterAll
+  static void close() throws Exception {
+    run.close();
+  }
+
+  private static Path bundle(Keeper.Kept kept) {
+    return Path.of(kept.files().get(1));
+  }
+
+  private static void assertTellsApart(Keeper.Kept kept, Bank fix, boolean byState)
+      throws Exception {
+    List<String> approved = Files.readAllLines(Path.of(kept.files().get(2)));
+    assertThat(Transcript.of(bundle(kept), () -> fix).lines(byState)).isEqualTo(approved);
+    Transcript before = Transcript.of(bundle(kept), Bank::new);
+    assertThat(before.lines(byState)).isNotEqualTo(approved);
+    assertThat(before.verdict().exitCode()).isZero();
+    assertThat(kept.bytes()).isLessThan(50_000);
+  }
+
+  @Test
+  void aBusyKeysOutputBecomesASmallTestThatHasTheWrongLine() throws Exception {
+    Finder.Match wrong = run.find("\"branch\":\"busy\",\"total\"").get(3000);
+    Keeper.Kept kept =
+        Keeper.keep(run.fetch(new Selection.Output(wrong.id())), fixed, project, "busy-total");
+
+    assertTellsApart(kept, new Bank.Fixed(), false);
+    assertThat(Transcript.of(bundle(kept), Bank::new).outputs().getLast().json())
+        .isEqualTo(wrong.line());
+    assertThat(Replay.run(bundle(kept), null, null).detail()).contains("without production's code");
+    assertThat(kept.files().getFirst())
+        .endsWith("src/test/java/dev/reprise/replay/sample/BusyTotalTest.java");
+    assertThat(kept.toString())
+        .contains("key \"busy\"", "id, account, branch, entry, total", "reprise-junit");
+  }
+
+  @Test
+  void aWholeTaskShrinksToOneKey() throws Exception {
+    Path task = run.fetch(new Selection.Task("branches", 1, 1, 1));
+    Keeper.Kept kept = Keeper.keep(task, fixed, project, null);
+    assertTellsApart(kept, new Bank.Fixed(), false);
+    assertThat(kept.scope()).contains("of key");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Keeper.keep(task, fixed, project, null))
+        .withMessageContaining("exists");
+  }
+
+  @Test
+  void aFixOfStateAloneIsKeptWithTheState() throws Exception {
+    int index = OutputId.parse(run.find("{\"id\":500,\"account\"").getFirst().id()).task();
+    Path task = run.fetch(new Selection.Task("ledger", 1, 1, index));
+    Keeper.Kept kept = Keeper.keep(task, Recording.jar(dir, Bank.Recounted.class), project, null);
+    assertTellsApart(kept, new Bank.Recounted(), true);
+    assertThat(Path.of(kept.files().getFirst()))
+        .content()
+        .contains("assertMatchesApprovedWithState");
+  }
+
+  @Test
+  void aTestThatCouldNotFailOrWouldFailAtRandomIsNotWritten() throws Exception {
+    Path untouched = run.fetch(new Selection.Task("turnover", 1, 1, 0));
+    assertThatExceptionOfType(CannotVerify.class)
+        .isThrownBy(() -> Keeper.keep(untouched, fixed, project, null))
+        .withMessageContaining("would pass without the fix");
+    Path key = run.fetch(new Selection.Key("branches", 1, 1, "b1"));
+    assertThatExceptionOfType(CannotVerify.class)
+        .isThrownBy(
+            () -> Keeper.keep(key, Recording.jar(dir, Bank.Unrepeatable.class), project, null))
+        .withMessageContaining("at random");
+    assertThatIllegalArgumentException().isThrownBy(() -> Keeper.keep(key, fixed, project, "../x"));
+    assertThat(project).isEmptyDirectory();
+  }
+
+  @Test
+  void aKeyStaysTextInTheGeneratedCode() throws Exception {
+    Keeper.Kept kept =
+        Keeper.keep(run.fetch(new Selection.Key("branches", 1, 1, AWKWARD)), fixed, project, null);
+    var compiler = ToolProvider.getSystemJavaCompiler();
+    var problems = new DiagnosticCollector<JavaFileObject>();
+    List<Object> literals = new ArrayList<>();
+    try (var files = compiler.getStandardFileManager(null, null, null)) {
+      var source = files.getJavaFileObjects(kept.files().getFirst());
+      var task = (JavacTask) compiler.getTask(null, files, problems, null, null, source);
+      new TreeScanner<Void, Void>() {
+        @Override
+        public Void visitLiteral(LiteralTree literal, Void unused) {
+          literals.add(literal.getValue());
+          return null;
+        }
+      }.scan(task.parse(), null);
+    }
+    assertThat(problems.getDiagnostics()).isEmpty();
+    assertThat(kept.scope()).contains("System.exit");
+    assertThat(literals).hasSize(3).startsWith(kept.scope());
+  }
+}
