@@ -372,7 +372,9 @@ final class S3Store implements Store {
 
   /** S3 itself never fills up. Other servers report a full disk or a spent quota. */
   private static boolean meansFull(S3Exception e) {
-    return e.statusCode() == INSUFFICIENT_STORAGE || errorCode(e).contains("QuotaExceeded");
+    return e.statusCode() == INSUFFICIENT_STORAGE
+        || errorCode(e).contains("QuotaExceeded")
+        || String.valueOf(e.getMessage()).contains("no space left on device");
   }
 
   private static String errorCode(S3Exception e) {

@@ -27,7 +27,6 @@ final class ZeroCopyPut {
           .matches("Linux(amd64|aarch64)");
 
   private static final Pattern STATUS = Pattern.compile("HTTP/1\\.[01] (\\d{3})");
-  private static final Pattern CODE = Pattern.compile("<Code>([^<]*)</Code>");
   private static final int MOST_REPLY_BYTES = 16 << 10;
 
   private ZeroCopyPut() {}
@@ -59,10 +58,10 @@ final class ZeroCopyPut {
     }
   }
 
-  /** Reads until the reply shows success or an error's code, or ends. */
+  /** Reads until the reply shows success or a whole error, or ends. */
   private static String reply(SplicingSocket socket) throws IOException {
     var reply = new StringBuilder();
-    while (status(reply) != 200 && !CODE.matcher(reply).find()) {
+    while (status(reply) != 200 && reply.indexOf("</Error>") < 0) {
       byte[] more = socket.receive();
       if (more.length == 0 || reply.length() > MOST_REPLY_BYTES) {
         break;
@@ -78,13 +77,18 @@ final class ZeroCopyPut {
       throw new IOException("the server hung up without an HTTP reply");
     }
     if (status != 200) {
-      Matcher found = CODE.matcher(reply);
-      String code = found.find() ? found.group(1) : "no error code";
+      String code = element(reply, "Code");
+      String message = code + " " + element(reply, "Message");
       throw S3Exception.builder()
           .statusCode(status)
-          .awsErrorDetails(AwsErrorDetails.builder().errorCode(code).errorMessage(code).build())
+          .awsErrorDetails(AwsErrorDetails.builder().errorCode(code).errorMessage(message).build())
           .build();
     }
+  }
+
+  private static String element(String reply, String name) {
+    Matcher found = Pattern.compile("<" + name + ">([^<]*)<").matcher(reply);
+    return found.find() ? found.group(1) : "";
   }
 
   private static int status(CharSequence reply) {

@@ -23,7 +23,12 @@ public final class ChunkPool {
 
   /** The share of the budget that is in use. */
   public double used() {
-    return (double) taken / budget;
+    return share(taken);
+  }
+
+  /** The share of the budget that so many chunks are. */
+  public double share(long chunks) {
+    return (double) chunks / budget;
   }
 
   /** An empty chunk, or null if that share of the budget is in use. */

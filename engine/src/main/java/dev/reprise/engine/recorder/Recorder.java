@@ -4,6 +4,7 @@ import dev.reprise.engine.Threads;
 import dev.reprise.engine.buffer.ChunkPool;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A node's means of recording: bounded memory, and one thread that packs logs into objects. A task
@@ -11,6 +12,10 @@ import java.util.concurrent.Executors;
  */
 public final class Recorder implements AutoCloseable {
   final ChunkPool chunks;
+
+  /** The chunks that wait for the packer. */
+  final AtomicLong backlog = new AtomicLong();
+
   final BlockCompressor compressor = new BlockCompressor();
   final ExecutorService packer = Executors.newSingleThreadExecutor(Threads.shared("recorder"));
 

@@ -126,13 +126,16 @@ public final class Recording {
   private void handOver(List<LogWriter> ended) {
     List<Sealed> blocks = unpacked;
     unpacked = new ArrayList<>();
+    recorder.backlog.addAndGet(blocks.size());
     recorder.packer.execute(() -> pack(blocks, ended));
   }
 
   /** Uploads the blocks as one object, followed by the indexes of the logs that have ended. */
   private void pack(List<Sealed> blocks, List<LogWriter> ended) {
     String name = names.get();
-    boolean compress = !behind.getAsBoolean() && recorder.chunks.used() < SPARE_MEMORY;
+    // Memory that waits for the store is no reason to stop: a slow store needs fewer bytes.
+    long backlog = recorder.backlog.addAndGet(-blocks.size());
+    boolean compress = !behind.getAsBoolean() && recorder.chunks.share(backlog) < SPARE_MEMORY;
     // Whole chunks go first, so that they stay aligned for direct writes.
     blocks.sort(Comparator.comparing(block -> block.chunk.remaining() < ChunkPool.CHUNK_BYTES));
     List<ByteBuffer> content = new ArrayList<>();

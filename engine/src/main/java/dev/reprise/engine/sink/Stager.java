@@ -3,6 +3,7 @@ package dev.reprise.engine.sink;
 import dev.reprise.engine.buffer.ChunkPool;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.upload.Uploads;
+import dev.reprise.engine.upload.Uploads.Priority;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.StagedPart;
 import java.nio.ByteBuffer;
@@ -66,7 +67,7 @@ public final class Stager {
     checksum.update(lines.array(), 0, lines.size());
     bytes += lines.size();
     if (bytes >= shared.partBytes) {
-      cut(linesInEpoch);
+      cut(linesInEpoch, false);
     }
   }
 
@@ -74,7 +75,7 @@ public final class Stager {
   public List<CompletableFuture<StagedPart>> endEpoch(long linesInEpoch)
       throws InterruptedException {
     if (bytes > 0) {
-      cut(linesInEpoch);
+      cut(linesInEpoch, true);
     }
     List<CompletableFuture<StagedPart>> ended = parts;
     parts = new ArrayList<>();
@@ -82,8 +83,9 @@ public final class Stager {
     return ended;
   }
 
-  private void cut(long linesInEpoch) throws InterruptedException {
+  private void cut(long linesInEpoch, boolean atBarrier) throws InterruptedException {
     shared.uploading.acquire();
+    boolean awaited = atBarrier || shared.uploading.availablePermits() == 0;
     List<ByteBuffer> content = chunks;
     long lines = linesInEpoch - linesStaged;
     var part = new StoredObject(names.get(), bytes, (int) checksum.getValue());
@@ -95,7 +97,10 @@ public final class Stager {
     parts.add(
         shared
             .uploads
-            .put(Uploads.Priority.CHECKPOINT, part, content.toArray(ByteBuffer[]::new))
+            .put(
+                awaited ? Priority.CHECKPOINT : Priority.OUTPUT,
+                part,
+                content.toArray(ByteBuffer[]::new))
             .whenComplete((_, _) -> {
               content.forEach(shared.chunks::give);
               shared.uploading.release();

@@ -26,8 +26,8 @@ final class Congestion {
   /** The best speed is that of this period and the last, so a store that stays slow is relearnt. */
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(15);
 
-  /** Smaller uploads say little about bandwidth. */
-  private static final long LEAST_SAMPLE_BYTES = 1 << 20;
+  /** Smaller uploads need little bandwidth, and say little about it. */
+  static final long SMALL_BYTES = 1 << 20;
 
   private double window = MOST_CAPTURES;
   private long narrowedAt;
@@ -44,7 +44,7 @@ final class Congestion {
   boolean slow(long bytes, long elapsedNanos) {
     double best = Math.max(bestBytesPerNano, earlierBestBytesPerNano);
     return elapsedNanos > GRACE_NANOS
-        && (bytes < LEAST_SAMPLE_BYTES || elapsedNanos * best > SLOWDOWN * bytes);
+        && (bytes < SMALL_BYTES || elapsedNanos * best > SLOWDOWN * bytes);
   }
 
   void landed(long bytes, long start, long now) {
@@ -54,7 +54,7 @@ final class Congestion {
       window = Math.max(LEAST_WINDOW, window / 2);
       narrowedAt = now;
     }
-    if (bytes >= LEAST_SAMPLE_BYTES) {
+    if (bytes >= SMALL_BYTES) {
       if (now - periodStart > PERIOD_NANOS) {
         periodStart = now;
         earlierBestBytesPerNano = bestBytesPerNano;

@@ -3,6 +3,7 @@ package dev.reprise.engine.upload;
 import static dev.reprise.engine.upload.Uploads.Priority.CAPTURE;
 import static dev.reprise.engine.upload.Uploads.Priority.CHECKPOINT;
 import static dev.reprise.engine.upload.Uploads.Priority.COMPACTION;
+import static dev.reprise.engine.upload.Uploads.Priority.OUTPUT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -17,7 +18,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -35,8 +39,8 @@ import org.slf4j.LoggerFactory;
  * All of a node's writes to the store.
  *
  * <p>Each priority has a lane with slots of its own, so a checkpoint never queues behind a capture.
- * A lane starts nothing while an upload of an earlier lane is overdue, and {@link Congestion} sets
- * the width of capture's lane.
+ * Compaction and capture start nothing while a checkpoint of any size to speak of is under way, or
+ * an upload of an earlier lane is overdue. {@link Congestion} sets the width of capture's lane.
  */
 public final class UploadQueue implements AutoCloseable {
   /** How writes to the store are faring. */
@@ -61,7 +65,7 @@ public final class UploadQueue implements AutoCloseable {
   }
 
   private final Store store;
-  private final List<Lane> lanes = List.of(new Lane(), new Lane(), new Lane());
+  private final Map<Priority, Lane> lanes = new EnumMap<>(Priority.class);
   private final Congestion congestion = new Congestion(System.nanoTime());
 
   /** Platform threads, because a file write would hold a carrier that tasks need. */
@@ -73,6 +77,9 @@ public final class UploadQueue implements AutoCloseable {
 
   public UploadQueue(Store store) {
     this.store = store;
+    for (Priority priority : Priority.values()) {
+      lanes.put(priority, new Lane());
+    }
   }
 
   /** The uploads of one deployment. */
@@ -179,11 +186,7 @@ public final class UploadQueue implements AutoCloseable {
   }
 
   private Lane lane(Priority priority) {
-    return switch (priority) {
-      case CHECKPOINT -> lanes.get(0);
-      case COMPACTION -> lanes.get(1);
-      case CAPTURE -> lanes.get(2);
-    };
+    return Objects.requireNonNull(lanes.get(priority));
   }
 
   private void dispatch() {
@@ -191,13 +194,22 @@ public final class UploadQueue implements AutoCloseable {
       return;
     }
     long now = System.nanoTime();
+    // A barrier waits for its epoch's earlier output too, so neither lane holds back the other.
     start(lane(CHECKPOINT), CHECKPOINT_SLOTS);
-    if (lane(CHECKPOINT).waiting.isEmpty() && !overdue(lane(CHECKPOINT), now)) {
+    start(lane(OUTPUT), CHECKPOINT_SLOTS);
+    long awaited = lane(CHECKPOINT).running.stream().mapToLong(upload -> upload.bytes).sum();
+    if (awaited < Congestion.SMALL_BYTES
+        && !behind(lane(CHECKPOINT), now)
+        && !behind(lane(OUTPUT), now)) {
       start(lane(COMPACTION), COMPACTION_SLOTS);
       if (!overdue(lane(COMPACTION), now)) {
         start(lane(CAPTURE), congestion.captures());
       }
     }
+  }
+
+  private boolean behind(Lane lane, long now) {
+    return !lane.waiting.isEmpty() || overdue(lane, now);
   }
 
   private boolean overdue(Lane lane, long now) {
@@ -216,7 +228,7 @@ public final class UploadQueue implements AutoCloseable {
   private void withdraw(Predicate<Upload> which) {
     List<Upload> unstarted = new ArrayList<>();
     synchronized (this) {
-      for (Lane lane : lanes) {
+      for (Lane lane : lanes.values()) {
         lane.running.stream().filter(which).forEach(upload -> upload.withdrawn.countDown());
         lane.waiting.stream().filter(which).forEach(unstarted::add);
         lane.waiting.removeIf(which);

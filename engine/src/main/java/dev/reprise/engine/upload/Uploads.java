@@ -8,8 +8,10 @@ import java.util.concurrent.CompletableFuture;
 public interface Uploads {
   /** Earlier priorities go first, and later ones back off when earlier ones slow down. */
   enum Priority {
-    /** State and staged output, which an epoch can't commit without. */
+    /** State or staged output that a commit or a task is waiting for. */
     CHECKPOINT,
+    /** Output that is staged ahead of its barrier. */
+    OUTPUT,
     COMPACTION,
     CAPTURE
   }

@@ -104,6 +104,18 @@ class UploadQueueTest {
   }
 
   @Test
+  void capturesWaitForALargeCheckpointFromTheStart() throws Exception {
+    var state = session.put(CHECKPOINT, "state", ByteBuffer.allocate(4 << 20));
+    var log = put(CAPTURE, "log");
+    Write first = writes.take();
+    assertThat(writes.poll(100, TimeUnit.MILLISECONDS)).isNull();
+    first.land();
+    writes.take().land();
+    assertThat(log.get().name()).isEqualTo("log");
+    assertThat(state).isCompleted();
+  }
+
+  @Test
   void aWithdrawnUploadCompletesOnlyWhenItsBuffersAreFree() throws Exception {
     var running = put(CHECKPOINT, "state");
     Write write = writes.take();

@@ -3,6 +3,7 @@ package dev.reprise.faults.rig;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.fixtures.Minio;
+import dev.reprise.fixtures.Throttle;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import java.io.IOException;
@@ -44,11 +45,18 @@ public final class Cluster implements AutoCloseable {
   private final @Nullable Network network;
   private final @Nullable Minio minio;
   private final @Nullable StoreProxy proxy;
+  private final @Nullable Throttle throttle;
   private final Cli cli;
   private final Store store;
 
   /** Starts the store, but no node. */
   public Cluster(Shape shape, Path folder) throws IOException, InterruptedException {
+    this(shape, folder, false);
+  }
+
+  /** If {@code throttled}, nodes on loopback reach MinIO through {@link #throttle} instead. */
+  public Cluster(Shape shape, Path folder, boolean throttled)
+      throws IOException, InterruptedException {
     data = Files.createDirectories(folder.resolve("data"));
     Path logs = Files.createDirectories(folder.resolve("logs"));
     network = shape.network() == null ? null : new Network(shape.network(), shape.nodes());
@@ -59,6 +67,7 @@ public final class Cluster implements AutoCloseable {
             ? null
             : new StoreProxy(
                 hub, new InetSocketAddress(InetAddress.getLoopbackAddress(), minio.port()));
+    throttle = minio != null && throttled ? new Throttle(minio.port()) : null;
     Map<String, String> environment = new HashMap<>(Minio.environment());
     environment.put("REPRISE_STORE", place("store").direct());
     cli = new Cli(environment, data);
@@ -93,6 +102,9 @@ public final class Cluster implements AutoCloseable {
     if (minio == null) {
       return Place.of(shared().resolve(folder).toString());
     }
+    if (throttle != null) {
+      return new Place(Minio.url(folder, throttle.port()), minio.url(folder));
+    }
     InetSocketAddress at = proxy().address();
     String viaProxy = Minio.url(folder, at.getPort()).replace("127.0.0.1", at.getHostString());
     return new Place(viaProxy, minio.url(folder));
@@ -116,6 +128,10 @@ public final class Cluster implements AutoCloseable {
 
   public StoreProxy proxy() {
     return requireNonNull(proxy, "the directory store has no proxy");
+  }
+
+  public Throttle throttle() {
+    return requireNonNull(throttle, "this cluster is not throttled");
   }
 
   public Network network() {
@@ -154,6 +170,9 @@ public final class Cluster implements AutoCloseable {
   public void close() throws IOException {
     killNodes();
     store.close();
+    if (throttle != null) {
+      throttle.close();
+    }
     if (minio != null) {
       proxy().close();
       minio.close();
