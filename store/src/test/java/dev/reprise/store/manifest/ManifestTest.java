@@ -1,0 +1,197 @@
+package dev.reprise.store.manifest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.reprise.store.Damaged;
+import dev.reprise.store.Extent;
+import dev.reprise.store.MemoryStore;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ManifestTest {
+  private static final Fence FIRST = new Fence(1, 1);
+  private static final Fence SECOND = new Fence(2, 1);
+
+  private final Store store = new MemoryStore();
+  private final Manifest manifest = new Manifest(store, "p");
+  private History history = History.EMPTY;
+
+  @BeforeEach
+  void submit() throws IOException {
+    var source =
+        new Plan.Operator("read", Plan.Kind.SOURCE, 1, "", null, null, List.of(), List.of());
+    var jar = new StoredObject("jar", 1, 1);
+    var submission =
+        new Submission("p", jar, Map.of(), Map.of(), Map.of(), 30_000, List.of("read"));
+    append(new Entry.Submitted("request", submission, new Plan(8, List.of(source))), start(1));
+  }
+
+  @Test
+  void aReaderGetsWhatTheWriterHas() throws IOException {
+    append(commit(1, 1));
+    History known = manifest.read();
+    append(list(1), commit(1, 2));
+    append(new Entry.Gap(2, Map.of("read", "why")), new Entry.Published(2));
+
+    assertThat(manifest.read()).isEqualTo(manifest.refresh(known)).isEqualTo(history);
+    assertThat(history.epochs())
+        .map(Epoch::status)
+        .containsExactly(Epoch.Status.LISTED, Epoch.Status.GAP);
+    assertThat(manifest.capture(epoch(1))).isEqualTo(list(1));
+    assertThat(manifest.startingSnapshots(history, epoch(2))).isEqualTo(commit(1, 1).snapshots());
+    assertThatThrownBy(() -> manifest.capture(epoch(2))).isInstanceOf(NoSuchFileException.class);
+    assertThat(Manifest.pipelines(store)).containsExactly("p");
+    assertThat(new Manifest(store, "other").read().state()).isEqualTo(History.State.ABSENT);
+  }
+
+  @Test
+  void aLaterLeaderFencesAnEarlierOne() throws IOException {
+    assertThat(manifest.append(history, SECOND, 0, List.of(start(2))).written()).isTrue();
+
+    Manifest.Appended stale = manifest.append(history, FIRST, 0, List.of(commit(1, 1)));
+
+    assertThat(stale.written()).isFalse();
+    assertThat(stale.history().fence()).isEqualTo(SECOND);
+    assertThatIllegalStateException()
+        .isThrownBy(() -> manifest.append(stale.history(), FIRST, 0, List.of(start(3))));
+  }
+
+  @Test
+  void aRetryThatMeetsItsOwnFirstTryHasWritten() throws IOException {
+    manifest.append(history, FIRST, 5, List.of(commit(1, 1)));
+    assertThat(manifest.append(history, FIRST, 5, List.of(commit(1, 1))).written()).isTrue();
+  }
+
+  @Test
+  void aTrimmedNumberCanBeCreatedAgainButCountsForNothing() throws IOException {
+    History stalled = history;
+    history = manifest.append(history, SECOND, 0, List.of(start(2))).history();
+    manifest.summarise(history);
+    manifest.trim(history.change(), history);
+
+    Manifest.Appended forged = manifest.append(stalled, FIRST, 0, List.of(commit(1, 1)));
+
+    assertThat(store.list("pipelines/p/manifest/changes/", "")).hasSize(1);
+    assertThat(forged.written()).isFalse();
+    assertThat(forged.history()).isEqualTo(manifest.refresh(stalled)).isEqualTo(history);
+  }
+
+  @Test
+  void entriesThatBreakTheProtocolAreNotWritten() throws IOException {
+    append(commit(1, 1), start(2));
+    var foreign = new Entry.CaptureListed(2, 1, List.of("read"), Map.of(), List.of(), List.of());
+    for (Entry entry :
+        List.of(
+            commit(1, 2),
+            commit(2, 3),
+            foreign,
+            list(2),
+            start(2),
+            new Entry.Published(2),
+            new Entry.Finished())) {
+      assertThatIllegalStateException().isThrownBy(() -> append(entry));
+    }
+    assertThat(manifest.read()).isEqualTo(history);
+  }
+
+  @Test
+  void oneEpochOutOfThreeDaysTakesAFewReads() throws IOException {
+    for (int epoch = 1; epoch <= 8_640; epoch++) {
+      append(commit(1, epoch), list(epoch));
+      if (epoch == 8_600) {
+        manifest.summarise(history);
+      }
+    }
+    var reads = new AtomicInteger();
+    var counted = new Manifest(counting(reads), "p");
+
+    History read = counted.read();
+    Epoch wanted = read.epoch(4_321).orElseThrow();
+
+    assertThat(counted.capture(wanted)).isEqualTo(list(4_321));
+    assertThat(counted.snapshots(wanted)).isEqualTo(commit(1, 4_321).snapshots());
+    assertThat(reads).hasValue(1 + 40 + 2);
+  }
+
+  @Test
+  void anyDamageIsRefused() throws IOException {
+    String name = "pipelines/p/manifest/changes/0000000001";
+    byte[] whole = store.read(name);
+    for (int i = 0; i < whole.length; i++) {
+      byte[] flipped = whole.clone();
+      flipped[i] ^= (byte) (1 << (i % 8));
+      for (byte[] damaged : List.of(flipped, Arrays.copyOf(whole, i))) {
+        store.put(name, ByteBuffer.wrap(damaged));
+        assertThatThrownBy(manifest::read).isInstanceOf(Damaged.class);
+      }
+    }
+  }
+
+  @Test
+  void aLostChangeOrSummaryIsDamage() throws IOException {
+    manifest.summarise(history);
+    manifest.trim(1, history);
+    append(commit(1, 1));
+    append(list(1));
+    store.delete("pipelines/p/manifest/changes/0000000002");
+    assertThatThrownBy(manifest::read)
+        .isInstanceOf(Damaged.class)
+        .hasMessageContaining("0000000002");
+    store.delete("pipelines/p/manifest/marks/summary-0000000001");
+    assertThatThrownBy(manifest::read).isInstanceOf(Damaged.class);
+  }
+
+  private Store counting(AtomicInteger reads) {
+    return (Store)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {Store.class},
+            (_, method, arguments) -> {
+              reads.addAndGet(method.getName().equals("read") ? 1 : 0);
+              try {
+                return method.invoke(store, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+  }
+
+  private void append(Entry... entries) throws IOException {
+    Manifest.Appended appended = manifest.append(history, FIRST, 1_000, List.of(entries));
+    assertThat(appended.written()).isTrue();
+    history = appended.history();
+  }
+
+  private Epoch epoch(long number) {
+    return history.epoch(number).orElseThrow();
+  }
+
+  private static Entry start(long attempt) {
+    return new Entry.AttemptStarted(attempt, List.of("node"), "test");
+  }
+
+  private static Entry.EpochCommitted commit(long attempt, long epoch) {
+    var snapshot = new TaskSnapshot("read", 0, epoch, List.of(), List.of(), List.of(), 1, 0, false);
+    return new Entry.EpochCommitted(attempt, epoch, 0, List.of(snapshot));
+  }
+
+  private static Entry list(long epoch) {
+    var log = new TaskLog("read", 0, new Extent("log-" + epoch, 0, 1, 1), 1);
+    var object = new StoredObject("log-" + epoch, 1, 1);
+    return new Entry.CaptureListed(
+        1, epoch, List.of("read"), Map.of(), List.of(log), List.of(object));
+  }
+}
