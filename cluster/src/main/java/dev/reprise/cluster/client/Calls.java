@@ -8,6 +8,7 @@ import dev.reprise.cluster.net.Messages;
 import dev.reprise.cluster.net.Secret;
 import dev.reprise.cluster.net.Transport;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
@@ -58,6 +59,10 @@ final class Calls implements Transport.Listener, AutoCloseable {
     } finally {
       waiting.remove(id);
     }
+  }
+
+  InputStream query(Member node, byte[] request) {
+    return transport.query(node, request);
   }
 
   @Override

@@ -15,6 +15,7 @@ import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
@@ -28,6 +29,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 
 /**
@@ -146,6 +148,18 @@ public final class ClusterClient implements AutoCloseable {
   public PipelineStatus purge(String name, Instant from, Instant to) throws IOException {
     checkRange(from, to);
     return ask(new Request.Purge(name, from.toEpochMilli(), to.toEpochMilli()));
+  }
+
+  /**
+   * Puts a request to the service of any one node, and streams its reply, which the caller closes.
+   * If the service throws or the node is lost, so does reading: a reply is never just short.
+   */
+  public InputStream query(byte[] request) throws IOException {
+    List<Member> nodes = nodes();
+    if (nodes.isEmpty()) {
+      throw new IOException("no node has joined the cluster yet");
+    }
+    return calls.query(nodes.get(ThreadLocalRandom.current().nextInt(nodes.size())), request);
   }
 
   @Override

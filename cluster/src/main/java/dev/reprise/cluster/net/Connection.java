@@ -87,6 +87,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements PacketRea
   }
 
   @Override
+  public void query(String name, byte[] request) {
+    transport.listener().queried(new Query(transport, greeted().remote(), name, request));
+  }
+
+  @Override
   public Peer attempt(String name) {
     greeted();
     return transport.tasksOf(name);

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * system calls.
  */
 final class Link {
-  private static final long LINGER_MICROS = 1_000;
+  private static final long TICK_NANOS = 2_000_000;
 
   private final Transport transport;
   private final Member remote;
@@ -37,7 +37,7 @@ final class Link {
   private final PacketWriter packet = new PacketWriter();
 
   // The rest is guarded by this.
-  private final Queue<byte[]> messages = new ArrayDeque<>();
+  private final Queue<Consumer<PacketWriter>> messages = new ArrayDeque<>();
   private final Set<Stream> streams = new HashSet<>();
   private final Queue<Stream> waiting = new ArrayDeque<>();
 
@@ -84,9 +84,11 @@ final class Link {
     flushSoon();
   }
 
-  synchronized void send(byte[] message) {
+  /** Sends a frame ahead of every stream's. */
+  synchronized void sendFirst(Consumer<PacketWriter> message) {
     if (closeReason == null) {
       messages.add(message);
+      call();
       flushSoon();
     }
   }
@@ -154,7 +156,7 @@ final class Link {
         flushQueued = false;
       }
       while (!messages.isEmpty() && !packet.isFull()) {
-        packet.message(messages.remove());
+        messages.remove().accept(packet);
       }
       boolean hasData = socket.isWritable() && takeFromStreams();
       startTimer = hasData && !timerRunning;
@@ -167,10 +169,10 @@ final class Link {
       Connection.write(socket, packet.finish(socket.alloc()));
     }
     if (startTimer) {
+      // Every link ticks at the same moments, so the loop wakes once for all of them.
+      long delay = TICK_NANOS - Math.floorMod(System.nanoTime(), TICK_NANOS);
       var unused =
-          socket
-              .eventLoop()
-              .schedule(() -> flush(socket, true), LINGER_MICROS, TimeUnit.MICROSECONDS);
+          socket.eventLoop().schedule(() -> flush(socket, true), delay, TimeUnit.NANOSECONDS);
     }
   }
 

@@ -25,6 +25,8 @@ final class PacketReader extends ByteToMessageDecoder {
 
     void message(byte[] message);
 
+    void query(String name, byte[] request);
+
     /** Returns the attempt's tasks here. */
     Peer attempt(String name);
   }
@@ -109,6 +111,10 @@ final class PacketReader extends ByteToMessageDecoder {
       case Wire.MESSAGE -> unfinished = new Unfinished(readPayloadLength(), frames::message);
       case Wire.ATTEMPT -> attempt = frames.attempt(readText());
       case Wire.BATCH, Wire.BARRIER, Wire.GRANT -> readForTask(type);
+      case Wire.QUERY -> {
+        String name = readText();
+        unfinished = new Unfinished(readPayloadLength(), request -> frames.query(name, request));
+      }
       default -> throw new Malformed("unknown frame type " + type);
     }
   }

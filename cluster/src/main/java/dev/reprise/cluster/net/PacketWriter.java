@@ -37,6 +37,13 @@ final class PacketWriter implements Peer {
     return this;
   }
 
+  PacketWriter query(String name, byte[] request) {
+    headers.writeByte(Wire.QUERY);
+    writeText(name);
+    writePayload(request);
+    return this;
+  }
+
   PacketWriter attempt(String name) {
     headers.writeByte(Wire.ATTEMPT);
     writeText(name);

@@ -17,6 +17,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.util.HexFormat;
 import java.util.Map;
@@ -36,6 +37,11 @@ public final class Transport implements AutoCloseable {
   public interface Listener {
     /** If this throws, the connection is closed. */
     void received(Member from, byte[] message);
+
+    /** The query must be answered, on another thread. Only nodes are asked. */
+    default void queried(Query query) {
+      throw new UnsupportedOperationException("a client answers no queries");
+    }
 
     /** A connection ended or could not be made, so messages either way may have been lost. */
     void disconnected(Member peer, String reason);
@@ -92,16 +98,17 @@ public final class Transport implements AutoCloseable {
 
   /** Sends a message without blocking. One for a client is dropped unless it is connected. */
   public void send(Member to, byte[] message) {
-    if (message.length > Wire.MAX_PAYLOAD_BYTES) {
-      throw new IllegalArgumentException(
-          "a message has %d bytes, but the limit is %d"
-              .formatted(message.length, Wire.MAX_PAYLOAD_BYTES));
-    }
+    checkLength(message);
     Link link = to.port() == 0 ? links.get(to.id()) : link(to);
     if (link != null) {
-      link.send(message);
-      link.call();
+      link.sendFirst(packet -> packet.message(message));
     }
+  }
+
+  /** Asks a node a {@link Query}. Reading throws if the node fails or the connection is lost. */
+  public InputStream query(Member node, byte[] request) {
+    checkLength(request);
+    return new ReplyInput(this, node, request);
   }
 
   /**
@@ -170,6 +177,10 @@ public final class Transport implements AutoCloseable {
   }
 
   private void connect(Link link) {
+    if (link.remote().port() == 0) {
+      link.close("the client has gone");
+      return;
+    }
     new Bootstrap()
         .group(loops)
         .channel(NioSocketChannel.class)
@@ -182,6 +193,14 @@ public final class Transport implements AutoCloseable {
             link.close(String.valueOf(connected.cause().getMessage()));
           }
         });
+  }
+
+  private static void checkLength(byte[] message) {
+    if (message.length > Wire.MAX_PAYLOAD_BYTES) {
+      throw new IllegalArgumentException(
+          "a message has %d bytes, but the limit is %d"
+              .formatted(message.length, Wire.MAX_PAYLOAD_BYTES));
+    }
   }
 
   private static ChannelInitializer<Channel> onNewSocket(Consumer<Channel> action) {

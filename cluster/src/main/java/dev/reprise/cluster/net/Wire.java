@@ -13,6 +13,7 @@ package dev.reprise.cluster.net;
  * BATCH    | 4 | task | channel | watermark | payload length |
  * BARRIER  | 5 | as BATCH | epoch | count | that many operators' names |
  * GRANT    | 6 | task | route | watermark | bytes |
+ * QUERY    | 7 | name | payload length |                 is answered by an attempt of that name
  * </pre>
  *
  * <p>Numbers are varints, and text is its length and its UTF-8. A watermark is the zigzag of its
@@ -27,6 +28,7 @@ final class Wire {
   static final int BATCH = 4;
   static final int BARRIER = 5;
   static final int GRANT = 6;
+  static final int QUERY = 7;
 
   static final int MAX_HEADERS_BYTES = 1 << 20;
   static final int MAX_PAYLOAD_BYTES = 128 << 20;

@@ -5,6 +5,7 @@ import dev.reprise.cluster.control.Environment;
 import dev.reprise.cluster.control.Member;
 import dev.reprise.cluster.control.Message;
 import dev.reprise.cluster.net.Messages;
+import dev.reprise.cluster.net.Query;
 import dev.reprise.cluster.net.Secret;
 import dev.reprise.cluster.net.Transport;
 import dev.reprise.engine.Threads;
@@ -15,6 +16,7 @@ import dev.reprise.engine.run.Worker;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +24,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,10 +35,13 @@ import org.slf4j.LoggerFactory;
 final class LiveEnvironment implements Environment, Transport.Listener, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LiveEnvironment.class);
   private static final int CORES_A_NETWORK_THREAD = 8;
+  private static final int QUERIES_AT_ONCE = 4;
 
   private final Store store;
   private final Worker worker;
   private final Deployer deployer;
+  private final Node.Service service;
+  private final Semaphore queries = new Semaphore(QUERIES_AT_ONCE);
   private final ControlThread control;
   private final Transport transport;
 
@@ -47,9 +53,15 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   private @Nullable ControlPlane plane;
 
   LiveEnvironment(
-      Store store, Secret secret, Worker worker, JarCache jars, Consumer<Throwable> onCrash) {
+      Store store,
+      Secret secret,
+      Worker worker,
+      JarCache jars,
+      Node.Service service,
+      Consumer<Throwable> onCrash) {
     this.store = store;
     this.worker = worker;
+    this.service = service;
     this.control = new ControlThread(onCrash);
     int cores = Runtime.getRuntime().availableProcessors();
     this.transport = new Transport(secret, Math.ceilDiv(cores, CORES_A_NETWORK_THREAD), this);
@@ -99,6 +111,22 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
         LOG.warn("Dropped a message from {} that can't be read: {}", from, e.getMessage());
       }
     });
+  }
+
+  @Override
+  public void queried(Query query) {
+    threads.execute(() -> query.answer(this::serve));
+  }
+
+  private void serve(byte[] request, OutputStream reply) throws Exception {
+    if (!queries.tryAcquire()) {
+      throw new IOException("the node is busy with " + QUERIES_AT_ONCE + " other queries");
+    }
+    try {
+      service.serve(store, request, reply);
+    } finally {
+      queries.release();
+    }
   }
 
   @Override

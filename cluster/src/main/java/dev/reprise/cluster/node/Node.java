@@ -9,6 +9,7 @@ import dev.reprise.engine.run.Worker;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
@@ -48,6 +49,17 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  /** Answers clients' queries, which are work that is better done close to the store. */
+  public interface Service {
+    Service NONE =
+        (_, _, _) -> {
+          throw new IOException("this node answers no queries");
+        };
+
+    /** Blocks on a thread of its own. The message of anything that it throws reaches the client. */
+    void serve(Store store, byte[] request, OutputStream reply) throws Exception;
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
   /** What to close, last opened first. */
@@ -56,9 +68,9 @@ public final class Node implements AutoCloseable {
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final Member member;
 
-  private Node(Options options) throws IOException {
+  private Node(Options options, Service service) throws IOException {
     try {
-      member = open(options);
+      member = open(options, service);
     } catch (IOException | RuntimeException e) {
       closeParts();
       throw e;
@@ -66,11 +78,15 @@ public final class Node implements AutoCloseable {
   }
 
   /** Returns once the node is listening. It joins the cluster a moment later. */
-  public static Node start(Options options) throws IOException {
-    return new Node(options);
+  public static Node start(Options options, Service service) throws IOException {
+    return new Node(options, service);
   }
 
-  private synchronized Member open(Options options) throws IOException {
+  public static Node start(Options options) throws IOException {
+    return start(options, Service.NONE);
+  }
+
+  private synchronized Member open(Options options, Service service) throws IOException {
     String host = advertisedHost(options);
     Path dir = Files.createDirectories(options.dir());
     Worker.Limits limits = Budget.of(options);
@@ -81,7 +97,7 @@ public final class Node implements AutoCloseable {
     JarCache jars = new JarCache(store, dir.resolve("code"));
     Worker worker = own(new Worker(store, dir.resolve("state"), limits));
     Member self =
-        own(new LiveEnvironment(store, secret, worker, jars, this::crash))
+        own(new LiveEnvironment(store, secret, worker, jars, service, this::crash))
             .join(options.listen(), host);
     LOG.info(
         "Node {} is listening on {} with {} cores, {} MiB for state, {} MiB for logs and {} MiB of"

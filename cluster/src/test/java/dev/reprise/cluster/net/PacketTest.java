@@ -124,6 +124,11 @@ class PacketTest {
     }
 
     @Override
+    public void query(String name, byte[] request) {
+      frames.add("query " + name + " " + Arrays.toString(request));
+    }
+
+    @Override
     public Peer attempt(String name) {
       frames.add("attempt " + name);
       return this;

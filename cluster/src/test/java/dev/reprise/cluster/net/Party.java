@@ -28,6 +28,7 @@ final class Party implements Transport.Listener, Peer, AutoCloseable {
 
   final BlockingQueue<String> disconnections = new LinkedBlockingQueue<>();
   final BlockingQueue<String> losses = new LinkedBlockingQueue<>();
+  final BlockingQueue<Query> queries = new LinkedBlockingQueue<>();
   final Transport transport;
   final Member member;
 
@@ -55,6 +56,11 @@ final class Party implements Transport.Listener, Peer, AutoCloseable {
   @Override
   public void received(Member from, byte[] message) {
     received.add(new String(message, UTF_8));
+  }
+
+  @Override
+  public void queried(Query query) {
+    queries.add(query);
   }
 
   @Override

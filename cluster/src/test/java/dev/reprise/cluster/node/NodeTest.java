@@ -1,5 +1,6 @@
 package dev.reprise.cluster.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +9,7 @@ import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.NoCluster;
 import dev.reprise.cluster.net.Secret;
 import dev.reprise.store.Stores;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -52,6 +54,19 @@ class NodeTest {
           .isThrownBy(() -> Node.start(clash))
           .withMessageContaining("cannot listen on " + first.member().address());
       Node.start(options("second")).close();
+    }
+  }
+
+  @Test
+  void itsServiceAnswersAClientsQuery() throws Exception {
+    Node.Service lookUp = (store, name, reply) -> reply.write(store.read(new String(name, UTF_8)));
+    Files.writeString(Files.createDirectories(dir.resolve("store")).resolve("note"), "hello");
+    try (Node _ = Node.start(options("node"), lookUp);
+        ClusterClient client = ClusterClient.connect(Stores.open(store()))) {
+      TestCluster.eventually(() -> TestCluster.liveNodes(client) == 1);
+      try (InputStream reply = client.query("note".getBytes(UTF_8))) {
+        assertThat(reply).hasContent("hello");
+      }
     }
   }
 

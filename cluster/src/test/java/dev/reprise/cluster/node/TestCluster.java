@@ -40,7 +40,7 @@ final class TestCluster implements AutoCloseable {
       addNode();
     }
     client = ClusterClient.connect(store);
-    eventually(() -> liveNodes() == size);
+    eventually(() -> liveNodes(client) == size);
   }
 
   static void eventually(Callable<Boolean> condition) throws Exception {
@@ -133,7 +133,7 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  private int liveNodes() throws IOException {
+  static int liveNodes(ClusterClient client) throws IOException {
     try {
       return client.nodes().size();
     } catch (NoCluster notElectedYet) {
