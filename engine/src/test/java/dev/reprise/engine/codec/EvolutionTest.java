@@ -40,6 +40,13 @@ class EvolutionTest {
   }
 
   @Test
+  void anUnchangedTypeIsReadWithoutResolution() {
+    Codec<Everything> codec = Codecs.of(Everything.class);
+    Schema stored = new Schema.Parser().parse(codec.schema().toString());
+    assertThat(Codecs.reading(Everything.class, stored)).isSameAs(codec);
+  }
+
+  @Test
   void gainedLostMovedAndWidenedFieldsResolveAsInAvro() throws IOException {
     record Later(
         Optional<String> last,

@@ -191,6 +191,7 @@ class JsonLinesTest {
   }
 
   @Test
+  @SuppressWarnings("UnusedMethod")
   void aConstructorsRefusalIsABadLine() {
     record Weight(int grams) {
       Weight {
