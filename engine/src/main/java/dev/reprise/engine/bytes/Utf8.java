@@ -8,22 +8,8 @@ public final class Utf8 {
   private Utf8() {}
 
   /** Decodes what {@link #encode} wrote, or throws {@link Malformed}. */
-  public static String decode(byte[] array, int offset, int length) {
-    return isShortAscii(array, offset, length)
-        ? Ascii.string(array, offset, length)
-        : decodeAny(array, offset, offset + length);
-  }
-
-  private static boolean isShortAscii(byte[] array, int offset, int length) {
-    if (length > 16 || offset > array.length - 16) {
-      return false;
-    }
-    long first = LittleEndian.getLong(array, offset) & LittleEndian.HIGH_BITS;
-    long second = LittleEndian.getLong(array, offset + 8) & LittleEndian.HIGH_BITS;
-    return LittleEndian.firstMarked(first, second) >= length;
-  }
-
-  private static String decodeAny(byte[] array, int from, int to) {
+  public static String decode(byte[] array, int from, int length) {
+    int to = from + length;
     int at = from;
     while (at <= to - 8 && (LittleEndian.getLong(array, at) & LittleEndian.HIGH_BITS) == 0) {
       at += 8;
@@ -32,9 +18,9 @@ public final class Utf8 {
       at++;
     }
     if (at == to) {
-      return Ascii.string(array, from, to - from);
+      return Ascii.string(array, from, length);
     }
-    char[] chars = new char[to - from];
+    char[] chars = new char[length];
     int count = 0;
     for (at = from; at < to; ) {
       if (array[at] >= 0) {

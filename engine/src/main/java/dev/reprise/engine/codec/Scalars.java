@@ -169,6 +169,25 @@ public final class Scalars {
   }
 
   static String readString(ByteReader in) {
+    byte[] array = in.array();
+    int at = in.position();
+    if (at <= array.length - 16) {
+      // A length below 16 and its ASCII characters are all in two words, with no top bit set.
+      long word = LittleEndian.getLong(array, at);
+      int length = ((int) word & 0x1E) >>> 1;
+      long unfit =
+          length < 8
+              ? word << (56 - 8 * length)
+              : word | LittleEndian.getLong(array, at + 8) << (120 - 8 * length);
+      if (((unfit & LittleEndian.HIGH_BITS) | (word & 0xE1)) == 0 && at + length < in.limit()) {
+        in.position(at + 1 + length);
+        return Ascii.string(array, at + 1, length);
+      }
+    }
+    return readAnyString(in);
+  }
+
+  private static String readAnyString(ByteReader in) {
     long length = readLength(in);
     return Utf8.decode(in.array(), in.skip(length), (int) length);
   }
