@@ -24,25 +24,14 @@ final class JsonInput {
   /** What {@link #nextField} returns at the end of the object. */
   static final int END = -2;
 
-  private static final int LEADS = 64;
   private static final int MAX_NESTING = 1000;
   private static final String FIELD_NAME = "a field name in quotes";
 
-  /**
-   * The bytes that led from one value to the next, such as {@code , "depot": }, and their field.
-   */
-  private static final class Lead {
-    long first;
-    long second;
-    long firstMask;
-    long secondMask;
-    int length;
-    int field;
-    @Nullable Names names;
-  }
-
   /** The leads that the last line looked up, in order. Most producers write every line alike. */
-  private final Lead[] leads = Stream.generate(Lead::new).limit(LEADS).toArray(Lead[]::new);
+  private final @Nullable Lead[] inOrder = new Lead[64];
+
+  /** Leads by a hash of their first word, for producers that don't. */
+  private final @Nullable Lead[] byStart = new Lead[256];
 
   private int nextLead;
   private byte[] array = new byte[0];
@@ -222,42 +211,50 @@ final class JsonInput {
     return END;
   }
 
-  @SuppressWarnings("ReferenceEquality")
   private int readLead(Names names) {
-    Lead lead = leads[nextLead++ & (LEADS - 1)];
-    int start = position;
-    long first = getLong(array, start);
-    long second = getLong(array, start + 8);
-    if ((((first ^ lead.first) & lead.firstMask) | ((second ^ lead.second) & lead.secondMask)) == 0
-        && lead.names == names) {
-      position = start + lead.length;
-      return lead.field;
+    long first = getLong(array, position);
+    long second = getLong(array, position + 8);
+    Lead lead = leadAt(inOrder, nextLead++);
+    if (!lead.matches(first, second, names)) {
+      return readUnexpectedLead(lead, first, second, names);
     }
-    return learnLead(lead, names, first, second);
+    position += lead.length;
+    return lead.field;
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  private int learnLead(Lead lead, Names names, long first, long second) {
-    int start = position++;
-    if (array[start] == '{' && take('}')) {
+  private int readUnexpectedLead(Lead expected, long first, long second, Names names) {
+    Lead lead = leadAt(byStart, Names.hash(first));
+    if (lead.matches(first, second, names)) {
+      position += lead.length;
+    } else {
+      int start = position;
+      int field = parseLead(names);
+      if (field == END || position - start > Lead.MAX_BYTES) {
+        return field;
+      }
+      lead.set(first, second, position - start, names, field);
+    }
+    expected.set(first, second, lead.length, names, lead.field);
+    return lead.field;
+  }
+
+  private int parseLead(Names names) {
+    if (array[position++] == '{' && take('}')) {
       return END;
     }
     int field = JsonStrings.readName(this, names, FIELD_NAME);
     expect(':', "':'");
     peek();
-    int length = position - start;
-    if (length <= 16) {
-      lead.first = first;
-      lead.second = second;
-      lead.firstMask = lowBytes(-1, length);
-      lead.secondMask = lowBytes(-1, Math.max(0, length - 8));
-      lead.length = length;
-      lead.field = field;
-      if (lead.names != names) {
-        lead.names = names;
-      }
-    }
     return field;
+  }
+
+  private static Lead leadAt(@Nullable Lead[] leads, int index) {
+    Lead lead = leads[index & (leads.length - 1)];
+    if (lead == null) {
+      lead = new Lead();
+      leads[index & (leads.length - 1)] = lead;
+    }
+    return lead;
   }
 
   /** Skips the value of an unknown field, whose lead begins at {@code start}. */

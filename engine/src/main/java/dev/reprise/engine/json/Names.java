@@ -88,7 +88,12 @@ final class Names {
   }
 
   private int slot(long head, long tail) {
-    return (int) (((head + 31 * tail) * 0x9E3779B97F4A7C15L) >>> 40) & (table.length - 1);
+    return hash(head + 31 * tail) & (table.length - 1);
+  }
+
+  /** The best bits of a product are its highest, so they are moved to the bottom. */
+  static int hash(long word) {
+    return (int) Long.reverseBytes(word * 0x9E3779B97F4A7C15L);
   }
 
   private static long head(byte[] array, int offset, int length) {
