@@ -74,7 +74,7 @@ public final class Shape {
   }
 
   /** Whether a value of this shape can hold another. */
-  boolean isRecursive() {
+  public boolean isRecursive() {
     var inside = new HashSet<Shape>();
     addInside(inside);
     return inside.contains(this);

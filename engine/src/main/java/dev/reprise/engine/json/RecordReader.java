@@ -157,6 +157,9 @@ final class RecordReader {
       maker.push(code.aload(IN), new Names(held(i)), Names.class);
       call(code, JsonStrings.class, "readMember");
       code.aaload();
+    } else if (held(i).kind() == Kind.RECORD && !held(i).isRecursive()) {
+      maker.push(code, JsonLines.PARSERS.get(components[i].getType()), Parser.class);
+      call(code.aload(IN).aload(SCRATCH), Parser.class, "parse");
     } else {
       maker.push(code, viaAvro(i), ViaAvro.class);
       call(code.aload(IN).aload(SCRATCH), ViaAvro.class, "read");

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Jackson is the judge of what is JSON, and of what it says. */
@@ -38,8 +39,8 @@ class AgainstJacksonTest {
       Status status,
       String aNameThatIsLongerThanAnyWords) {}
 
-  /** Puts a row on the path that all nested values take. */
-  record Wrapped(Row row) {}
+  /** Puts a row on the path that collections and nullable values take. */
+  record Wrapped(@Nullable Row row) {}
 
   private static final String LONG_NAME = "a_name_that_is_longer_than_any_words";
   private static final ObjectMapper JACKSON =

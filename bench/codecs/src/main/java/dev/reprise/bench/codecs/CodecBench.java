@@ -47,6 +47,10 @@ public final class CodecBench {
       int hops_left,
       int weight_g) {}
 
+  private record Nested(Scan scan) {}
+
+  private record Listed(List<Scan> scan) {}
+
   private static final List<String> CASES =
       List.of(
           "parse",
@@ -55,6 +59,8 @@ public final class CodecBench {
           "parse-shuffled",
           "parse-unknown",
           "parse-unicode",
+          "parse-nested",
+          "parse-listed",
           "parse-fastjson2",
           "parse-jackson",
           "parse-shuffled-fastjson2",
@@ -112,6 +118,8 @@ public final class CodecBench {
       case "shuffled" -> line -> reorder(line, true);
       case "unknown" ->
           line -> line.replace(",\"ts\"", ",\"geo\":{\"at\":[51.5074,-0.1278],\"ok\":true},\"ts\"");
+      case "listed" -> line -> "{\"scan\":[" + line + "]}";
+      case "nested" -> line -> "{\"scan\":" + line + "}";
       case "unicode" -> line -> line.replace("HG", "包裹").replace("\"D0", "\"Ö0");
       default -> line -> line;
     };
@@ -188,7 +196,13 @@ public final class CodecBench {
         }
       };
     }
-    var reader = JsonLines.reader(Scan.class);
+    Class<?> type =
+        switch (name) {
+          case "parse-nested" -> Nested.class;
+          case "parse-listed" -> Listed.class;
+          default -> Scan.class;
+        };
+    var reader = JsonLines.reader(type);
     return () -> {
       var in = new ByteReader(all);
       for (int i = 0; i < SCANS; i++) {
