@@ -19,10 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class Ascii {
   private static final @Nullable VarHandle ARRAY = findArray();
 
-  private record Recent(long word, String text) {}
-
-  private static final @Nullable Recent[] RECENT = new Recent[4096];
-
   private Ascii() {}
 
   private static @Nullable VarHandle findArray() {
@@ -37,17 +33,7 @@ public final class Ascii {
   /** Makes a string of bytes that are known to be ASCII. */
   @SuppressWarnings("deprecation") // The only constructor that is a plain copy.
   public static String string(byte[] array, int offset, int length) {
-    if (length >= 8 || offset > array.length - 8) {
-      return new String(array, 0, offset, length);
-    }
-    long word = (getLong(array, offset) & ~(-1L << (8 * length))) | (long) length << 56;
-    int slot = (int) ((word * 0x9E3779B97F4A7C15L) >>> 52);
-    Recent recent = RECENT[slot];
-    if (recent == null || recent.word != word) {
-      recent = new Recent(word, new String(array, 0, offset, length));
-      RECENT[slot] = recent;
-    }
-    return recent.text;
+    return new String(array, 0, offset, length);
   }
 
   /**

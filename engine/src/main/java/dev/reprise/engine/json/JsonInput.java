@@ -5,7 +5,6 @@ import static dev.reprise.engine.bytes.LittleEndian.lowBytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
