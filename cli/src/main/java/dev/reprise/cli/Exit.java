@@ -8,5 +8,8 @@ final class Exit {
   static final int CANNOT_VERIFY = 3;
   static final int FAILED = 4;
 
+  /** As for SIGPIPE, when output goes to the likes of {@code head}. */
+  static final int READER_GONE = 141;
+
   private Exit() {}
 }

@@ -13,7 +13,20 @@ import java.io.UncheckedIOException;
 /** Standard output carries a command's results and nothing else; notes go to standard error. */
 final class Terminal {
   /** Unlike {@code System.out}, this throws when a write fails. */
-  static final OutputStream RESULTS = new FileOutputStream(FileDescriptor.out);
+  static final OutputStream RESULTS =
+      new FileOutputStream(FileDescriptor.out) {
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+          try {
+            super.write(bytes, offset, length);
+          } catch (IOException e) {
+            if ("Broken pipe".equals(e.getMessage())) {
+              System.exit(Exit.READER_GONE);
+            }
+            throw e;
+          }
+        }
+      };
 
   private Terminal() {}
 
@@ -28,7 +41,8 @@ final class Terminal {
 
   static synchronized void print(Object line) {
     try {
-      RESULTS.write((line + "\n").getBytes(UTF_8));
+      byte[] bytes = (line + "\n").getBytes(UTF_8);
+      RESULTS.write(bytes, 0, bytes.length);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -44,7 +44,7 @@ public final class Units {
     Matcher quantity = QUANTITY.matcher(text);
     Long unit = quantity.matches() ? units.get(quantity.group(2)) : null;
     long amount = unit == null ? 0 : Math.round(Double.parseDouble(quantity.group(1)) * unit);
-    if (amount <= 0) {
+    if (amount <= 0 || amount == Long.MAX_VALUE) {
       throw new IllegalArgumentException("'%s' is not %s".formatted(typed, expected));
     }
     return amount;

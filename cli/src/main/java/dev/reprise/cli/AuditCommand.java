@@ -1,0 +1,37 @@
+package dev.reprise.cli;
+
+import dev.reprise.replay.Auditor;
+import dev.reprise.store.Store;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "audit",
+    description = {
+      "Replay every task of every listed capture.",
+      "Prints each verdict other than identical (with --json, all of them), and exits as replay"
+          + " does. The cluster may be down."
+    },
+    footer = {"", "Example:", "  reprise audit eta"})
+final class AuditCommand extends PipelineCommand {
+  @Mixin FormatOption format;
+
+  @Override
+  int run(Store store) throws Exception {
+    var summary =
+        Auditor.audit(
+            store,
+            name,
+            verdict -> {
+              if (format.json || verdict.exitCode() != Exit.OK) {
+                Terminal.print(format.of(verdict));
+              }
+            });
+    if (format.json) {
+      Terminal.note(summary);
+    } else {
+      Terminal.print(summary);
+    }
+    return summary.exitCode();
+  }
+}
