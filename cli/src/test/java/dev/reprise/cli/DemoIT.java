@@ -1,0 +1,31 @@
+package dev.reprise.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DemoIT {
+  @Test
+  void goesFromAWrongLineToAKeptTest(@TempDir Path dir) throws Exception {
+    Path work = dir.resolve("a user's folder");
+    String story = new Shell(dir).ok("demo", "--dir", work).out();
+
+    assertThat(story)
+        .containsSubsequence(
+            "$ kill -9",
+            "eta: finished",
+            "attempt 2",
+            "has eta=",
+            "Stopped 2 nodes",
+            "identical: key",
+            "diverged: key",
+            "1 tests failed",
+            "1 tests successful");
+    assertThat(Files.readAllLines(work.resolve("replayed")))
+        .contains(Files.readString(work.resolve("wrong-line")).strip());
+    new Shell(work).ok("audit", "eta");
+  }
+}

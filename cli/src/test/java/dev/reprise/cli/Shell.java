@@ -1,0 +1,67 @@
+package dev.reprise.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.reprise.store.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs the real command, as packaged by this build, in a folder whose store is {@code
+ * cluster/store}.
+ */
+record Shell(Path dir, Path launcher) {
+  static final Path REPOSITORY = Path.of("..").toAbsolutePath().normalize();
+  static final Path PARCEL_ETA = REPOSITORY.resolve("examples/parcel-eta/target/parcel-eta.jar");
+
+  record Result(int code, String out, String err) {
+    Result exitedWith(int expected) {
+      assertThat(code).as("the exit code after:%n%s%s", out, err).isEqualTo(expected);
+      return this;
+    }
+
+    List<JsonNode> json() throws IOException {
+      return Json.MAPPER.readerFor(JsonNode.class).<JsonNode>readValues(out).readAll();
+    }
+  }
+
+  Shell(Path dir) {
+    this(dir, REPOSITORY.resolve("reprise"));
+  }
+
+  /** Runs a command that must succeed. */
+  Result ok(Object... arguments) throws IOException, InterruptedException {
+    return run(arguments).exitedWith(0);
+  }
+
+  Result run(Object... arguments) throws IOException, InterruptedException {
+    var command = new ArrayList<>(List.of(launcher.toString()));
+    Arrays.stream(arguments).map(Object::toString).forEach(command::add);
+    Path out = Files.createTempFile("reprise", ".out");
+    Path err = Files.createTempFile("reprise", ".err");
+    var builder =
+        new ProcessBuilder(command)
+            .directory(dir.toFile())
+            .redirectOutput(out.toFile())
+            .redirectError(err.toFile());
+    builder
+        .environment()
+        .put("REPRISE_JAR", REPOSITORY.resolve("cli/target/reprise.jar").toString());
+    builder.environment().put("REPRISE_STORE", "cluster/store");
+    Process process = builder.start();
+    try {
+      assertThat(process.waitFor(5, TimeUnit.MINUTES)).as("%s ended", command).isTrue();
+      return new Result(process.exitValue(), Files.readString(out), Files.readString(err));
+    } finally {
+      process.destroy();
+      Files.delete(out);
+      Files.delete(err);
+    }
+  }
+}
