@@ -8,8 +8,10 @@ import dev.reprise.cluster.net.Secret;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.engine.run.Planner;
 import dev.reprise.store.Checked;
+import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
@@ -81,6 +83,7 @@ public final class ClusterClient implements AutoCloseable {
    */
   public PipelineStatus submit(Job job) throws IOException {
     byte[] jar = readJar(job.jar());
+    job.outputs().forEach(ClusterClient::checkOutput);
     Plan plan = plan(job, job.parallelism() > 0 ? job.parallelism() : defaultParallelism());
     List<Plan.Operator> captured =
         job.capture() == null
@@ -186,6 +189,20 @@ public final class ClusterClient implements AutoCloseable {
   private static Plan plan(Job job, int parallelism) throws IOException {
     try (PipelineCode code = PipelineCode.load(job.jar())) {
       return Planner.plan(code, job.parameters(), job.inputs(), job.outputs(), parallelism);
+    }
+  }
+
+  /** An output that can never be published would keep its pipeline from ending. */
+  private static void checkOutput(String name, String url) {
+    try (Store folder = Stores.open(url)) {
+      if (folder instanceof DirectoryStore) {
+        for (Path path = Path.of(folder.url()); path != null; path = path.getParent()) {
+          if (Files.exists(path) && !Files.isDirectory(path)) {
+            throw new IllegalArgumentException(
+                "output '%s' must be a folder, but %s is a file".formatted(name, path));
+          }
+        }
+      }
     }
   }
 

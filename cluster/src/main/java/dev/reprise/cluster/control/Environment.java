@@ -65,6 +65,7 @@ public interface Environment {
    * of one pipeline being prepared at once. {@code failed} may also follow {@code ready}.
    *
    * @param nodeOfTask where each task runs, by id
+   * @param failed also runs after {@code ready}, if batches to or from another node may be lost
    */
   void deploy(
       Assignment assignment,

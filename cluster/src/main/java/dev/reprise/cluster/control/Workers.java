@@ -154,7 +154,9 @@ final class Workers {
           }
         },
         failure -> {
-          if (share.current()) {
+          if (share.current() && share.deployment != null) {
+            abandon(share, String.valueOf(failure.getMessage()), null);
+          } else if (share.current()) {
             LOG.warn("Can't deploy {}", share.pipeline, failure);
             abandon(share, "can't deploy it: " + failure, null);
           }

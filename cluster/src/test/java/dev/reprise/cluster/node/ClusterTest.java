@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.cluster.client.Job;
 import dev.reprise.cluster.control.PipelineStatus;
 import dev.reprise.cluster.control.PipelineStatus.State;
 import dev.reprise.cluster.pipelines.Counting;
@@ -15,6 +16,7 @@ import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
@@ -146,6 +148,31 @@ class ClusterTest {
         .withMessageContaining("no pipeline is called 'wrods'");
     assertThatIllegalArgumentException().isThrownBy(() -> client.rescale("words", 0));
     assertThat(client.status("words").parallelism()).isEqualTo(1);
+  }
+
+  @Test
+  void anOutputThatCouldNeverBePublishedIsRefusedAtOnce() throws Exception {
+    Job job = cluster.job("words", counting, 1, 4, 1);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.submit(writingTo(counting + "/counts", job)))
+        .withMessageContaining(counting + " is a file");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.submit(writingTo("unknown://folder", job)))
+        .withMessageContaining("can't open unknown://");
+    assertThat(client.status()).isEmpty();
+  }
+
+  private static Job writingTo(String output, Job job) {
+    return new Job(
+        job.name(),
+        job.jar(),
+        job.parameters(),
+        job.inputs(),
+        Map.of("counts", output),
+        1,
+        job.epoch(),
+        null);
   }
 
   private PipelineStatus afterAnotherCommit(String name) throws Exception {
