@@ -55,9 +55,10 @@ public final class UploadQueue implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(UploadQueue.class);
   private static final int CHECKPOINT_SLOTS = 16;
   private static final int COMPACTION_SLOTS = 2;
-  private static final long PRESSURE_NANOS = SECONDS.toNanos(2);
+  private static final long BEHIND_NANOS = SECONDS.toNanos(2);
+  private static final long FULL_NANOS = SECONDS.toNanos(1);
   private static final long WARNING_NANOS = SECONDS.toNanos(10);
-  private static final long LONGEST_RETRY_MILLIS = 1000;
+  private static final long LONGEST_RETRY_MILLIS = 500;
 
   private static final class Lane {
     final Queue<Upload> waiting = new ArrayDeque<>();
@@ -71,7 +72,7 @@ public final class UploadQueue implements AutoCloseable {
   /** Platform threads, because a file write would hold a carrier that tasks need. */
   private final ExecutorService threads = Executors.newCachedThreadPool(Threads.shared("upload"));
 
-  private long fullAt = System.nanoTime() - PRESSURE_NANOS;
+  private long fullAt = System.nanoTime() - FULL_NANOS;
   private long warnedAt = System.nanoTime() - WARNING_NANOS;
   private boolean closed;
 
@@ -165,14 +166,14 @@ public final class UploadQueue implements AutoCloseable {
 
   public synchronized Pressure pressure() {
     long now = System.nanoTime();
-    if (now - fullAt < PRESSURE_NANOS) {
+    if (now - fullAt < FULL_NANOS) {
       return Pressure.FULL;
     }
     Lane captures = lane(CAPTURE);
     Upload next = captures.waiting.peek();
     boolean behind =
-        (next != null && now - next.queuedAt > PRESSURE_NANOS)
-            || overdue(captures, now - PRESSURE_NANOS);
+        (next != null && now - next.queuedAt > BEHIND_NANOS)
+            || overdue(captures, now - BEHIND_NANOS);
     return behind ? Pressure.SLOW : Pressure.NONE;
   }
 
