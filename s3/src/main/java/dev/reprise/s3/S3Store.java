@@ -11,7 +11,6 @@ import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,6 +54,7 @@ final class S3Store implements Store {
   static final int ZERO_COPY_BYTES = 256 << 10;
 
   private static final Duration SIGNATURE_LIFE = Duration.ofMinutes(15);
+  private static final int READ_BYTES = 128 << 10;
   private static final int CREATE_TRIES = 10;
   private static final int CONFLICT = 409;
   private static final int PRECONDITION_FAILED = 412;
@@ -233,7 +233,7 @@ final class S3Store implements Store {
                       .destinationBucket(url.bucket())
                       .destinationKey(key(name))));
     } else {
-      put(name, ByteBuffer.wrap(Checked.read(source, original)));
+      Checked.copy(source, original, this, name);
     }
   }
 
@@ -349,9 +349,13 @@ final class S3Store implements Store {
     if (offset > 0 && !String.valueOf(reply.contentRange()).startsWith("bytes " + offset + "-")) {
       throw new IOException("the server ignored the range that was asked for");
     }
-    var channel = Channels.newChannel(body);
-    for (int count = 0; count >= 0 && into.hasRemaining(); ) {
-      count = channel.read(into);
+    byte[] piece = new byte[Math.min(into.remaining(), READ_BYTES)];
+    while (into.hasRemaining()) {
+      int count = body.read(piece, 0, Math.min(piece.length, into.remaining()));
+      if (count < 0) {
+        break;
+      }
+      into.put(piece, 0, count);
     }
     return into.position();
   }

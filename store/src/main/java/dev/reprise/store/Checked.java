@@ -1,13 +1,14 @@
 package dev.reprise.store;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /** Reads that return exactly the bytes that were written, or throw {@link Damaged}. */
 public final class Checked {
   /** A longer extent is allocated only once the store has shown that it holds that much. */
-  private static final int TRUSTED_LENGTH = 16 << 20;
+  private static final int TRUSTED_LENGTH = 64 << 20;
 
   private static final int CASTAGNOLI = 0x82f63b78;
 
@@ -16,7 +17,7 @@ public final class Checked {
   public static byte[] read(Store store, StoredObject object) throws IOException {
     byte[] bytes = store.read(object.name());
     checkLength(object, bytes.length);
-    checkSum(object.name(), object.crc32c(), bytes);
+    checkSum(object.name(), object.crc32c(), crc32c(bytes));
     return bytes;
   }
 
@@ -27,15 +28,33 @@ public final class Checked {
     if (extent.offset() < 0 || extent.length() < 0 || end < 0) {
       throw new Damaged(what + " is not a possible range");
     }
-    if (extent.length() > TRUSTED_LENGTH && store.read(name, end - 1, ByteBuffer.allocate(1)) < 1) {
-      throw new Damaged(what + " is cut short");
-    }
+    checkBeforeAllocating(store, name, end, extent.length());
     byte[] bytes = new byte[extent.length()];
     if (store.read(name, extent.offset(), ByteBuffer.wrap(bytes)) < bytes.length) {
       throw new Damaged(what + " is cut short");
     }
-    checkSum(what, extent.crc32c(), bytes);
+    checkSum(what, extent.crc32c(), crc32c(bytes));
     return bytes;
+  }
+
+  /**
+   * Makes {@code name} a checked copy by way of this process. The bytes pass through aligned native
+   * memory, which is no work for the collector, and which both kinds of store write without
+   * copying.
+   */
+  public static void copy(Store source, StoredObject original, Store target, String name)
+      throws IOException {
+    if (original.length() < 0 || original.length() >= Integer.MAX_VALUE) {
+      throw new Damaged(original.name() + " can't be " + original.length() + " bytes long");
+    }
+    checkBeforeAllocating(source, original.name(), original.length(), original.length());
+    try (var arena = Arena.ofConfined()) {
+      // One byte more shows an object that is too long.
+      ByteBuffer bytes = arena.allocate(original.length() + 1, FileContent.PAGE).asByteBuffer();
+      checkLength(original, source.read(original.name(), 0, bytes));
+      checkSum(original.name(), original.crc32c(), crc32c(bytes.flip()));
+      target.put(new StoredObject(name, original.length(), original.crc32c()), bytes);
+    }
   }
 
   /** What it takes to check an object with this content. The buffers' positions stay. */
@@ -102,8 +121,14 @@ public final class Checked {
     }
   }
 
-  private static void checkSum(String what, int expected, byte[] bytes) throws Damaged {
-    int actual = crc32c(bytes);
+  private static void checkBeforeAllocating(Store store, String name, long end, long length)
+      throws IOException {
+    if (length > TRUSTED_LENGTH && store.read(name, end - 1, ByteBuffer.allocate(1)) < 1) {
+      throw new Damaged(name + " is cut short: it ends before byte " + end);
+    }
+  }
+
+  private static void checkSum(String what, int expected, int actual) throws Damaged {
     if (actual != expected) {
       throw new Damaged(
           "%s is damaged: its checksum is %08x, and %08x was written"

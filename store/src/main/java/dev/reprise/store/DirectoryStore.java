@@ -187,7 +187,7 @@ public final class DirectoryStore implements Store {
   @Override
   public void copy(Store source, StoredObject original, String name) throws IOException {
     if (!(source instanceof DirectoryStore other && link(other, original, path(name)))) {
-      put(name, ByteBuffer.wrap(Checked.read(source, original)));
+      Checked.copy(source, original, this, name);
     }
   }
 

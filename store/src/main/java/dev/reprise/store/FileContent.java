@@ -15,7 +15,7 @@ import java.util.Set;
 
 /** Moves bytes between buffers and files with as little CPU as the buffers allow. */
 final class FileContent {
-  private static final int PAGE = 4096;
+  static final int PAGE = 4096;
 
   /** Below this, a second open costs more than bypassing the page cache saves. */
   private static final int LEAST_DIRECT_BYTES = 256 << 10;

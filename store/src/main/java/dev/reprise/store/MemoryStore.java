@@ -86,7 +86,7 @@ public final class MemoryStore implements Store {
 
   @Override
   public void copy(Store source, StoredObject original, String name) throws IOException {
-    objects.put(Names.check(name), Checked.read(source, original));
+    Checked.copy(source, original, this, name);
   }
 
   @Override

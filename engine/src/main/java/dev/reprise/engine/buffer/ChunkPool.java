@@ -1,6 +1,6 @@
 package dev.reprise.engine.buffer;
 
-import java.lang.foreign.Arena;
+import dev.reprise.engine.state.memory.HugePage;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -9,9 +9,6 @@ import org.jspecify.annotations.Nullable;
 /** Page-aligned off-heap buffers of one size, which a store can write without copying them. */
 public final class ChunkPool {
   public static final int CHUNK_BYTES = 256 << 10;
-
-  private static final int CHUNKS_A_SLAB = 8;
-  private static final int PAGE_BYTES = 4096;
 
   private final ArrayDeque<ByteBuffer> free = new ArrayDeque<>();
   private final long budget;
@@ -40,9 +37,9 @@ public final class ChunkPool {
   @SuppressWarnings("NonAtomicVolatileUpdate") // Writers hold the lock.
   public synchronized ByteBuffer take() {
     if (free.isEmpty()) {
-      MemorySegment slab = Arena.ofAuto().allocate((long) CHUNKS_A_SLAB * CHUNK_BYTES, PAGE_BYTES);
-      for (long i = 0; i < CHUNKS_A_SLAB; i++) {
-        free.push(slab.asSlice(i * CHUNK_BYTES, CHUNK_BYTES).asByteBuffer());
+      MemorySegment slab = HugePage.allocate();
+      for (long at = 0; at < slab.byteSize(); at += CHUNK_BYTES) {
+        free.push(slab.asSlice(at, CHUNK_BYTES).asByteBuffer());
       }
     }
     taken++;
