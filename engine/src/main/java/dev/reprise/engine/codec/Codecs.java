@@ -47,8 +47,7 @@ public final class Codecs {
    */
   public static <T> Codec<T> reading(Class<T> type, Schema writtenWith) {
     Codec<T> codec = of(type);
-    // A parsed schema is not equal to its original: a default of 0L comes back as 0.
-    if (codec.schema().toString().equals(writtenWith.toString())) {
+    if (codec.schema().equals(writtenWith)) {
       return codec;
     }
     var step =

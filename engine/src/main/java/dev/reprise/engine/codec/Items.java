@@ -9,16 +9,19 @@ import java.util.List;
 
 /**
  * Writes one list, set or map in canonical form: a single Avro block, with a set's elements and a
- * map's keys in order. Whole numbers and enums sort by value, strings by code point, and other keys
- * by their encoding.
+ * map's keys in order. Whole numbers, times and enums sort by value, strings by code point, and
+ * other keys by their encoding.
  *
  * <pre>
  * count | items | 0        or, if empty,        0
  * </pre>
  */
 public final class Items {
-  /** Sorts by {@code number}, then by the bytes from {@code sortFrom} to {@code keyEnd}. */
-  private record Key(int item, long number, int start, int sortFrom, int keyEnd) {}
+  /**
+   * Sorts by {@code number} and {@code nanos}, then by the bytes from {@code sortFrom} to {@code
+   * keyEnd}.
+   */
+  private record Key(int item, long number, long nanos, int start, int sortFrom, int keyEnd) {}
 
   private final Shape collection;
   private final ByteWriter out;
@@ -67,12 +70,17 @@ public final class Items {
     }
     var key = new ByteReader().reset(out.array(), itemStart, keyEnd);
     long number = 0;
+    long nanos = 0;
     switch (collection.key().kind()) {
-      case BYTE, SHORT, CHAR, INT, LONG, ENUM, INSTANT, DURATION -> number = key.readZigzag();
+      case BYTE, SHORT, CHAR, INT, LONG, ENUM -> number = key.readZigzag();
+      case INSTANT, DURATION -> {
+        number = key.readZigzag();
+        nanos = key.readZigzag();
+      }
       case STRING, BYTES -> key.readZigzag();
       default -> {}
     }
-    keys.add(new Key(keys.size(), number, itemStart, key.position(), keyEnd));
+    keys.add(new Key(keys.size(), number, nanos, itemStart, key.position(), keyEnd));
   }
 
   /** Ends the collection, dropping a set's repeats. Returns false if a map has a key twice. */
@@ -104,8 +112,10 @@ public final class Items {
   }
 
   private int compare(Key a, Key b) {
-    return a.number != b.number
-        ? Long.compare(a.number, b.number)
+    int order =
+        a.number != b.number ? Long.compare(a.number, b.number) : Long.compare(a.nanos, b.nanos);
+    return order != 0
+        ? order
         : Arrays.compareUnsigned(
             out.array(), a.sortFrom, a.keyEnd, out.array(), b.sortFrom, b.keyEnd);
   }

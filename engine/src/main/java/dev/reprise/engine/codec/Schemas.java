@@ -232,7 +232,10 @@ final class Schemas {
     return schema;
   }
 
-  /** What a field holds in data that was written before the field was added. */
+  /**
+   * What a field holds in data that was written before the field was added. Numbers have the types
+   * that parsing gives them, so that a stored schema equals its original.
+   */
   private static @Nullable Object defaultOf(Schema schema) {
     return switch (kindOf(schema)) {
       case BOOLEAN -> false;

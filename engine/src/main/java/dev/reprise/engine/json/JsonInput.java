@@ -5,6 +5,8 @@ import static dev.reprise.engine.bytes.LittleEndian.lowBytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,7 @@ final class JsonInput {
   static final int END = -2;
 
   private static final int MAX_NESTING = 1000;
+  private static final Pattern TOKEN = Pattern.compile("\"[^\"\\\\]*\"|[-+.\\w]+");
   private static final String FIELD_NAME = "a field name in quotes";
 
   /** The leads that the last line looked up, in order. Most producers write every line alike. */
@@ -311,7 +314,11 @@ final class JsonInput {
               + description
               + ", but found a zero byte; if the file is UTF-16, convert it to UTF-8");
     }
-    return new BadLine("expected " + description + ", but found " + abbreviated(found.strip()));
+    Matcher token = TOKEN.matcher(found);
+    String shown = abbreviated(token.lookingAt() ? token.group() : found.strip());
+    String advice =
+        shown.equals("null") ? "; if it may be null, declare it @Nullable or Optional" : "";
+    return new BadLine("expected " + description + ", but found " + shown + advice);
   }
 
   /** Makes input fit for a message: short, and without characters that a terminal would obey. */

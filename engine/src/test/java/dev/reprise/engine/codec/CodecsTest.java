@@ -19,6 +19,7 @@ import java.lang.ref.WeakReference;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Date;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.avro.Conversions;
 import org.apache.avro.Schema;
@@ -140,6 +142,15 @@ class CodecsTest {
     assertThat(back.numbers.keySet()).containsExactly(-5, 2, 300);
     assertThatThrownBy(back.words::clear).isInstanceOf(UnsupportedOperationException.class);
     assertThatThrownBy(back.numbers::clear).isInstanceOf(UnsupportedOperationException.class);
+  }
+
+  @Test
+  void timesSortByValue() {
+    record Times(Set<Instant> all) {}
+    List<Instant> sorted =
+        LongStream.range(-50, 50).mapToObj(i -> Instant.ofEpochMilli(37 * i)).toList();
+    byte[] bytes = encode(Times.class, new Times(Set.copyOf(sorted)));
+    assertThat(decode(Times.class, bytes).all).containsExactlyElementsOf(sorted);
   }
 
   @Test

@@ -146,7 +146,7 @@ class JsonLinesTest {
           {"hops_left":1.5}              | field hops_left: expected a whole number, but found 1.5
           {"hops_left":"1"}              | field hops_left: expected a whole number, but found "1"
           {"hops_left":01}               | field hops_left: expected a number without leading zeros
-          {"depot":null}                 | field depot: expected a string, but found null
+          {"depot":null}                 | field depot: expected a string, but found null; if it may be
           {"depot":"\\x"}                | field depot: expected a valid escape
           {"depot":"a                    | field depot: the line ends inside a string
           {"other":[1,]}                 | field other: expected a value
