@@ -152,7 +152,7 @@ public final class Fetcher {
       throw new IllegalArgumentException(operator + " is a source and has no keys; give a --task");
     }
     byte[] key = SchemaJson.encode(new Schema.Parser().parse(schema), typed);
-    return new SliceFetch(archive.pipeline(), operator, file, progress).key(captures, key);
+    return new SliceFetch(archive.pipeline(), operator, captures, progress).key(key, null, file);
   }
 
   private Contents output(OutputId id) throws IOException, CannotVerify {
@@ -162,8 +162,8 @@ public final class Fetcher {
           "%s is from attempt %s, which was rolled back; attempt %s ran epoch %s again. Find the line again"
               .formatted(id, id.attempt(), committed.get().attempt(), id.epoch()));
     }
-    Capture capture = captures(id.operator(), id.epoch(), id.epoch()).getFirst();
-    return new SliceFetch(archive.pipeline(), operator, file, progress).output(capture, id);
+    List<Capture> capture = captures(id.operator(), id.epoch(), id.epoch());
+    return new SliceFetch(archive.pipeline(), operator, capture, progress).output(id, file);
   }
 
   private Contents crash() throws IOException, CannotVerify {

@@ -3,6 +3,7 @@ package dev.reprise.replay;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.replay.bundle.Items;
 import dev.reprise.replay.stored.Archive;
@@ -27,6 +28,9 @@ public final class Finder {
   private static final Duration AROUND = Duration.ofMinutes(5);
 
   private static final int PARTS_AT_ONCE = 8;
+
+  /** In more output than this, a whole line is looked up before anything is read through. */
+  private static final long BYTES_TO_READ_THROUGH = 16 << 20;
 
   /**
    * What to look for.
@@ -105,23 +109,55 @@ public final class Finder {
       throws CannotVerify {
     try {
       return new Finder(Archive.open(store, pipeline), query, found).search();
-    } catch (IOException e) {
+    } catch (IOException | Malformed e) {
       throw new CannotVerify(e);
     }
   }
 
   private Summary search() throws IOException, CannotVerify {
-    int searched = 0;
+    List<Epoch> epochs = epochs();
+    long bytes = epochs.stream().mapToLong(epoch -> epoch.sizes().outputBytes()).sum();
     try (var output = new CommittedOutput(archive)) {
-      for (Epoch epoch : epochs()) {
-        if (matches == query.limit) {
-          break;
+      if (bytes > BYTES_TO_READ_THROUGH && query.text.startsWith("{") && query.text.endsWith("}")) {
+        int searched = lookUp(output, epochs);
+        if (matches > 0) {
+          notes.add(
+              "The index had this whole line, so the search ended there; to read all the output,"
+                  + " give part of it.");
+          return new Summary(matches, searched, matches == query.limit, notes);
         }
+      }
+      return readThrough(output, epochs);
+    }
+  }
+
+  /** Stops at the first captured epoch that has the line, and returns how many it tried. */
+  private int lookUp(CommittedOutput output, List<Epoch> epochs) throws IOException {
+    int searched = 0;
+    for (Epoch epoch : epochs) {
+      if (matches == 0 && !epoch.operators().isEmpty()) {
         try {
-          search(output, epoch);
+          search(epoch, output.mayHave(epoch, query.text));
           searched++;
         } catch (NoSuchFileException e) {
-          notes.add("epoch %s was not searched: %s is gone".formatted(epoch.number(), e.getFile()));
+          notes.add(gone(epoch, e));
+        }
+      }
+    }
+    return searched;
+  }
+
+  private Summary readThrough(CommittedOutput output, List<Epoch> epochs)
+      throws IOException, CannotVerify {
+    int searched = 0;
+    notes.clear();
+    for (Epoch epoch : epochs) {
+      if (matches < query.limit) {
+        try {
+          search(epoch, output.all(epoch));
+          searched++;
+        } catch (NoSuchFileException e) {
+          notes.add(gone(epoch, e));
         }
       }
     }
@@ -129,6 +165,10 @@ public final class Finder {
       throw new CannotVerify("no line matched, but " + String.join("; ", notes));
     }
     return new Summary(matches, searched, matches == query.limit, notes);
+  }
+
+  private static String gone(Epoch epoch, NoSuchFileException missing) {
+    return "epoch %s was not searched: %s is gone".formatted(epoch.number(), missing.getFile());
   }
 
   private List<Epoch> epochs() throws CannotVerify {
@@ -158,11 +198,9 @@ public final class Finder {
     return Math.max(0, Math.max(epoch.startMillis() - millis, millis - epoch.commitMillis()));
   }
 
-  private void search(CommittedOutput output, Epoch epoch) throws IOException {
+  private void search(Epoch epoch, List<CommittedOutput.Lines> parts) throws IOException {
     int wanted = (int) (query.limit - matches);
-    var results =
-        ReadAhead.of(
-            output.parts(epoch), PARTS_AT_ONCE, part -> scan(part, output.read(part), wanted));
+    var results = ReadAhead.of(parts, PARTS_AT_ONCE, part -> scan(epoch, part, wanted));
     while (matches < query.limit && results.hasNext()) {
       for (Match match : results.next()) {
         if (matches < query.limit) {
@@ -186,7 +224,8 @@ public final class Finder {
   }
 
   /** Latin-1 makes each byte a character, which lets the JDK's vectorised search do the work. */
-  private List<Match> scan(CommittedOutput.Part part, byte[] bytes, int wanted) {
+  private List<Match> scan(Epoch epoch, CommittedOutput.Lines part, int wanted) throws IOException {
+    byte[] bytes = part.bytes().read();
     String text = new String(bytes, ISO_8859_1);
     String needle = new String(query.text.getBytes(UTF_8), ISO_8859_1);
     List<Match> hits = new ArrayList<>();
@@ -197,30 +236,22 @@ public final class Finder {
       int start = text.lastIndexOf('\n', at - 1) + 1;
       int end = text.indexOf('\n', at);
       line += new Items(new Bytes(bytes, counted, start), true).skip(Long.MAX_VALUE);
-      hits.add(match(part, line, new String(bytes, start, end - start, UTF_8)));
+      hits.add(match(epoch, part, line, new String(bytes, start, end - start, UTF_8)));
       counted = start;
       from = end + 1;
     }
     return hits;
   }
 
-  private static Match match(CommittedOutput.Part part, long line, String text) {
-    Epoch epoch = part.epoch();
-    String operator = part.task().operator();
+  private static Match match(Epoch epoch, CommittedOutput.Lines part, long line, String text) {
+    String operator = part.operator();
     var id =
-        new OutputId(
-            operator,
-            part.task().index(),
-            epoch.attempt(),
-            epoch.number(),
-            part.staged().route(),
-            line);
+        new OutputId(operator, part.task(), epoch.attempt(), epoch.number(), part.route(), line);
     String status =
         epoch.operators().contains(operator)
             ? "listed"
             : epoch.status() == Epoch.Status.PENDING ? "pending" : "gap";
     String time = Instant.ofEpochMilli(epoch.commitMillis()).toString();
-    return new Match(
-        id.toString(), operator, epoch.number(), part.staged().output(), status, time, text);
+    return new Match(id.toString(), operator, epoch.number(), part.output(), status, time, text);
   }
 }

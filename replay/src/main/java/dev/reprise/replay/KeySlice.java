@@ -1,7 +1,6 @@
 package dev.reprise.replay;
 
 import dev.reprise.engine.record.Bytes;
-import dev.reprise.engine.record.Records;
 import dev.reprise.replay.bundle.BundleWriter;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
@@ -34,11 +33,26 @@ final class KeySlice {
     out.add(opening);
   }
 
+  /** Takes a whole step. */
   void cut(Step step) throws IOException {
-    boolean own = hasKey(step.inputs());
+    add(
+        step.has(key)
+            ? step.only(step.split(routes).stream().filter(it -> it.key().equals(key)).toList())
+            : step.withoutEvents());
+  }
+
+  /** Takes steps that have no other key's events. */
+  void add(List<Step> steps) throws IOException {
+    for (Step step : steps) {
+      add(step);
+    }
+  }
+
+  private void add(Step step) throws IOException {
+    boolean own = step.events() > 0;
     if (own) {
       catchUp();
-      out.add(step.only(step.split(routes).stream().filter(it -> it.key().equals(key)).toList()));
+      out.add(step);
     }
     input = Math.max(input, step.inputWatermark());
     emitted = Math.max(emitted, step.effects().watermark());
@@ -56,15 +70,5 @@ final class KeySlice {
     if (input != keptInput || emitted != keptEmitted) {
       out.add(Step.watermarks(nextEvent, input, emitted));
     }
-  }
-
-  private boolean hasKey(Bytes records) {
-    for (var all = new Records().reset(records.array(), records.from(), records.to());
-        all.next(); ) {
-      if (key.equals(new Bytes(all.array(), all.keyOffset(), all.keyOffset() + all.keyLength()))) {
-        return true;
-      }
-    }
-    return false;
   }
 }

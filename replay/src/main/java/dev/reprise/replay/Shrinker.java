@@ -36,7 +36,9 @@ record Shrinker(
 
   Shrunk shrink(Bundle bundle) throws IOException, CannotVerify {
     if (bundle.contents().crash() != null) {
-      return orRefuse(tells(copy(bundle), false), bundle);
+      Path file = scratch.file(".bundle");
+      bundle.copyTo(file, null);
+      return orRefuse(tells(file, false), bundle);
     }
     Verdict first = firstDifference(bundle);
     Divergence divergence = orRefuse(first.divergence(), bundle);
@@ -72,7 +74,7 @@ record Shrinker(
     Contents.Focus focus = bundle.contents().output();
     List<Shrunk> others = new ArrayList<>();
     if (focus != null) {
-      long place = Trimmer.placeOf(focus, bundle);
+      long place = Trimmer.placeOfOutput(bundle);
       for (int length : LENGTHS) {
         Shrunk shrunk = range(bundle, place - length, place, false);
         if (shrunk != null && !outputs(shrunk.before, focus).equals(outputs(shrunk.after, focus))) {
@@ -127,23 +129,6 @@ record Shrinker(
     }
   }
 
-  private Path copy(Bundle bundle) throws IOException {
-    Path file = scratch.file(".bundle");
-    List<Cell> cells = new ArrayList<>();
-    bundle.forEachCell(cells::add);
-    try (var out = new BundleWriter(file);
-        Tape tape = bundle.tape()) {
-      for (Frame frame; (frame = tape.next()) != null; ) {
-        out.add(frame);
-      }
-      for (Cell cell : cells) {
-        out.add(cell);
-      }
-      out.commit(bundle.contents(), null);
-    }
-    return file;
-  }
-
   /** One key of a whole task's bundle. */
   private Path slice(Bundle bundle, String keyJson) throws IOException {
     Path file = scratch.file(".bundle");
@@ -160,7 +145,7 @@ record Shrinker(
         slice.close(Frame.Closing.EARLY);
       }
       out.add(cell(bundle, Objects.requireNonNull(key)));
-      out.commit(bundle.contents().ofKey(keyJson, Contents.Cut.SOME_EVENTS, out.events()), null);
+      out.commit(bundle.contents().part(keyJson, Contents.Cut.SOME_EVENTS, out.events()), null);
     }
     return file;
   }

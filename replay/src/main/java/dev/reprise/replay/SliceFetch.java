@@ -1,8 +1,9 @@
 package dev.reprise.replay;
 
 import dev.reprise.engine.graph.PipelineCode;
-import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.log.SegmentNotes;
 import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.state.Cell;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.BundleWriter;
 import dev.reprise.replay.bundle.Contents;
@@ -10,140 +11,217 @@ import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.stored.Capture;
-import dev.reprise.replay.stored.StoredTape;
+import dev.reprise.replay.stored.SliceReader;
+import dev.reprise.replay.stored.SliceReader.Segment;
 import dev.reprise.store.Ahead;
+import dev.reprise.store.Parallel;
+import dev.reprise.store.ReadAhead;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.StagedPart;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches what happened to one key, or the part of that which led to one output. */
-record SliceFetch(String pipeline, String operator, Path file, Progress progress) {
+final class SliceFetch {
   /** A key with more events than this in an output's epoch is shrunk to so many before it. */
   static final int EVENTS_BEFORE_AN_OUTPUT = 1000;
 
-  Contents key(List<Capture> captures, byte[] key) throws IOException, CannotVerify {
-    return slice(captures, key, null, Ahead.of(captures.getFirst()::code));
+  /** An anchor with fewer events than this between it and the output shows too little. */
+  private static final int LEAST_EVENTS = 20;
+
+  /** A key in more segments than this is read from an anchor on, instead of whole. */
+  private static final int SEGMENTS_OF_A_RARE_KEY = 24;
+
+  private static final int SEGMENTS_AT_ONCE = 16;
+  private static final long SEGMENT_BYTES = 256 << 10;
+
+  private final String pipeline;
+  private final String operator;
+  private final List<Capture> captures;
+  private final Progress progress;
+  private final Ahead<byte[]> code;
+
+  SliceFetch(String pipeline, String operator, List<Capture> captures, Progress progress) {
+    this.pipeline = pipeline;
+    this.operator = operator;
+    this.captures = captures;
+    this.progress = progress;
+    this.code = Ahead.of(captures.getFirst()::code);
   }
 
-  Contents output(Capture capture, OutputId id) throws IOException, CannotVerify {
-    List<Plan.Task> tasks = capture.plan().tasks(operator);
-    if (id.task() >= tasks.size()
-        || id.line()
-            >= capture.staged(tasks.get(id.task()), id.route()).stream()
-                .mapToLong(StagedPart::lines)
-                .sum()) {
-      throw new IllegalArgumentException(pipeline + " has no output " + id);
-    }
-    var code = Ahead.of(capture::code);
-    Plan.Task task = tasks.get(id.task());
-    List<Plan.Route> routes = capture.plan().routes(task);
-    var tape = new StoredTape(capture, task, true);
-    var opening = (Frame.Opening) tape.next();
-    long line = 0;
-    while (opening != null && tape.next() instanceof Step step) {
-      for (Event event : step.split(routes)) {
-        for (LogEntry.Output output : event.outputs()) {
-          if (output.route() == id.route() && line++ == id.line()) {
-            var focus = new Contents.Focus(id.toString(), event.number());
-            return event.kind() == Event.Kind.LINE
-                ? line(opening, step.only(List.of(event)), focus, code)
-                : shrink(slice(List.of(capture), event.key().toArray(), focus, code), focus, code);
-          }
-        }
-      }
-    }
-    throw new CannotVerify("no event in the log of " + task + " gave the output " + id);
-  }
-
-  /** A source has no state, so one line is all that its output depends on. */
-  private Contents line(Frame.Opening opening, Step step, Contents.Focus focus, Ahead<byte[]> code)
-      throws IOException {
-    try (var out = new BundleWriter(file)) {
-      out.add(opening);
-      out.add(step);
-      out.add(Frame.Closing.EARLY);
-      long epoch = opening.header().epoch();
-      int task = opening.header().task();
-      var contents =
-          new Contents(
-              pipeline,
-              operator,
-              task,
-              epoch,
-              epoch,
-              null,
-              Contents.Cut.SOME_EVENTS,
-              1,
-              focus,
-              null);
-      out.commit(contents, code.get());
-      return contents;
-    }
-  }
-
-  private Contents slice(
-      List<Capture> captures, byte[] key, Contents.@Nullable Focus focus, Ahead<byte[]> code)
+  /** Every event of the key in the captures. */
+  Contents key(byte[] key, Contents.@Nullable Focus focus, Path file)
       throws IOException, CannotVerify {
-    Capture first = captures.getFirst();
-    var before = Ahead.of(() -> first.startingCell(operator, key));
+    var before = Ahead.of(() -> captures.getFirst().startingCell(operator, key));
     try (var out = new BundleWriter(file)) {
       for (Capture capture : captures) {
         var after = Ahead.of(() -> capture.closingCell(operator, key));
-        Plan.Task task = capture.owner(operator, key);
-        var tape = new StoredTape(capture, task, true);
-        if (tape.next() instanceof Frame.Opening opening) {
-          var slice = new KeySlice(key, opening, out);
-          while (tape.next() instanceof Step step) {
-            slice.cut(step);
-            progress.advanced("reading the log", tape.position(), capture.log(task).rawBytes());
-          }
-          slice.close(new Frame.Closing(null, after.get()));
+        var reader = new SliceReader(capture, capture.owner(operator, key));
+        List<Integer> segments = reader.candidates(key);
+        var slice = new KeySlice(key, reader.opening(), out);
+        var steps = ReadAhead.of(segments, SEGMENTS_AT_ONCE, it -> reader.ofKey(it, key).steps());
+        for (int done = 1; steps.hasNext(); done++) {
+          slice.add(steps.next());
+          progress.advanced(
+              "reading epoch " + capture.epoch().number(),
+              done * SEGMENT_BYTES,
+              segments.size() * SEGMENT_BYTES);
         }
+        slice.add(List.of(reader.end()));
+        slice.close(new Frame.Closing(null, after.get()));
       }
       out.add(before.get());
-      Capture last = captures.getLast();
-      Plan.Task task = last.owner(operator, key);
-      var describer = new Describer(last.plan(), task);
-      var contents =
-          new Contents(
-              pipeline,
-              operator,
-              task.index(),
-              first.epoch().number(),
-              last.epoch().number(),
-              describer.key(Bytes.of(key)),
-              Contents.Cut.WHOLE_EPOCHS,
-              out.events(),
-              focus,
-              null);
+      Contents contents = contents(key, Contents.Cut.WHOLE_EPOCHS, out.events(), focus);
       if (out.events() == 0) {
         throw new CannotVerify(
             "there is nothing to replay for %s: it had no events, and held %s"
-                .formatted(contents.scope(), describer.cell(before.get())));
+                .formatted(contents.scope(), describer(key).cell(before.get())));
       }
       out.commit(contents, code.get());
       return contents;
     }
   }
 
-  /**
-   * If production's code diverges on the way, the bundle stays whole, and its replay says where.
-   */
-  private Contents shrink(Contents whole, Contents.Focus focus, Ahead<byte[]> code)
-      throws IOException, CannotVerify {
-    if (whole.events() <= EVENTS_BEFORE_AN_OUTPUT) {
-      return whole;
+  private Describer describer(byte[] key) {
+    return new Describer(captures.getLast().plan(), captures.getLast().owner(operator, key));
+  }
+
+  private Contents contents(
+      byte[] key, Contents.Cut cut, long events, Contents.@Nullable Focus focus) {
+    return whole(captures.getLast().owner(operator, key))
+        .part(describer(key).key(Bytes.of(key)), cut, events)
+        .fetchedFor(focus);
+  }
+
+  private Contents whole(Plan.Task task) {
+    long first = captures.getFirst().epoch().number();
+    return Contents.ofTask(pipeline, task, first, captures.getLast().epoch().number(), 0);
+  }
+
+  Contents output(OutputId id, Path file) throws IOException, CannotVerify {
+    Capture capture = captures.getFirst();
+    List<Plan.Task> tasks = capture.plan().tasks(operator);
+    if (id.task() >= tasks.size()
+        || id.line() >= lines(capture, tasks.get(id.task()), id.route())) {
+      throw new IllegalArgumentException(pipeline + " has no output " + id);
     }
-    try (Bundle bundle = Bundle.open(file);
-        var scratch = new Scratch();
+    Plan.Task task = tasks.get(id.task());
+    var reader = new SliceReader(capture, task);
+    Segment segment = reader.ofOutput(id.route(), id.line());
+    Event event = segment.events().getFirst();
+    var focus = new Contents.Focus(id.toString(), event.number());
+    if (event.kind() == Event.Kind.LINE) {
+      return line(reader.opening(), segment, whole(task).fetchedFor(focus), file);
+    }
+    byte[] key = event.key().toArray();
+    List<Integer> segments = reader.candidates(key);
+    try (var scratch = new Scratch();
         PipelineCode production = Code.of(code.get(), scratch)) {
-      long last = Trimmer.placeOf(focus, bundle);
+      if (segments.size() > SEGMENTS_OF_A_RARE_KEY) {
+        var upToIt = segments.stream().filter(number -> number <= segment.number()).toList();
+        Path recent = recent(reader, upToIt, key, focus, scratch.file(".bundle"));
+        Contents shrunk = shrink(recent, production, scratch, file);
+        if (shrunk != null) {
+          return shrunk;
+        }
+      }
+      Path all = scratch.file(".bundle");
+      Contents contents = key(key, focus, all);
+      Contents shrunk =
+          contents.events() > EVENTS_BEFORE_AN_OUTPUT
+              ? shrink(all, production, scratch, file)
+              : null;
+      if (shrunk != null) {
+        return shrunk;
+      }
+      return copy(all, file);
+    }
+  }
+
+  private static long lines(Capture capture, Plan.Task task, int route) throws IOException {
+    return capture.staged(task, route).stream().mapToLong(StagedPart::lines).sum();
+  }
+
+  private Contents copy(Path from, Path file) throws IOException {
+    try (Bundle bundle = Bundle.open(from)) {
+      bundle.copyTo(file, code.get());
+      return bundle.contents();
+    }
+  }
+
+  /** A source has no state, so one line is all that its output depends on. */
+  private Contents line(Frame.Opening opening, Segment segment, Contents task, Path file)
+      throws IOException {
+    try (var out = new BundleWriter(file)) {
+      out.add(opening);
+      for (Step step : segment.steps()) {
+        if (step.events() > 0) {
+          out.add(step);
+        }
+      }
+      out.add(Frame.Closing.EARLY);
+      Contents contents = task.part(null, Contents.Cut.SOME_EVENTS, 1);
+      out.commit(contents, code.get());
+      return contents;
+    }
+  }
+
+  /** The key's events in the last of some segments, from an anchor on if one serves. */
+  private Path recent(
+      SliceReader reader, List<Integer> numbers, byte[] key, Contents.Focus focus, Path file)
+      throws IOException {
+    List<Segment> newestFirst = new ArrayList<>();
+    Cell start = null;
+    int used = 0;
+    long events = 0;
+    for (int end = numbers.size(); end > 0 && start == null; end -= SegmentNotes.ANCHOR_PERIOD) {
+      var more = numbers.subList(Math.max(0, end - SegmentNotes.ANCHOR_PERIOD), end).reversed();
+      for (Segment next :
+          Parallel.map(Thread::startVirtualThread, more, it -> reader.ofKey(it, key))) {
+        if (start != null && events >= EVENTS_BEFORE_AN_OUTPUT) {
+          break;
+        }
+        newestFirst.add(next);
+        events += next.events().stream().filter(it -> it.number() <= focus.event()).count();
+        if (events >= LEAST_EVENTS && next.anchor() != null) {
+          start = next.anchor();
+          used = newestFirst.size();
+        }
+      }
+      progress.advanced(
+          "reading back", newestFirst.size() * SEGMENT_BYTES, numbers.size() * SEGMENT_BYTES);
+    }
+    List<Segment> segments =
+        (start == null ? newestFirst : newestFirst.subList(0, used)).reversed();
+    try (var out = new BundleWriter(file)) {
+      var slice = new KeySlice(key, reader.opening(), out);
+      for (var steps = ReadAhead.of(segments, SEGMENTS_AT_ONCE, Segment::steps);
+          steps.hasNext(); ) {
+        slice.add(steps.next());
+      }
+      slice.close(Frame.Closing.EARLY);
+      out.add(start == null ? captures.getFirst().startingCell(operator, key) : start);
+      out.commit(contents(key, Contents.Cut.SOME_EVENTS, out.events(), focus), null);
+    }
+    return file;
+  }
+
+  /**
+   * Writes nothing, and returns null, unless production's code verifies every event. The key's
+   * whole epoch is then the evidence, and its replay says where it diverges.
+   */
+  private @Nullable Contents shrink(Path from, PipelineCode production, Scratch scratch, Path file)
+      throws IOException, CannotVerify {
+    try (Bundle bundle = Bundle.open(from)) {
+      if (Replay.run(bundle, production, scratch, null).verdict() != Verdict.Outcome.IDENTICAL) {
+        return null;
+      }
+      long last = Trimmer.placeOfOutput(bundle);
       long first = last + 1 - EVENTS_BEFORE_AN_OUTPUT;
-      Contents shrunk = Trimmer.trim(bundle, production, scratch, first, last, code.get(), file);
-      return shrunk == null ? whole : shrunk;
+      return Trimmer.trim(bundle, production, scratch, first, last, code.get(), file);
     }
   }
 }

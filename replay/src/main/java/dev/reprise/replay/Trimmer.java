@@ -73,7 +73,8 @@ final class Trimmer {
   }
 
   /** The place in the bundle of the event that gave the output that it was fetched for. */
-  static long placeOf(Contents.Focus focus, Bundle bundle) throws IOException {
+  static long placeOfOutput(Bundle bundle) throws IOException {
+    Contents.Focus focus = Objects.requireNonNull(bundle.contents().output());
     long place = 0;
     boolean lastEpoch = false;
     try (Tape tape = bundle.tape()) {

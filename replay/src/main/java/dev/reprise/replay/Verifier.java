@@ -158,7 +158,7 @@ final class Verifier implements AutoCloseable {
       Bytes inputs = recorded.inputs();
       for (var all = new Records().reset(inputs.array(), inputs.from(), inputs.to());
           all.next(); ) {
-        var key = new Bytes(all.array(), all.keyOffset(), all.keyOffset() + all.keyLength());
+        Bytes key = Event.key(all);
         if (!key.equals(onlyKey)) {
           throw new CannotVerify(
               "the state of key " + player().production.key(key) + " is not in this bundle");

@@ -18,6 +18,7 @@ import dev.reprise.store.Json;
  * Effects   watermark: i64                                      trace
  * Aligned   channel
  * Output    route                                               records
+ * Anchors                                                       anchors
  * Trailer   events, outputs, state digest: i64
  * </pre>
  *
@@ -38,6 +39,7 @@ public final class LogEncoder {
   static final int ALIGNED = 6;
   static final int OUTPUT = 7;
   static final int TRAILER = 8;
+  static final int ANCHORS = 9;
 
   private final ByteWriter fields = new ByteWriter();
   private final ByteWriter head = new ByteWriter();
@@ -80,6 +82,7 @@ public final class LogEncoder {
         fields.writeVarint(output.route());
         write(OUTPUT, output.records());
       }
+      case LogEntry.Anchors anchors -> write(ANCHORS, anchors.anchors());
       case LogEntry.Header header -> {
         fields.writeVarint(VERSION);
         write(HEADER, Bytes.of(Json.bytes(header.header())));

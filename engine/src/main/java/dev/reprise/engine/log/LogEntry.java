@@ -4,8 +4,8 @@ import dev.reprise.engine.record.Bytes;
 
 /**
  * One step of a log. A log is a {@link Header}, any number of {@link Cause}s each followed by its
- * {@link Effects}, with {@link Aligned} and {@link Output} between those pairs, and a {@link
- * Trailer}.
+ * {@link Effects}, with {@link Aligned}, {@link Output} and {@link Anchors} between those pairs,
+ * and a {@link Trailer}.
  */
 public sealed interface LogEntry {
   record Header(LogHeader header) implements LogEntry {}
@@ -49,8 +49,13 @@ public sealed interface LogEntry {
   /** The channel's barrier arrived, so it is held until the epoch ends. */
   record Aligned(int channel) implements LogEntry {}
 
-  /** The next records on a route whose consumer is not recorded. They follow their causes. */
+  /**
+   * The next records on a route whose consumer is not recorded. They are in their causes' segment.
+   */
   record Output(int route, Bytes records) implements LogEntry {}
+
+  /** Ends a segment. See {@link SegmentNotes}; a replay does not need it. */
+  record Anchors(Bytes anchors) implements LogEntry {}
 
   /**
    * Ends the log.

@@ -5,33 +5,50 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.bytes.Malformed;
+import dev.reprise.engine.record.Bytes;
 import dev.reprise.store.Extent;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The blocks that make up a stored log, in order. Entries run across blocks.
+ * The blocks that make up a stored log, in order. Entries run across blocks, and blocks of {@link
+ * SegmentFilter}s stand among them.
  *
  * <pre>
- * index = version: varint | block...
+ * index = version: varint | marks' length: varint | marks | block...
  * block = object's name (empty if the same as before): varint length, UTF-8
- *         | offset: varint | length: varint | CRC32C: i32 | codec: u8 | raw length: varint
+ *         | offset: varint | length: varint | CRC32C: i32 | kind: u8 | raw length: varint
  * </pre>
+ *
+ * @param marks encoded {@link Mark}s; none for a source without a sink, which is only read whole
  */
-public record LogIndex(List<Block> blocks) {
-  public enum Compression {
-    NONE,
-    ZSTD
+public record LogIndex(List<Block> blocks, Bytes marks) {
+  public enum Kind {
+    PLAIN,
+    ZSTD,
+    FILTERS
   }
 
-  public record Block(Extent stored, Compression compression, int rawLength) {}
+  public record Block(Extent stored, Kind kind, int rawLength) {}
 
   private static final int VERSION = 1;
   private static final int MAX_BLOCK_BYTES = 16 << 20;
 
+  /** The blocks that hold entries. */
+  public List<Block> entries() {
+    return blocks.stream().filter(block -> block.kind != Kind.FILTERS).toList();
+  }
+
+  /** Each has the next {@link SegmentFilter#GROUP} segments' filters. A short log has none. */
+  public List<Extent> filters() {
+    return blocks.stream().filter(block -> block.kind == Kind.FILTERS).map(Block::stored).toList();
+  }
+
   public byte[] encode() {
     var out = new ByteWriter();
     out.writeVarint(VERSION);
+    out.writeVarint(marks.length());
+    out.write(marks.array(), marks.from(), marks.length());
     String object = "";
     for (Block block : blocks) {
       Extent stored = block.stored();
@@ -42,7 +59,12 @@ public record LogIndex(List<Block> blocks) {
       out.writeVarint(stored.offset());
       out.writeVarint(stored.length());
       out.writeFixedInt(stored.crc32c());
-      out.writeByte(block.compression() == Compression.ZSTD ? 1 : 0);
+      out.writeByte(
+          switch (block.kind) {
+            case PLAIN -> 0;
+            case ZSTD -> 1;
+            case FILTERS -> 2;
+          });
       out.writeVarint(block.rawLength());
     }
     return out.toArray();
@@ -54,6 +76,7 @@ public record LogIndex(List<Block> blocks) {
     if (version != VERSION) {
       throw new Malformed("a log's index has format " + version + "; read it with a later release");
     }
+    var marks = new Bytes(bytes, in.skip(in.readVarint()), in.position());
     List<Block> blocks = new ArrayList<>();
     String object = "";
     while (in.remaining() > 0) {
@@ -62,15 +85,16 @@ public record LogIndex(List<Block> blocks) {
         object = new String(bytes, name, in.position() - name, UTF_8);
       }
       var stored = new Extent(object, in.readVarint(), blockLength(in), in.readFixedInt());
-      Compression compression =
+      Kind kind =
           switch (in.readByte()) {
-            case 0 -> Compression.NONE;
-            case 1 -> Compression.ZSTD;
-            default -> throw new Malformed("a log's block has an unknown codec");
+            case 0 -> Kind.PLAIN;
+            case 1 -> Kind.ZSTD;
+            case 2 -> Kind.FILTERS;
+            default -> throw new Malformed("a log's block is of an unknown kind");
           };
-      blocks.add(new Block(stored, compression, blockLength(in)));
+      blocks.add(new Block(stored, kind, blockLength(in)));
     }
-    return new LogIndex(blocks);
+    return new LogIndex(blocks, marks);
   }
 
   private static int blockLength(ByteReader in) {

@@ -53,6 +53,7 @@ public final class LogReader {
       case LogEncoder.EFFECTS -> new LogEntry.Effects(fields.readFixedLong(), payload);
       case LogEncoder.ALIGNED -> new LogEntry.Aligned((int) fields.readVarint());
       case LogEncoder.OUTPUT -> new LogEntry.Output((int) fields.readVarint(), payload);
+      case LogEncoder.ANCHORS -> new LogEntry.Anchors(payload);
       case LogEncoder.TRAILER ->
           new LogEntry.Trailer(fields.readVarint(), fields.readVarint(), fields.readFixedLong());
       default -> throw new Malformed("a log has an entry of unknown kind " + kind);

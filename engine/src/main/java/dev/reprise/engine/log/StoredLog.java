@@ -26,7 +26,7 @@ public final class StoredLog extends InputStream {
   /** Keeps reads of {@code ahead} blocks under way. */
   public StoredLog(Store store, TaskLog log, int ahead) throws IOException {
     LogIndex index = LogIndex.decode(Checked.read(store, log.index()));
-    this.blocks = ReadAhead.of(index.blocks(), ahead, next -> load(store, next));
+    this.blocks = ReadAhead.of(index.entries(), ahead, next -> load(store, next));
   }
 
   /** How many bytes have been read. */
@@ -65,13 +65,11 @@ public final class StoredLog extends InputStream {
     return true;
   }
 
-  private static byte[] load(Store store, LogIndex.Block next) throws IOException {
+  /** One block, checked and decompressed. */
+  public static byte[] load(Store store, LogIndex.Block next) throws IOException {
     byte[] stored = Checked.read(store, next.stored());
     try {
-      return switch (next.compression()) {
-        case NONE -> stored;
-        case ZSTD -> Zstd.decompress(stored, next.rawLength());
-      };
+      return next.kind() == LogIndex.Kind.ZSTD ? Zstd.decompress(stored, next.rawLength()) : stored;
     } catch (ZstdException e) {
       throw new Malformed("a block of " + next.stored().object() + " can't be decompressed: " + e);
     }

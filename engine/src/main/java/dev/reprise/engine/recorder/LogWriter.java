@@ -3,6 +3,9 @@ package dev.reprise.engine.recorder;
 import dev.reprise.engine.log.LogEncoder;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.LogIndex;
+import dev.reprise.engine.log.Mark;
+import dev.reprise.engine.log.SegmentFilter;
+import dev.reprise.engine.record.Bytes;
 import dev.reprise.store.Checked;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -14,6 +17,9 @@ public final class LogWriter {
   /** Sources give up first: their logs are the largest, and no other capture needs them. */
   private static final double SOURCES_SHARE = 0.75;
 
+  /** A log of so few segments is quicker to read than to look things up in. */
+  private static final int SEGMENTS_WITHOUT_FILTERS = 2;
+
   final String operator;
   final int task;
 
@@ -23,6 +29,10 @@ public final class LogWriter {
   private final Recording recording;
   private final double memoryShare;
   private final LogEncoder encoder = new LogEncoder(this::write);
+  private final Mark.Writer marks = new Mark.Writer();
+  private final List<SegmentFilter> filters = new ArrayList<>();
+  private boolean filtered;
+  private long length;
   private @Nullable ByteBuffer chunk;
   private int blocks;
   private boolean abandoned;
@@ -40,7 +50,40 @@ public final class LogWriter {
     }
   }
 
+  /** The bytes of the entries so far. */
+  public long length() {
+    return length;
+  }
+
+  public void mark(Mark mark) {
+    marks.add(mark);
+  }
+
+  Bytes marks() {
+    return Bytes.of(marks.toArray());
+  }
+
+  /** Takes each segment's filter, in order. */
+  public void addFilter(SegmentFilter filter) {
+    filters.add(filter);
+    if (filters.size() == SegmentFilter.GROUP) {
+      sealFilters();
+    }
+  }
+
+  private void sealFilters() {
+    ByteBuffer block = abandoned ? null : recording.takeChunk(operator, memoryShare);
+    abandoned = block == null;
+    if (block != null) {
+      SegmentFilter.writeGroup(filters, block);
+      seal(block, LogIndex.Kind.FILTERS);
+    }
+    filters.clear();
+    filtered = true;
+  }
+
   private void write(byte[] bytes, int offset, int length) {
+    this.length += length;
     while (length > 0 && !abandoned) {
       ByteBuffer to = chunk == null ? nextChunk() : chunk;
       if (to == null) {
@@ -51,7 +94,8 @@ public final class LogWriter {
       offset += count;
       length -= count;
       if (!to.hasRemaining()) {
-        seal(to);
+        chunk = null;
+        seal(to, LogIndex.Kind.PLAIN);
       }
     }
   }
@@ -63,16 +107,19 @@ public final class LogWriter {
   }
 
   /** The checksum is taken here, while the chunk is still in this core's cache. */
-  private void seal(ByteBuffer full) {
-    chunk = null;
+  private void seal(ByteBuffer full, LogIndex.Kind kind) {
     full.flip();
-    recording.add(new Recording.Sealed(this, blocks++, full, Checked.crc32c(full)));
+    recording.add(new Recording.Sealed(this, blocks++, full, Checked.crc32c(full), kind));
   }
 
   /** Ends the log, whose last entry was its trailer. */
   public void finish() {
     if (chunk != null) {
-      seal(chunk);
+      seal(chunk, LogIndex.Kind.PLAIN);
+      chunk = null;
+    }
+    if (filters.size() > (filtered ? 0 : SEGMENTS_WITHOUT_FILTERS)) {
+      sealFilters();
     }
     recording.finished(this);
   }

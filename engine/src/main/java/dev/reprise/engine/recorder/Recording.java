@@ -28,7 +28,7 @@ public final class Recording {
   public record Result(
       List<TaskLog> logs, List<StoredObject> objects, Map<String, String> abandoned) {}
 
-  record Sealed(LogWriter log, int number, ByteBuffer chunk, int crc32c) {}
+  record Sealed(LogWriter log, int number, ByteBuffer chunk, int crc32c, LogIndex.Kind kind) {}
 
   private static final int CHUNKS_AN_OBJECT = 32;
   private static final int LEAST_CHUNKS_AN_OBJECT = 4;
@@ -178,7 +178,8 @@ public final class Recording {
 
   private Extent place(Sealed block, String object, long offset, boolean compress) {
     int rawLength = block.chunk.remaining();
-    boolean compressed = compress && recorder.compressor.compress(block.chunk);
+    boolean compressed =
+        compress && block.kind == LogIndex.Kind.PLAIN && recorder.compressor.compress(block.chunk);
     int crc = compressed ? Checked.crc32c(block.chunk) : block.crc32c;
     while (block.log.stored.size() <= block.number) {
       block.log.stored.add(null);
@@ -186,18 +187,17 @@ public final class Recording {
     var extent = new Extent(object, offset, block.chunk.remaining(), crc);
     block.log.stored.set(
         block.number,
-        new LogIndex.Block(
-            extent, compressed ? LogIndex.Compression.ZSTD : LogIndex.Compression.NONE, rawLength));
+        new LogIndex.Block(extent, compressed ? LogIndex.Kind.ZSTD : block.kind, rawLength));
     return extent;
   }
 
   private ByteBuffer index(LogWriter log, String object, long offset) {
     List<LogIndex.Block> blocks = new ArrayList<>();
     log.stored.forEach(block -> blocks.add(Objects.requireNonNull(block)));
-    ByteBuffer index = ByteBuffer.wrap(new LogIndex(blocks).encode());
+    ByteBuffer index = ByteBuffer.wrap(new LogIndex(blocks, log.marks()).encode());
     var extent = new Extent(object, offset, index.remaining(), Checked.crc32c(index));
-    long rawBytes = blocks.stream().mapToLong(LogIndex.Block::rawLength).sum();
-    logs.add(new TaskLog(log.operator, log.task, extent, rawBytes));
+
+    logs.add(new TaskLog(log.operator, log.task, extent, log.length()));
     return index;
   }
 

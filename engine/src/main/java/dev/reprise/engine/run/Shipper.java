@@ -5,6 +5,7 @@ import dev.reprise.engine.exchange.Barrier;
 import dev.reprise.engine.exchange.Batch;
 import dev.reprise.engine.exchange.Outlet;
 import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.log.Mark;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.sink.Stager;
 import dev.reprise.engine.task.Outbox;
@@ -114,6 +115,27 @@ final class Shipper {
     } catch (InterruptedException e) {
       throw new Stopped();
     }
+  }
+
+  /** Puts all output so far where a reader of the log's open segment will look for it. */
+  void settle() {
+    sinks.forEach(this::stage);
+    for (Edge edge : edges) {
+      if (outbox.buffer(edge.route).size() > 0 && runner.mustRecordOutputTo(edge.consumer)) {
+        send(edge, null);
+      }
+    }
+  }
+
+  /** Where each route stands, once settled. */
+  List<Mark.Sent> sent() {
+    List<Mark.Sent> sent = new ArrayList<>();
+    for (Exit exit : exits) {
+      long records = outbox.outputs(sent.size());
+      sent.add(
+          exit instanceof Sink sink ? sink.stager.sent(records) : new Mark.Sent(records, 0, 0));
+    }
+    return sent;
   }
 
   /** Sends every channel's records, and the watermark where it is news. */

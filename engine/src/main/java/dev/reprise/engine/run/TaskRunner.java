@@ -57,6 +57,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   private Set<String> captured;
   private @Nullable LogWriter log;
+  private @Nullable LogMarker marker;
   private long eventsBefore;
   private boolean drained;
 
@@ -168,6 +169,9 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       log.append(new LogEntry.Effects(task.emittedWatermark(), Bytes.of(outbox.trace())));
       outbox.trace().clear();
     }
+    if (marker != null) {
+      marker.logged(cause);
+    }
     events = eventsBefore + outbox.events();
   }
 
@@ -191,6 +195,11 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     }
     eventsBefore = events;
     task.outbox().beginEpoch(log != null);
+    // Only a key or a sink's line is ever looked up in a log.
+    if (log != null
+        && (operator.keySchema() != null || operator.ports().stream().anyMatch(Plan.Port::sink))) {
+      marker = new LogMarker(log, task, shipper, owner.assignment.plan().channels(self).size());
+    }
   }
 
   /** Passes the barrier on, starts the snapshot's upload, and enters the next epoch. */
@@ -198,6 +207,10 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     long ended = epoch;
     if (barrier.epoch() != ended) {
       throw new IllegalStateException("barrier " + barrier.epoch() + " came in epoch " + ended);
+    }
+    if (marker != null) {
+      marker.endSegment();
+      marker = null;
     }
     var staged = shipper.endEpoch(barrier);
     if (log != null) {

@@ -2,6 +2,7 @@ package dev.reprise.engine.sink;
 
 import dev.reprise.engine.buffer.ChunkPool;
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.log.Mark;
 import dev.reprise.engine.upload.Uploads;
 import dev.reprise.engine.upload.Uploads.Priority;
 import dev.reprise.store.StoredObject;
@@ -40,6 +41,7 @@ public final class Stager {
   private List<ByteBuffer> chunks = new ArrayList<>();
   private final CRC32C checksum = new CRC32C();
   private long bytes;
+  private long bytesStaged;
   private long linesStaged;
 
   /** {@code names} gives a fresh object name in the task's current epoch. */
@@ -71,6 +73,11 @@ public final class Stager {
     }
   }
 
+  /** Where the route stands, given its count of lines. */
+  public Mark.Sent sent(long linesInEpoch) {
+    return new Mark.Sent(linesInEpoch, bytesStaged + bytes, (int) checksum.getValue());
+  }
+
   /** Returns the epoch's parts in order, each of which completes once it is durable. */
   public List<CompletableFuture<StagedPart>> endEpoch(long linesInEpoch)
       throws InterruptedException {
@@ -80,6 +87,7 @@ public final class Stager {
     List<CompletableFuture<StagedPart>> ended = parts;
     parts = new ArrayList<>();
     linesStaged = 0;
+    bytesStaged = 0;
     return ended;
   }
 
@@ -90,6 +98,7 @@ public final class Stager {
     long lines = linesInEpoch - linesStaged;
     var part = new StoredObject(names.get(), bytes, (int) checksum.getValue());
     checksum.reset();
+    bytesStaged += bytes;
     chunks = new ArrayList<>();
     bytes = 0;
     linesStaged = linesInEpoch;

@@ -12,6 +12,7 @@ import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.json.SchemaJson;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.LogHeader;
+import dev.reprise.engine.log.SegmentNotes;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.Keys;
 import dev.reprise.engine.record.Records;
@@ -136,6 +137,10 @@ public final class KeyedTask implements Task {
   }
 
   private void endEvent() {
+    SegmentNotes notes = outbox.notes();
+    if (notes != null) {
+      slot.note(notes, outbox.events());
+    }
     outbox.endEvent(outbox.tracing() ? slot.hash() : 0);
     slot.commit();
   }

@@ -2,11 +2,13 @@ package dev.reprise.engine.task;
 
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.log.SegmentNotes;
 import dev.reprise.engine.log.Trace;
 import dev.reprise.store.manifest.Plan;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that a task does to the outside: the bytes on each route, and a {@link Trace}.
@@ -19,6 +21,7 @@ public final class Outbox {
   private final ByteWriter trace = new ByteWriter();
   private int fullBytes = Integer.MAX_VALUE;
   private IntConsumer onFull = route -> {};
+  private @Nullable SegmentNotes notes;
   private boolean tracing = true;
   private long time;
   private long events;
@@ -54,10 +57,20 @@ public final class Outbox {
   /** Resets the counts and the digest, and says whether to trace from here on. */
   public void beginEpoch(boolean traced) {
     tracing = traced;
+    notes = null;
     events = 0;
     late = 0;
     stateDigest = 0;
     Arrays.fill(outputs, 0);
+  }
+
+  /** Has keys and lines noted for a log's index, until the epoch ends. */
+  public void takeNotes(SegmentNotes into) {
+    notes = into;
+  }
+
+  @Nullable SegmentNotes notes() {
+    return notes;
   }
 
   /** The events that have ended in this epoch. */

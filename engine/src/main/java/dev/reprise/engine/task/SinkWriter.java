@@ -3,6 +3,7 @@ package dev.reprise.engine.task;
 import dev.reprise.api.Emitter;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.json.LineWriter;
+import dev.reprise.engine.log.SegmentNotes;
 
 /** Encodes each record as a line on a sink's route. */
 final class SinkWriter<T> implements Emitter<T> {
@@ -25,6 +26,10 @@ final class SinkWriter<T> implements Emitter<T> {
     } catch (RuntimeException | Error e) {
       out.size(start); // The caller may catch this and carry on.
       throw e;
+    }
+    SegmentNotes notes = outbox.notes();
+    if (notes != null) {
+      notes.sawLine(out.array(), start, out.size());
     }
     outbox.wrote(route);
   }

@@ -2,6 +2,7 @@ package dev.reprise.engine.task;
 
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.log.SegmentNotes;
 import dev.reprise.engine.record.Keys;
 import dev.reprise.engine.state.Cell;
 import dev.reprise.engine.state.KeyedState;
@@ -113,6 +114,13 @@ final class Slot {
     }
     long mixed = (value ^ keyHash) * 0xBF58476D1CE4E5B9L + wake;
     return (mixed ^ (mixed >>> 31)) * 0x94D049BB133111EBL;
+  }
+
+  /** Call it before {@link #commit}. A value is not all of the state once parts are in use. */
+  void note(SegmentNotes notes, long event) {
+    if (notes.sawKey(keyHash) && parts == null) {
+      notes.anchor(event, storedWake, wasPresent ? stored() : null);
+    }
   }
 
   void commit() {

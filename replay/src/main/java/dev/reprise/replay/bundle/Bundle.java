@@ -6,6 +6,7 @@ import dev.reprise.store.Json;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,26 @@ public final class Bundle implements Closeable {
         frames.close();
       }
     };
+  }
+
+  /** Writes the same bundle with other code, or none. */
+  public void copyTo(Path path, byte @Nullable [] code) throws IOException {
+    try (var out = new BundleFileWriter(path)) {
+      for (Section section : List.of(Section.STEPS, Section.STATE, Section.CONTENTS)) {
+        try (var from = file.read(section);
+            var to = out.write(section)) {
+          for (byte[] frame; (frame = from.next()) != null; ) {
+            to.add(frame, frame.length);
+          }
+        }
+      }
+      if (code != null) {
+        try (var to = out.write(Section.CODE)) {
+          to.add(code, code.length);
+        }
+      }
+      out.commit();
+    }
   }
 
   private byte @Nullable [] only(Section section) throws IOException {

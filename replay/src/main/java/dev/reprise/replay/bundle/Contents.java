@@ -59,7 +59,7 @@ public record Contents(
   }
 
   /** Part of the same epochs. */
-  public Contents ofKey(@Nullable String onlyKey, Cut newCut, long eventsLeft) {
+  public Contents part(@Nullable String onlyKey, Cut newCut, long eventsLeft) {
     return new Contents(
         pipeline,
         operator,

@@ -24,11 +24,12 @@ public record Event(
 
   /** Empty for a line. */
   public Bytes key() {
-    if (kind == Kind.LINE) {
-      return Bytes.EMPTY;
-    }
-    Records record = first(input);
-    return new Bytes(input.array(), record.keyOffset(), record.keyOffset() + record.keyLength());
+    return kind == Kind.LINE ? Bytes.EMPTY : key(first(input));
+  }
+
+  /** The key of the record that a cursor stands on. */
+  public static Bytes key(Records record) {
+    return new Bytes(record.array(), record.keyOffset(), record.keyOffset() + record.keyLength());
   }
 
   /** A cursor that stands on the first of some keyed records. */

@@ -1,16 +1,17 @@
 package dev.reprise.replay.bundle;
 
 import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.Trace;
 import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.record.Records;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 
 /**
  * One entry of a log with all that came of it.
@@ -77,21 +78,39 @@ public record Step(
       boolean sink = routes.get(output.route()).consumer() == null;
       sent.put(output.route(), new Items(output.records(), sink));
     }
+    return split(route -> sent.getOrDefault(route, new Items(Bytes.EMPTY, false)).next());
+  }
+
+  /** Takes the step apart, with {@code next} giving the bytes of each output on a route. */
+  public List<Event> split(IntFunction<Bytes> next) {
     var inputs = new Items(inputs(), kind() == Event.Kind.LINE);
     var trace = new Trace(effects.trace());
     List<Event> split = new ArrayList<>();
     while (split.size() < events) {
       List<LogEntry.Output> own = new ArrayList<>();
       for (int route; (route = trace.nextRoute()) != Trace.END_OF_EVENT; ) {
-        Items items = sent.get(route);
-        if (items == null) {
-          throw new Malformed("a step lacks the bytes that it sent on route " + route);
-        }
-        own.add(new LogEntry.Output(route, items.next()));
+        own.add(new LogEntry.Output(route, next.apply(route)));
       }
       split.add(new Event(number(split.size()), kind(), inputs.next(), own, trace.fingerprint()));
     }
     return split;
+  }
+
+  /** Whether one of a keyed step's events is this key's. */
+  public boolean has(Bytes key) {
+    Bytes records = inputs();
+    for (var all = new Records().reset(records.array(), records.from(), records.to());
+        all.next(); ) {
+      if (key.equals(Event.key(all))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** All that is left of a step for a key that has no event in it. */
+  public Step withoutEvents() {
+    return watermarks(number(events), inputWatermark(), effects.watermark());
   }
 
   /** This step with only some of its events, of which there is at least one. */

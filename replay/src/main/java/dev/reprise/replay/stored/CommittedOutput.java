@@ -1,11 +1,18 @@
 package dev.reprise.replay.stored;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.engine.log.Mark;
+import dev.reprise.engine.log.SegmentFilter;
+import dev.reprise.store.Ahead;
 import dev.reprise.store.Checked;
+import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
@@ -22,16 +29,18 @@ import java.util.Objects;
  */
 public final class CommittedOutput implements AutoCloseable {
   /**
-   * Whole lines.
+   * Whole lines that one task wrote to one route.
    *
-   * @param place in the task's list of staged parts
-   * @param firstLine how many lines the task had written to that route before, in the epoch
+   * @param firstLine how many it had written there before, in the epoch
+   * @param bytes reads and checks them, on any thread
    */
-  public record Part(Epoch epoch, TaskSnapshot task, int place, long firstLine) {
-    public StagedPart staged() {
-      return task.staged().get(place);
-    }
-  }
+  public record Lines(
+      String operator,
+      int task,
+      int route,
+      String output,
+      long firstLine,
+      Ahead.Read<byte[]> bytes) {}
 
   private final Archive archive;
   private final Map<String, Store> folders = new HashMap<>();
@@ -40,30 +49,81 @@ public final class CommittedOutput implements AutoCloseable {
     this.archive = archive;
   }
 
-  /** An epoch's parts, task by task and in order. */
-  public List<Part> parts(Epoch epoch) throws IOException {
-    List<Part> parts = new ArrayList<>();
+  /** All of an epoch's output, task by task and in order. */
+  public List<Lines> all(Epoch epoch) throws IOException {
+    List<Lines> all = new ArrayList<>();
     for (TaskSnapshot task : archive.manifest().snapshots(epoch)) {
-      Map<Integer, Long> lines = new HashMap<>();
-      for (int place = 0; place < task.staged().size(); place++) {
-        StagedPart staged = task.staged().get(place);
-        parts.add(new Part(epoch, task, place, lines.getOrDefault(staged.route(), 0L)));
-        lines.merge(staged.route(), staged.lines(), Long::sum);
+      Map<Integer, Long> before = new HashMap<>();
+      for (int number = 0; number < task.staged().size(); number++) {
+        int place = number;
+        StagedPart part = task.staged().get(place);
+        long firstLine = before.merge(part.route(), part.lines(), Long::sum) - part.lines();
+        all.add(
+            new Lines(
+                task.operator(),
+                task.index(),
+                part.route(),
+                part.output(),
+                firstLine,
+                () -> read(epoch, task, place)));
       }
     }
-    return parts;
+    return all;
   }
 
-  /** A part's checked bytes. Any thread may call this. */
-  public byte[] read(Part part) throws IOException {
-    StoredObject object = part.staged().object();
+  /** The little of a listed epoch's captured output that may have exactly this line. */
+  public List<Lines> mayHave(Epoch epoch, String line) throws IOException {
+    byte[] bytes = (line + "\n").getBytes(UTF_8);
+    long hash = SegmentFilter.lineHash(bytes, 0, bytes.length);
+    Capture capture = Capture.read(archive, epoch);
+    List<Plan.Task> writers = new ArrayList<>();
+    for (Plan.Task task : capture.plan().tasks()) {
+      if (epoch.operators().contains(task.operator().name())
+          && !capture.closing(task).staged().isEmpty()) {
+        writers.add(task);
+      }
+    }
+    return Parallel.map(Thread::startVirtualThread, writers, task -> mayHave(capture, task, hash))
+        .stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private static List<Lines> mayHave(Capture capture, Plan.Task task, long hash)
+      throws IOException {
+    var log = new IndexedLog(capture.store(), capture.log(task));
+    List<Plan.Route> routes = capture.plan().routes(task);
+    List<Lines> found = new ArrayList<>();
+    for (int segment : log.candidates(hash)) {
+      for (int route = 0; route < routes.size(); route++) {
+        Mark.Sent from = log.mark(segment).sent().get(route);
+        Mark.Sent to = log.mark(segment + 1).sent().get(route);
+        if (to.bytes() > from.bytes()) {
+          List<StagedPart> parts = capture.staged(task, route);
+          found.add(
+              new Lines(
+                  task.operator().name(),
+                  task.index(),
+                  route,
+                  routes.get(route).target(),
+                  from.records(),
+                  () -> StagedPieces.read(capture.store(), parts, from, to)));
+        }
+      }
+    }
+    return found;
+  }
+
+  private byte[] read(Epoch epoch, TaskSnapshot task, int place) throws IOException {
+    StagedPart part = task.staged().get(place);
+    StoredObject object = part.object();
     try {
       return Checked.read(archive.store(), object);
     } catch (NoSuchFileException e) {
-      var outputs = archive.history().version(part.epoch.attempt()).submission().outputs();
-      String name = Layout.published(archive.pipeline(), part.epoch, part.task, part.place);
+      var outputs = archive.history().version(epoch.attempt()).submission().outputs();
+      String name = Layout.published(archive.pipeline(), epoch, task, place);
       return Checked.read(
-          folder(Objects.requireNonNull(outputs.get(part.staged().output()))),
+          folder(Objects.requireNonNull(outputs.get(part.output()))),
           new StoredObject(name, object.length(), object.crc32c()));
     }
   }

@@ -1,6 +1,9 @@
 package dev.reprise.replay.stored;
 
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.log.Mark;
 import dev.reprise.engine.record.Bytes;
+import dev.reprise.store.Checked;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.ReadAhead;
 import dev.reprise.store.Store;
@@ -38,8 +41,42 @@ final class StagedPieces implements RouteReader.Pieces {
         ReadAhead.of(all, PIECES_AHEAD, it -> read(store, it.object, it.offset, it.length));
   }
 
-  /** Reads a range that has no checksum of its own. */
-  static byte[] read(Store store, StoredObject object, long offset, int length) throws IOException {
+  /**
+   * The lines between two marks. Each mark has the running checksum of its part, and the checksum
+   * of the bytes between them must turn the first into the second.
+   */
+  static byte[] read(Store store, List<StagedPart> parts, Mark.Sent from, Mark.Sent to)
+      throws IOException {
+    var lines = new ByteWriter();
+    long base = 0;
+    for (StagedPart part : parts) {
+      StoredObject object = part.object();
+      long start = Math.max(0, from.bytes() - base);
+      long end = Math.min(object.length(), to.bytes() - base);
+      if (start < end) {
+        byte[] bytes = read(store, object, start, Math.toIntExact(end - start));
+        int crc =
+            Checked.concatenate(
+                start == 0 ? 0 : from.crc32c(), Checked.crc32c(bytes), bytes.length);
+        if (crc != (end == object.length() ? object.crc32c() : to.crc32c())) {
+          throw damaged(object);
+        }
+        lines.write(bytes);
+      }
+      base += object.length();
+    }
+    if (lines.size() != to.bytes() - from.bytes()) {
+      throw new Damaged("less output was staged than its log says");
+    }
+    return lines.toArray();
+  }
+
+  private static Damaged damaged(StoredObject object) {
+    return new Damaged(object.name() + " is damaged: its checksum is wrong");
+  }
+
+  private static byte[] read(Store store, StoredObject object, long offset, int length)
+      throws IOException {
     byte[] bytes = new byte[length];
     if (store.read(object.name(), offset, ByteBuffer.wrap(bytes)) < length) {
       throw new Damaged(object.name() + " is cut short");
@@ -57,7 +94,7 @@ final class StagedPieces implements RouteReader.Pieces {
     crc.update(bytes);
     if (piece.offset + piece.length == piece.object.length()) {
       if ((int) crc.getValue() != piece.object.crc32c()) {
-        throw new Damaged(piece.object.name() + " is damaged: its checksum is wrong");
+        throw damaged(piece.object);
       }
       crc.reset();
     }

@@ -30,17 +30,18 @@ public final class StepReader implements Tape {
     this.bytes = new StoredLog(capture.store(), capture.log(task));
     this.entries = new LogReader(bytes);
     this.sent = new long[capture.plan().routes(task).size()];
-    this.opening = new Frame.Opening(header(entries, capture, task), capture.plan());
+    this.opening = opening(entries, capture, task);
   }
 
   /** Reads a log's first entry, and checks that the log is the one that the manifest says. */
-  static LogHeader header(LogReader entries, Capture capture, Plan.Task task) throws IOException {
+  static Frame.Opening opening(LogReader entries, Capture capture, Plan.Task task)
+      throws IOException {
     if (entries.next() instanceof LogEntry.Header(LogHeader header)
         && header.attempt() == capture.epoch().attempt()
         && header.epoch() == capture.epoch().number()
         && header.operator().equals(task.operator().name())
         && header.task() == task.index()) {
-      return header;
+      return new Frame.Opening(header, capture.plan());
     }
     throw new Damaged(
         "the log listed for %s in epoch %d is another's".formatted(task, capture.epoch().number()));
@@ -59,13 +60,16 @@ public final class StepReader implements Tape {
     while (!closed) {
       switch (entries.next()) {
         case LogEntry.Cause cause -> {
-          return step(cause);
+          Arrays.fill(sent, 0);
+          Step step = step(events, cause, entries.next(), sent);
+          events += step.events();
+          return step;
         }
         case LogEntry.Trailer trailer -> {
           closed = true;
           return new Frame.Closing(trailer, null);
         }
-        case LogEntry.Aligned _, LogEntry.Output _ -> {}
+        case LogEntry.Aligned _, LogEntry.Output _, LogEntry.Anchors _ -> {}
         case null -> throw new Malformed("the log of " + opening.task() + " has no trailer");
         default -> throw new Malformed("the log of " + opening.task() + " is out of order");
       }
@@ -73,20 +77,18 @@ public final class StepReader implements Tape {
     return null;
   }
 
-  private Step step(LogEntry.Cause cause) throws IOException {
-    if (!(entries.next() instanceof LogEntry.Effects effects)) {
-      throw new Malformed("the log of " + opening.task() + " has a cause without its effects");
+  /** Joins a cause to the entry after it, and adds its outputs on each route to {@code sent}. */
+  static Step step(long firstEvent, LogEntry.Cause cause, @Nullable LogEntry next, long[] sent) {
+    if (!(next instanceof LogEntry.Effects effects)) {
+      throw new Malformed("a log has a cause without its effects");
     }
-    Arrays.fill(sent, 0);
     int count = 0;
     for (var trace = new Trace(effects.trace()); trace.hasEvent(); count++) {
       for (int route; (route = trace.nextRoute()) != Trace.END_OF_EVENT; ) {
         sent[route]++;
       }
     }
-    var step = new Step(events, count, List.of(), cause, effects, List.of());
-    events += count;
-    return step;
+    return new Step(firstEvent, count, List.of(), cause, effects, List.of());
   }
 
   /** How many outputs the last step sent on a route. */

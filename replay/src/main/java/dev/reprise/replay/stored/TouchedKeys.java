@@ -13,7 +13,6 @@ import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Run;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -48,8 +47,7 @@ public final class TouchedKeys {
       for (var all = new Records().reset(inputs.array(), inputs.from(), inputs.to());
           all.next(); ) {
         if (add(all.keyHash()) && areFew()) {
-          few.add(
-              Arrays.copyOfRange(all.array(), all.keyOffset(), all.keyOffset() + all.keyLength()));
+          few.add(Event.key(all).toArray());
         }
       }
     }

@@ -1,0 +1,117 @@
+package dev.reprise.engine.log;
+
+import dev.reprise.engine.bytes.LittleEndian;
+import dev.reprise.engine.record.Keys;
+import dev.reprise.store.Checked;
+import dev.reprise.store.Damaged;
+import dev.reprise.store.Extent;
+import dev.reprise.store.Store;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+
+/**
+ * A Bloom filter of the keys that one segment of a log handled and the lines that it wrote. A hash
+ * sets five bits of one word, so adding it is one load and one store.
+ *
+ * <p>The filters of up to {@link #GROUP} segments are stored as one block, cut so that all that any
+ * hash needs of them is one page of about 1 KB:
+ *
+ * <pre>
+ * block = page, 255 times
+ * page  = 8 words of each segment's filter, in order of segment: i64... | CRC32C of those: i32
+ * </pre>
+ */
+public final class SegmentFilter {
+  public static final int GROUP = 16;
+
+  /** The hashes at which it is wrong for about one segment in 500. */
+  static final int CAPACITY = 6000;
+
+  private static final int PAGES = 255;
+  private static final int PAGE_WORDS = 8;
+  private static final int WORDS = PAGES * PAGE_WORDS;
+  private static final int SHORT_LINE = 32;
+
+  private final long[] words = new long[WORDS];
+
+  /** Adds a hash, and returns true only if it was not there before. */
+  public boolean add(long hash) {
+    int at = word(hash);
+    long before = words[at];
+    words[at] = before | bits(hash);
+    return words[at] != before;
+  }
+
+  // The top bits of a key's hash choose its task, so they are much the same within one log.
+  private static int word(long hash) {
+    return (int) (((hash >>> 30) & 0xFFFF) * WORDS >>> 16);
+  }
+
+  private static long bits(long hash) {
+    return 1L << hash
+        | 1L << (hash >>> 6)
+        | 1L << (hash >>> 12)
+        | 1L << (hash >>> 18)
+        | 1L << (hash >>> 24);
+  }
+
+  /**
+   * The hash of a line with its line feed. It samples 32 bytes, whatever the line's length; lines
+   * that differ only elsewhere make a search read more, but never miss.
+   */
+  public static long lineHash(byte[] array, int from, int to) {
+    int length = to - from;
+    if (length < SHORT_LINE) {
+      return Keys.hash(array, from, length);
+    }
+    long head =
+        LittleEndian.getLong(array, from + 8) * 0x9E3779B97F4A7C15L
+            + LittleEndian.getLong(array, from + 16);
+    long rest =
+        LittleEndian.getLong(array, from + length / 2) * 0xBF58476D1CE4E5B9L
+            + LittleEndian.getLong(array, to - 10);
+    long mixed = head + Long.rotateLeft(rest, 29) + length;
+    return Math.multiplyHigh(mixed, 0x94D049BB133111EBL) ^ mixed * 0x94D049BB133111EBL;
+  }
+
+  /** Writes the block of consecutive segments' filters. */
+  public static void writeGroup(List<SegmentFilter> group, ByteBuffer to) {
+    ByteBuffer page = ByteBuffer.allocate(pageBytes(group.size())).order(ByteOrder.LITTLE_ENDIAN);
+    int checked = page.capacity() - Integer.BYTES;
+    var pageWords = page.asLongBuffer();
+    for (int number = 0; number < PAGES; number++) {
+      pageWords.clear();
+      for (SegmentFilter filter : group) {
+        pageWords.put(filter.words, number * PAGE_WORDS, PAGE_WORDS);
+      }
+      to.put(page.putInt(checked, Checked.crc32c(page.array(), 0, checked)).array());
+    }
+  }
+
+  private static int pageBytes(int segments) {
+    return segments * PAGE_WORDS * Long.BYTES + Integer.BYTES;
+  }
+
+  /** Reads one page of a block, and says for each of its segments whether it may have the hash. */
+  public static boolean[] lookUp(Store store, Extent block, long hash) throws IOException {
+    int segments = (block.length() / PAGES - Integer.BYTES) / (PAGE_WORDS * Long.BYTES);
+    if (segments < 1 || segments > GROUP || pageBytes(segments) * PAGES != block.length()) {
+      throw new Damaged(block.object() + " has a filter of an impossible length");
+    }
+    byte[] page = new byte[pageBytes(segments)];
+    long offset = block.offset() + (long) (word(hash) / PAGE_WORDS) * page.length;
+    int checked = page.length - Integer.BYTES;
+    if (store.read(block.object(), offset, ByteBuffer.wrap(page)) < page.length
+        || Checked.crc32c(page, 0, checked) != LittleEndian.getInt(page, checked)) {
+      throw new Damaged(block.object() + " is damaged: a filter's checksum is wrong");
+    }
+    boolean[] maybe = new boolean[segments];
+    for (int segment = 0; segment < segments; segment++) {
+      int at = (segment * PAGE_WORDS + word(hash) % PAGE_WORDS) * Long.BYTES;
+      maybe[segment] = (~LittleEndian.getLong(page, at) & bits(hash)) == 0;
+    }
+    return maybe;
+  }
+}

@@ -1,0 +1,142 @@
+package dev.reprise.replay.stored;
+
+import dev.reprise.engine.bytes.ByteReader;
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.Malformed;
+import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.log.LogIndex;
+import dev.reprise.engine.log.LogReader;
+import dev.reprise.engine.log.Mark;
+import dev.reprise.engine.log.SegmentFilter;
+import dev.reprise.engine.log.StoredLog;
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.store.Ahead;
+import dev.reprise.store.Checked;
+import dev.reprise.store.Extent;
+import dev.reprise.store.ReadAhead;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.TaskLog;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+
+/** Reads a log a segment at a time, from any thread. */
+final class IndexedLog {
+  /** Neighbouring segments share a block. */
+  private static final int BLOCKS_KEPT = 24;
+
+  private static final int PAGES_AT_ONCE = 48;
+
+  private final Store store;
+  private final List<Mark> marks;
+  private final List<Extent> filters;
+  private final NavigableMap<Long, LogIndex.Block> blocks = new TreeMap<>();
+  private final LinkedHashMap<Long, Ahead<byte[]>> recent = new LinkedHashMap<>(16, 0.75f, true);
+
+  IndexedLog(Store store, TaskLog log) throws IOException {
+    LogIndex index = LogIndex.decode(Checked.read(store, log.index()));
+    Bytes encoded = index.marks();
+    this.store = store;
+    this.marks = Mark.decode(new ByteReader().reset(encoded.array(), encoded.from(), encoded.to()));
+    this.filters = index.filters();
+    long offset = 0;
+    for (LogIndex.Block block : index.entries()) {
+      blocks.put(offset, block);
+      offset += block.rawLength();
+    }
+    if (marks.isEmpty() || marks.getLast().offset() > offset) {
+      throw new Malformed("the index of " + log.operator() + "'s log does not fit its blocks");
+    }
+  }
+
+  int segments() {
+    return marks.size() - 1;
+  }
+
+  /** Where a segment starts, or with {@link #segments} where the last one ends. */
+  Mark mark(int segment) {
+    return marks.get(segment);
+  }
+
+  /** The segment that has the item which {@code count} items came before. */
+  int segmentOf(long item, ToLongFunction<Mark> count) {
+    if (count.applyAsLong(marks.getLast()) <= item) {
+      throw new Malformed("a log has fewer records than were sent");
+    }
+    int low = 0;
+    for (int high = segments() - 1; low < high; ) {
+      int middle = (low + high + 1) >>> 1;
+      if (count.applyAsLong(marks.get(middle)) <= item) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
+  }
+
+  /** In order, every segment that has a key's or a line's hash, and a few that don't. */
+  List<Integer> candidates(long hash) throws IOException {
+    if (filters.isEmpty()) {
+      return IntStream.range(0, segments()).boxed().toList();
+    }
+    var pages = ReadAhead.of(filters, PAGES_AT_ONCE, it -> SegmentFilter.lookUp(store, it, hash));
+    List<Integer> candidates = new ArrayList<>();
+    int segment = 0;
+    while (pages.hasNext()) {
+      for (boolean maybe : pages.next()) {
+        if (maybe) {
+          candidates.add(segment);
+        }
+        segment++;
+      }
+    }
+    if (segment != segments()) {
+      throw new Malformed("a log has " + segments() + " segments, but " + segment + " filters");
+    }
+    return candidates;
+  }
+
+  /** Reads what comes before the first segment. */
+  LogReader header() throws IOException {
+    return read(0, marks.getFirst().offset());
+  }
+
+  List<LogEntry> entries(int segment) throws IOException {
+    LogReader reader = read(marks.get(segment).offset(), marks.get(segment + 1).offset());
+    List<LogEntry> entries = new ArrayList<>();
+    for (LogEntry entry; (entry = reader.next()) != null; ) {
+      entries.add(entry);
+    }
+    return entries;
+  }
+
+  private LogReader read(long from, long to) throws IOException {
+    var reads = new TreeMap<Long, Ahead<byte[]>>();
+    blocks
+        .subMap(blocks.floorKey(from), to)
+        .forEach((at, block) -> reads.put(at, start(at, block)));
+    var bytes = new ByteWriter(Math.toIntExact(to - from));
+    for (var read : reads.entrySet()) {
+      byte[] block = read.getValue().get();
+      int start = (int) Math.max(0, from - read.getKey());
+      bytes.write(block, start, (int) Math.min(block.length, to - read.getKey()) - start);
+    }
+    return new LogReader(new ByteArrayInputStream(bytes.array(), 0, bytes.size()));
+  }
+
+  private synchronized Ahead<byte[]> start(long offset, LogIndex.Block block) {
+    Ahead<byte[]> read =
+        recent.computeIfAbsent(offset, _ -> Ahead.of(() -> StoredLog.load(store, block)));
+    if (recent.size() > BLOCKS_KEPT) {
+      recent.pollFirstEntry();
+    }
+    return read;
+  }
+}

@@ -1,0 +1,234 @@
+package dev.reprise.replay.stored;
+
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.Malformed;
+import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.log.Mark;
+import dev.reprise.engine.log.SegmentNotes;
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.record.Keys;
+import dev.reprise.engine.state.Cell;
+import dev.reprise.replay.bundle.Event;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Items;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.store.Ahead;
+import dev.reprise.store.manifest.Plan;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Picks events, with production's outputs for them, out of one task's epoch by ranged reads. */
+public final class SliceReader {
+  /** An event whose outputs have yet to be read, and each one's place on its route. */
+  private record Placed(Event event, List<Long> places) {}
+
+  /** A step and those of its events that are wanted, which may be none. */
+  private record Picked(Step step, List<Placed> events) {}
+
+  private final Capture capture;
+  private final Plan.Task task;
+  private final List<Plan.Route> routes;
+  private final IndexedLog log;
+  private final Ahead<Frame.Opening> opening;
+  private final Map<Integer, Ahead<IndexedLog>> consumers = new ConcurrentHashMap<>();
+
+  public SliceReader(Capture capture, Plan.Task task) throws IOException {
+    this.capture = capture;
+    this.task = task;
+    this.routes = capture.plan().routes(task);
+    IndexedLog own = new IndexedLog(capture.store(), capture.log(task));
+    this.log = own;
+    this.opening = Ahead.of(() -> StepReader.opening(own.header(), capture, task));
+  }
+
+  public Frame.Opening opening() throws IOException {
+    return opening.get();
+  }
+
+  /** A step that raises the watermarks to those of the epoch's end. */
+  public Step end() {
+    return reaching(log.mark(log.segments()));
+  }
+
+  private static Step reaching(Mark mark) {
+    return Step.watermarks(mark.events(), mark.watermark(), mark.emittedWatermark());
+  }
+
+  /** In order, every segment that has an event of the key, and a few that don't. */
+  public List<Integer> candidates(byte[] key) throws IOException {
+    return log.candidates(Keys.hash(key, 0, key.length));
+  }
+
+  public Segment ofKey(int segment, byte[] key) throws IOException {
+    Bytes wanted = Bytes.of(key);
+    return new Segment(segment, step -> step.has(wanted), it -> it.event.key().equals(wanted));
+  }
+
+  /** The one event that gave an output. */
+  public Segment ofOutput(int route, long line) throws IOException {
+    int segment = log.segmentOf(line, mark -> mark.sent().get(route).records());
+    Segment found = new Segment(segment, _ -> true, it -> gave(it, route, line));
+    if (found.events().isEmpty()) {
+      throw new Malformed("no event in the log of " + task + " gave its output " + line);
+    }
+    return found;
+  }
+
+  private static boolean gave(Placed placed, int route, long line) {
+    for (int i = 0; i < placed.places.size(); i++) {
+      if (placed.event.outputs().get(i).route() == route && placed.places.get(i) == line) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Some events of one segment. Their outputs are read only when {@link #steps} is called. */
+  public final class Segment {
+    private final int number;
+    private final List<LogEntry> entries;
+    private final List<Picked> picked = new ArrayList<>();
+
+    private Segment(int number, Predicate<Step> worthSplitting, Predicate<Placed> wanted)
+        throws IOException {
+      this.number = number;
+      this.entries = log.entries(number);
+      Mark start = log.mark(number);
+      long events = start.events();
+      long[] sent = start.sent().stream().mapToLong(Mark.Sent::records).toArray();
+      for (Iterator<LogEntry> all = entries.iterator(); all.hasNext(); ) {
+        if (all.next() instanceof LogEntry.Cause cause) {
+          long[] before = sent.clone();
+          Step step = StepReader.step(events, cause, all.hasNext() ? all.next() : null, sent);
+          events += step.events();
+          picked.add(
+              new Picked(step, worthSplitting.test(step) ? pick(step, before, wanted) : List.of()));
+        }
+      }
+    }
+
+    private static List<Placed> pick(Step step, long[] sent, Predicate<Placed> wanted) {
+      List<Placed> all = new ArrayList<>();
+      for (Event event : step.split(_ -> Bytes.EMPTY)) {
+        List<Long> places = new ArrayList<>();
+        event.outputs().forEach(output -> places.add(sent[output.route()]++));
+        all.add(new Placed(event, places));
+      }
+      return all.stream().filter(wanted).toList();
+    }
+
+    public int number() {
+      return number;
+    }
+
+    /** The events, without their outputs' bytes. */
+    public List<Event> events() {
+      return picked.stream().flatMap(it -> it.events.stream()).map(Placed::event).toList();
+    }
+
+    /** The key's state before its first event here, if production noted it. */
+    public @Nullable Cell anchor() {
+      List<Event> events = events();
+      return !events.isEmpty() && entries.getLast() instanceof LogEntry.Anchors anchors
+          ? SegmentNotes.anchored(
+              anchors, events.getFirst().number(), events.getFirst().key().toArray())
+          : null;
+    }
+
+    /** The segment's steps, with no events but the wanted ones. */
+    public List<Step> steps() throws IOException {
+      List<Step> steps = new ArrayList<>(List.of(reaching(log.mark(number))));
+      Map<Integer, Outputs> outputs = new HashMap<>();
+      for (Picked next : picked) {
+        List<Event> events = new ArrayList<>();
+        for (Placed placed : next.events) {
+          events.add(withOutputs(placed, outputs));
+        }
+        steps.add(events.isEmpty() ? next.step.withoutEvents() : next.step.only(events));
+      }
+      return steps;
+    }
+
+    private Event withOutputs(Placed placed, Map<Integer, Outputs> open) throws IOException {
+      Event event = placed.event;
+      List<LogEntry.Output> outputs = new ArrayList<>();
+      for (long place : placed.places) {
+        int route = event.outputs().get(outputs.size()).route();
+        Outputs some = open.get(route);
+        if (some == null || place >= some.end) {
+          some = read(route, place);
+          open.put(route, some);
+        }
+        outputs.add(new LogEntry.Output(route, some.take(place)));
+      }
+      return new Event(event.number(), event.kind(), event.input(), outputs, event.fingerprint());
+    }
+
+    /** The outputs on a route that are stored together with the one at {@code place}. */
+    private Outputs read(int route, long place) throws IOException {
+      Plan.Task consumer = routes.get(route).consumer();
+      Mark.Sent from = log.mark(number).sent().get(route);
+      Mark.Sent to = log.mark(number + 1).sent().get(route);
+      if (consumer == null) {
+        byte[] lines = StagedPieces.read(capture.store(), capture.staged(task, route), from, to);
+        return new Outputs(new Items(Bytes.of(lines), true), from.records(), to.records());
+      }
+      if (!opening().header().captured().contains(consumer.operator().name())) {
+        return new Outputs(records(entries, route, -1), from.records(), to.records());
+      }
+      int channel = routes.get(route).channel();
+      IndexedLog other =
+          consumers
+              .computeIfAbsent(
+                  consumer.id(),
+                  _ -> Ahead.of(() -> new IndexedLog(capture.store(), capture.log(consumer))))
+              .get();
+      int segment = other.segmentOf(place, mark -> mark.received().get(channel));
+      return new Outputs(
+          records(other.entries(segment), -1, channel),
+          other.mark(segment).received().get(channel),
+          other.mark(segment + 1).received().get(channel));
+    }
+  }
+
+  /** The records that a segment sent on a route, or took from a channel. */
+  private static Items records(List<LogEntry> entries, int route, int channel) {
+    var joined = new ByteWriter();
+    for (LogEntry entry : entries) {
+      Bytes records =
+          switch (entry) {
+            case LogEntry.Output output when output.route() == route -> output.records();
+            case LogEntry.Input input when input.channel() == channel -> input.records();
+            default -> Bytes.EMPTY;
+          };
+      joined.write(records.array(), records.from(), records.length());
+    }
+    return new Items(Bytes.of(joined), false);
+  }
+
+  /** Consecutive outputs on one route, which are taken in order. */
+  private static final class Outputs {
+    private final Items items;
+    private final long end;
+    private long next;
+
+    Outputs(Items items, long first, long end) {
+      this.items = items;
+      this.next = first;
+      this.end = end;
+    }
+
+    Bytes take(long place) {
+      items.skip(place - next);
+      next = place + 1;
+      return items.next();
+    }
+  }
+}
