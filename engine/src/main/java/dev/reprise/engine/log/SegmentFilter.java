@@ -1,7 +1,6 @@
 package dev.reprise.engine.log;
 
 import dev.reprise.engine.bytes.LittleEndian;
-import dev.reprise.engine.record.Keys;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Extent;
@@ -12,8 +11,8 @@ import java.nio.ByteOrder;
 import java.util.List;
 
 /**
- * A Bloom filter of the keys that one segment of a log handled and the lines that it wrote. A hash
- * sets five bits of one word, so adding it is one load and one store.
+ * A Bloom filter of the keys that one segment of a log handled and the lines that it wrote, with
+ * their line feeds. A hash sets five bits of one word, so adding it is one load and one store.
  *
  * <p>The filters of up to {@link #GROUP} segments are stored as one block, cut so that all that any
  * hash needs of them is one page of about 1 KB:
@@ -32,7 +31,6 @@ public final class SegmentFilter {
   private static final int PAGES = 255;
   private static final int PAGE_WORDS = 8;
   private static final int WORDS = PAGES * PAGE_WORDS;
-  private static final int SHORT_LINE = 32;
 
   private final long[] words = new long[WORDS];
 
@@ -55,25 +53,6 @@ public final class SegmentFilter {
         | 1L << (hash >>> 12)
         | 1L << (hash >>> 18)
         | 1L << (hash >>> 24);
-  }
-
-  /**
-   * The hash of a line with its line feed. It samples 32 bytes, whatever the line's length; lines
-   * that differ only elsewhere make a search read more, but never miss.
-   */
-  public static long lineHash(byte[] array, int from, int to) {
-    int length = to - from;
-    if (length < SHORT_LINE) {
-      return Keys.hash(array, from, length);
-    }
-    long head =
-        LittleEndian.getLong(array, from + 8) * 0x9E3779B97F4A7C15L
-            + LittleEndian.getLong(array, from + 16);
-    long rest =
-        LittleEndian.getLong(array, from + length / 2) * 0xBF58476D1CE4E5B9L
-            + LittleEndian.getLong(array, to - 10);
-    long mixed = head + Long.rotateLeft(rest, 29) + length;
-    return Math.multiplyHigh(mixed, 0x94D049BB133111EBL) ^ mixed * 0x94D049BB133111EBL;
   }
 
   /** Writes the block of consecutive segments' filters. */

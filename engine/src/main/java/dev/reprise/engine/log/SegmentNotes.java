@@ -3,6 +3,7 @@ package dev.reprise.engine.log;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.record.Keys;
 import dev.reprise.engine.state.Cell;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,7 @@ public final class SegmentNotes {
   }
 
   public void sawLine(byte[] array, int from, int to) {
-    filter.add(SegmentFilter.lineHash(array, from, to));
+    filter.add(Keys.hash(array, from, to - from));
     hashes++;
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.reprise.engine.buffer.ChunkPool;
+import dev.reprise.engine.record.Keys;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Extent;
 import dev.reprise.store.MemoryStore;
@@ -21,7 +22,7 @@ class SegmentFilterTest {
     byte[] line =
         ("{\"scan_id\":" + id + ",\"parcel\":\"HG0000012345GB\",\"depot\":\"D0007\",\"k\":1}\n")
             .getBytes(StandardCharsets.UTF_8);
-    return SegmentFilter.lineHash(line, 0, line.length);
+    return Keys.hash(line, 0, line.length);
   }
 
   private Extent storeFullFilters(int segments) throws IOException {

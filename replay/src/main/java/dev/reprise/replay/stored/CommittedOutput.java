@@ -3,7 +3,7 @@ package dev.reprise.replay.stored;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.engine.log.Mark;
-import dev.reprise.engine.log.SegmentFilter;
+import dev.reprise.engine.record.Keys;
 import dev.reprise.store.Ahead;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Parallel;
@@ -74,7 +74,7 @@ public final class CommittedOutput implements AutoCloseable {
   /** The little of a listed epoch's captured output that may have exactly this line. */
   public List<Lines> mayHave(Epoch epoch, String line) throws IOException {
     byte[] bytes = (line + "\n").getBytes(UTF_8);
-    long hash = SegmentFilter.lineHash(bytes, 0, bytes.length);
+    long hash = Keys.hash(bytes, 0, bytes.length);
     Capture capture = Capture.read(archive, epoch);
     List<Plan.Task> writers = new ArrayList<>();
     for (Plan.Task task : capture.plan().tasks()) {
