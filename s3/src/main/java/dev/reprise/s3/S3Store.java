@@ -23,6 +23,7 @@ import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
@@ -32,7 +33,6 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.S3Configuration;
 import software.amazon.awssdk.services.s3.model.ChecksumMode;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
@@ -43,7 +43,6 @@ import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
-import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 
 /** A store under a prefix of an S3 bucket. The server checks every write against its CRC32C. */
 final class S3Store implements Store {
@@ -53,7 +52,6 @@ final class S3Store implements Store {
   /** A smaller body is not worth a connection of its own. */
   static final int ZERO_COPY_BYTES = 256 << 10;
 
-  private static final Duration SIGNATURE_LIFE = Duration.ofMinutes(15);
   private static final int READ_BYTES = 128 << 10;
   private static final int CREATE_TRIES = 10;
   private static final int CONFLICT = 409;
@@ -68,14 +66,17 @@ final class S3Store implements Store {
   private final S3Url url;
   private final Duration patience;
   private final S3Client client;
-  private volatile @Nullable S3Presigner zeroCopySigner;
-  private boolean probed;
+  private final DefaultCredentialsProvider credentials =
+      DefaultCredentialsProvider.builder().build();
+  private final @Nullable ZeroCopyPut zeroCopy;
+  private @Nullable Boolean checksBodies;
 
   S3Store(S3Url url, Duration patience) {
     this.url = url;
     this.patience = patience;
     var builder =
         S3Client.builder()
+            .credentialsProvider(credentials)
             .httpClientBuilder(
                 Apache5HttpClient.builder()
                     .maxConnections(256)
@@ -90,6 +91,11 @@ final class S3Store implements Store {
     } else if (url.region() != null) {
       builder.region(Region.of(url.region()));
     }
+    URI endpoint = url.endpoint();
+    zeroCopy =
+        endpoint != null && "http".equals(endpoint.getScheme()) && ZeroCopyPut.AVAILABLE
+            ? new ZeroCopyPut(endpoint, url.bucket(), endpointRegion(), credentials, patience)
+            : null;
     try {
       client = builder.build();
     } catch (SdkException e) {
@@ -114,14 +120,8 @@ final class S3Store implements Store {
     try {
       // Native calls would hold a virtual thread's carrier.
       boolean worthIt = object.length() >= ZERO_COPY_BYTES && !Thread.currentThread().isVirtual();
-      S3Presigner signer = worthIt ? zeroCopySigner() : null;
-      if (signer != null) {
-        PutObjectRequest request = putRequest(object).contentLength(object.length()).build();
-        ZeroCopyPut.send(
-            signer.presignPutObject(
-                r -> r.putObjectRequest(request).signatureDuration(SIGNATURE_LIFE)),
-            patience,
-            content);
+      if (worthIt && zeroCopy != null && checksBodies()) {
+        zeroCopy.send(key(object.name()), base64(object.crc32c()), content);
       } else {
         send(putRequest(object), content);
       }
@@ -239,10 +239,8 @@ final class S3Store implements Store {
 
   @Override
   public void close() {
-    if (zeroCopySigner != null) {
-      zeroCopySigner.close();
-    }
     client.close();
+    credentials.close();
   }
 
   /** Checks an object against the length and checksum that the server holds for it. */
@@ -269,25 +267,11 @@ final class S3Store implements Store {
     return Region.of(Objects.requireNonNullElse(url.region(), usual));
   }
 
-  /** What signs requests for {@link ZeroCopyPut}, or null where that can't be used. */
-  private @Nullable S3Presigner zeroCopySigner() {
-    URI endpoint = url.endpoint();
-    if (endpoint == null || !"http".equals(endpoint.getScheme()) || !ZeroCopyPut.AVAILABLE) {
-      return null;
+  private synchronized boolean checksBodies() {
+    if (checksBodies == null) {
+      checksBodies = refusesAWrongChecksum();
     }
-    synchronized (this) {
-      if (!probed && refusesAWrongChecksum()) {
-        zeroCopySigner =
-            S3Presigner.builder()
-                .endpointOverride(endpoint)
-                .region(endpointRegion())
-                .serviceConfiguration(
-                    S3Configuration.builder().pathStyleAccessEnabled(true).build())
-                .build();
-      }
-      probed = true;
-      return zeroCopySigner;
-    }
+    return checksBodies;
   }
 
   private boolean refusesAWrongChecksum() {

@@ -157,15 +157,15 @@ class S3FaultsTest {
 
   @Test
   void buffersAreLentOnlyToAServerThatChecksThem() throws IOException {
-    var presigned = new AtomicBoolean(true);
+    var viaSdk = new AtomicBoolean();
     HttpHandler note =
         exchange -> {
-          presigned.set(exchange.getRequestURI().getQuery() != null);
+          viaSdk.set(exchange.getRequestHeaders().containsKey("amz-sdk-request"));
           reply(200, "").handle(exchange);
         };
     replies(reply(200, ""), reply(204, ""), note);
     store.put("object", ByteBuffer.allocateDirect(S3Store.ZERO_COPY_BYTES));
-    assertThat(presigned).isFalse();
+    assertThat(viaSdk).isTrue();
   }
 
   @Test
