@@ -196,6 +196,7 @@
       <modules>
         <module>bench/peers</module>
         <module>bench/codecs</module>
+        <module>bench/stores</module>
       </modules>
     </profile>
   </profiles>
