@@ -1,12 +1,14 @@
 package dev.reprise.engine.state;
 
 import dev.reprise.engine.state.run.Layers;
+import dev.reprise.engine.state.run.Reads;
 import dev.reprise.engine.state.run.RunReader;
 import dev.reprise.engine.state.run.RunReader.TimerCursor;
 import dev.reprise.engine.state.run.Timer;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -24,14 +26,16 @@ final class ColdTimers {
     void fetch(List<Timer> timers) throws IOException;
   }
 
-  private final ReadTogether reads;
+  private final Reads reads;
   private final Fetcher fetcher;
-  private final PriorityQueue<TimerCursor> cursors =
-      new PriorityQueue<>(Comparator.comparing(TimerCursor::head));
-  private final PriorityQueue<Timer> fetched = new PriorityQueue<>();
+  private final PriorityQueue<TimerCursor> cursors = new PriorityQueue<>();
+
+  /** In order. */
+  private final ArrayDeque<Timer> fetched = new ArrayDeque<>();
+
   private Set<RunReader> known = Set.of();
 
-  ColdTimers(ReadTogether reads, Fetcher fetcher) {
+  ColdTimers(Reads reads, Fetcher fetcher) {
     this.reads = reads;
     this.fetcher = fetcher;
   }
@@ -82,22 +86,36 @@ final class ColdTimers {
   }
 
   private void fetchAhead(long upTo) throws IOException {
-    var batch = new ArrayList<Timer>();
+    var batch = new ArrayList<Timer>(LOOK_AHEAD);
     while (batch.size() < LOOK_AHEAD && isDue(upTo)) {
       if (!cursors.element().isStarted()) {
         startDue(upTo);
         continue;
       }
       TimerCursor cursor = cursors.remove();
-      if (batch.isEmpty() || batch.getLast().compareTo(cursor.head()) != 0) {
-        batch.add(cursor.head());
-      }
-      if (cursor.next()) {
+      TimerCursor rival = cursors.peek();
+      boolean more;
+      do {
+        if (batch.isEmpty() || batch.getLast().compareTo(cursor.head()) != 0) {
+          batch.add(cursor.head());
+        }
+        more = cursor.next();
+      } while (more
+          && batch.size() < LOOK_AHEAD
+          && cursor.head().time() <= upTo
+          && (rival == null || cursor.compareTo(rival) < 0));
+      if (more) {
         cursors.add(cursor);
       }
     }
-    fetched.addAll(batch);
     fetcher.fetch(batch);
+    if (!fetched.isEmpty()) {
+      // A new run had timers before those that were waiting.
+      batch.addAll(fetched);
+      Collections.sort(batch);
+      fetched.clear();
+    }
+    fetched.addAll(batch);
   }
 
   private void startDue(long upTo) throws IOException {
@@ -106,7 +124,7 @@ final class ColdTimers {
     cursors.removeAll(new HashSet<>(due));
     reads.run(
         due.size(),
-        i -> {
+        (i, _) -> {
           var _ = due.get(i).next();
         });
     due.stream().filter(TimerCursor::isStarted).forEach(cursors::add);

@@ -46,6 +46,14 @@ final class CompactionPolicy {
     return chosen;
   }
 
+  /**
+   * The bits a key for the filters of a new layer. Every lookup asks every layer, so a false
+   * positive costs the same in each, while bits cost memory in proportion to the layer's size.
+   */
+  static int filterBits(long layerBytes, long allBytes) {
+    return layerBytes * 24 < allBytes ? 16 : layerBytes * 3 < allBytes ? 10 : 6;
+  }
+
   /** Whether the newer layers outweigh the oldest so far that most bytes may be dead. */
   private static boolean isWasteful(List<Layer> layers) {
     long sum = layers.stream().mapToLong(Layer::bytes).sum();

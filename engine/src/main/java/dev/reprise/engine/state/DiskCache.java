@@ -244,11 +244,13 @@ final class DiskCache {
     }
 
     @Override
-    public <T> T read(long offset, int length, Function<byte[], T> parser) throws IOException {
+    public <T> T read(long offset, byte[] into, int length, Function<byte[], T> parser)
+        throws IOException {
       run.reads++;
       if (run.presence == Presence.PRESENT) {
         try {
-          return parser.apply(readFile(offset, length));
+          readFile(offset, ByteBuffer.wrap(into, 0, length));
+          return parser.apply(into);
         } catch (ClosedChannelException e) {
           LOG.debug("{} was evicted, or a reader was interrupted", run.file, e);
         } catch (IOException | Malformed e) {
@@ -259,21 +261,19 @@ final class DiskCache {
         run.missesUntilDownload = 1 + run.length / READ_COST_BYTES;
         download(run.reads > 1 ? run.heat(System.nanoTime()) / 2 : 0);
       }
-      return remote.read(offset, length, parser);
+      return remote.read(offset, into, length, parser);
     }
 
-    private byte[] readFile(long offset, int length) throws IOException {
+    private void readFile(long offset, ByteBuffer into) throws IOException {
       FileChannel file = run.channel;
       if (file == null || !file.isOpen()) {
         file = openFile(run);
       }
-      var bytes = new byte[length];
-      for (var into = ByteBuffer.wrap(bytes); into.hasRemaining(); ) {
+      while (into.hasRemaining()) {
         if (file.read(into, offset + into.position()) < 0) {
           throw new EOFException("it is cut short");
         }
       }
-      return bytes;
     }
 
     /** Fetches the object in the background, if it can take the place of colder runs. */

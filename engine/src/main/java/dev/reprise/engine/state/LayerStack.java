@@ -77,7 +77,14 @@ final class LayerStack {
   private CompletableFuture<Layer> write(Generation generation, long inEpoch) {
     try {
       var writer =
-          new LayerWriter(engine, spec, open, generation.sorted(), Priority.CHECKPOINT, inEpoch);
+          new LayerWriter(
+              engine,
+              spec,
+              open,
+              generation.sorted(),
+              Priority.CHECKPOINT,
+              inEpoch,
+              filterBits(generation.bytes()));
       while (writer.awaitNext()) {
         writer.writeRun();
       }
@@ -129,7 +136,7 @@ final class LayerStack {
 
   private void compact(List<Layer> inputs, boolean withRemovals) {
     try {
-      install(inputs, merge(new Layers(inputs).cells(spec.range(), withRemovals)));
+      install(inputs, merge(new Layers(inputs), withRemovals));
     } catch (IOException | RuntimeException e) {
       if (!open.isClosed()) {
         LOG.warn("A compaction failed, and is tried again at the next barrier: {}", e.toString());
@@ -142,8 +149,15 @@ final class LayerStack {
     }
   }
 
-  private Layer merge(CellCursor cells) throws IOException {
-    var writer = new LayerWriter(engine, spec, open, cells, Priority.COMPACTION, epoch);
+  private int filterBits(long layerBytes) {
+    return CompactionPolicy.filterBits(layerBytes, view.layers.bytes());
+  }
+
+  private Layer merge(Layers inputs, boolean withRemovals) throws IOException {
+    CellCursor cells = inputs.cells(spec.range(), withRemovals);
+    var writer =
+        new LayerWriter(
+            engine, spec, open, cells, Priority.COMPACTION, epoch, filterBits(inputs.bytes()));
     try {
       while (writer.awaitNext()) {
         engine.compactionTurns.acquireUninterruptibly();

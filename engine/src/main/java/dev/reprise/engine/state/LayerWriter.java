@@ -24,6 +24,7 @@ final class LayerWriter {
   private final CellCursor cells;
   private final Priority priority;
   private final long epoch;
+  private final int filterBits;
   private final List<RunReader> runs = new ArrayList<>();
   private final List<CompletableFuture<?>> uploads = new ArrayList<>();
   private long nextHash;
@@ -35,7 +36,8 @@ final class LayerWriter {
       OpenRuns open,
       CellCursor cells,
       Priority priority,
-      long epoch)
+      long epoch,
+      int filterBits)
       throws IOException {
     this.engine = engine;
     this.spec = spec;
@@ -43,6 +45,7 @@ final class LayerWriter {
     this.cells = cells;
     this.priority = priority;
     this.epoch = epoch;
+    this.filterBits = filterBits;
     nextHash = spec.range().first();
     more = cells.next();
   }
@@ -62,7 +65,7 @@ final class LayerWriter {
     var buffer = new PageBuffer(engine.memory.shared());
     CompletableFuture<?> upload = CompletableFuture.completedFuture(buffer);
     try {
-      var writer = new RunWriter(buffer, spec.keyGroups());
+      var writer = new RunWriter(buffer, spec.keyGroups(), filterBits);
       fill(writer);
       ByteBuffer[] content = buffer.content();
       StoredObject object = Checked.describe(spec.nameInEpoch().apply(epoch), content);

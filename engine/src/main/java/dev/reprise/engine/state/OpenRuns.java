@@ -144,8 +144,9 @@ final class OpenRuns {
     }
 
     @Override
-    public <T> T read(long offset, int length, Function<byte[], T> parser) throws IOException {
-      return patiently(() -> source.read(offset, length, parser));
+    public <T> T read(long offset, byte[] into, int length, Function<byte[], T> parser)
+        throws IOException {
+      return patiently(() -> source.read(offset, into, length, parser));
     }
   }
 }

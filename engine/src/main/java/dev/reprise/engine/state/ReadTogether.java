@@ -1,5 +1,7 @@
 package dev.reprise.engine.state;
 
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.state.run.Reads;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.concurrent.CountDownLatch;
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Does one task's reads for a batch. A read from the kernel's cache takes less time than waking a
  * thread, so they are done in turn while they are that quick, and otherwise overlapped.
  */
-final class ReadTogether {
+final class ReadTogether implements Reads {
   private static final long QUICK_NANOS = 25_000;
 
   /** A pause this long in one batch is put down to the scheduler. */
@@ -21,11 +23,8 @@ final class ReadTogether {
 
   private static final int MAX_HELPERS = 48;
 
-  interface Read {
-    void read(int index) throws IOException;
-  }
-
   private final Executor helpers;
+  private final ByteWriter scratch = new ByteWriter();
 
   /** The mean time of the reads that were last overlapped, or 0 if reads have been quick. */
   private long slowNanos;
@@ -34,11 +33,15 @@ final class ReadTogether {
     this.helpers = helpers;
   }
 
-  void run(int count, Read reads) throws IOException {
+  @Override
+  public void run(int count, Read reads) throws IOException {
+    if (count == 0) {
+      return;
+    }
     int done = 0;
     long start = System.nanoTime();
     while (done < count && (slowNanos == 0 || count - done == 1)) {
-      reads.read(done++);
+      reads.read(done++, scratch);
       if (done % 16 == 1) {
         long elapsed = System.nanoTime() - start;
         slowNanos = elapsed > GRACE_NANOS + done * QUICK_NANOS ? elapsed / done : slowNanos;
@@ -59,9 +62,10 @@ final class ReadTogether {
     Runnable helper =
         () -> {
           try {
+            var own = new ByteWriter();
             for (int i; failure.get() == null && (i = next.getAndIncrement()) < to; ) {
               long start = System.nanoTime();
-              reads.read(i);
+              reads.read(i, own);
               long elapsed = System.nanoTime() - start;
               if (elapsed > 2 * QUICK_NANOS) {
                 slowReads.incrementAndGet();

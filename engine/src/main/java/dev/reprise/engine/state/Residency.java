@@ -7,6 +7,7 @@ import dev.reprise.engine.state.memory.MemoryBudget;
 import dev.reprise.engine.state.memory.Table;
 import dev.reprise.engine.state.memory.TimerWheel;
 import dev.reprise.engine.state.run.Layers;
+import dev.reprise.engine.state.run.Lookups;
 import dev.reprise.engine.state.run.PartKeys;
 import dev.reprise.engine.state.run.RunReader;
 import dev.reprise.engine.state.run.StoredCell;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -45,10 +47,6 @@ final class Residency {
 
   private record Flush(Generation generation, CompletableFuture<?> done) {}
 
-  /** A key that has no entry. */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Miss(byte[] key, int offset, int length, long hash) {}
-
   private static final int GROWTH_BETWEEN_CHECKS = 128 * 1024;
   private static final int PAGES_TIDIED_AT_ONCE = 8;
 
@@ -63,9 +61,8 @@ final class Residency {
   private final MemoryBudget memory;
   private final MemoryBudget.Account account;
   private final LayerStack stack;
-  private final ReadTogether reads;
   private final ArrayDeque<Flush> flushing = new ArrayDeque<>();
-  private final List<Miss> misses = new ArrayList<>();
+  private final Lookups misses;
   private LayerStack.View view;
   private Mode mode = Mode.COMPLETE;
   private @Nullable WarmUp warmUp;
@@ -76,7 +73,8 @@ final class Residency {
     account = memory.openAccount();
     table = new Table(account);
     wheel = new TimerWheel(account, table);
-    reads = new ReadTogether(engine.reads);
+    var reads = new ReadTogether(engine.reads);
+    misses = new Lookups(reads);
     coldTimers = new ColdTimers(reads, this::fetchTimers);
     stack = new LayerStack(engine, spec);
     view = stack.view();
@@ -100,53 +98,50 @@ final class Residency {
   /** Notes a key that {@link #fetchWanted} should load, unless it has an entry. */
   void want(byte[] key, int offset, int length, long hash) {
     if (table.find(key, offset, length, hash) == Table.NONE) {
-      misses.add(new Miss(key, offset, length, hash));
+      misses.add(key, offset, length, hash);
     }
   }
 
   void fetchWanted() throws IOException {
-    if (misses.isEmpty()) {
-      return;
-    }
-    Miss[] wanted = misses.toArray(Miss[]::new);
-    misses.clear();
-    Layers layers = view.layers();
-    var found = new @Nullable StoredCell[wanted.length];
-    reads.run(
-        wanted.length,
-        i -> {
-          Miss miss = wanted[i];
-          found[i] = layers.get(miss.hash, miss.key, miss.offset, miss.length);
-        });
-    for (int i = 0; i < wanted.length; i++) {
-      Miss miss = wanted[i];
-      if (table.find(miss.key, miss.offset, miss.length, miss.hash) == Table.NONE) {
-        load(found[i], miss.key, miss.offset, miss.length, miss.hash);
-      }
+    if (misses.size() > 0) {
+      misses.run(view.layers());
+      misses.forEach(this::loadIfAbsent);
+      misses.clear();
     }
   }
 
   private void fetchTimers(List<Timer> timers) throws IOException {
-    table.touch(timers.stream().mapToLong(Timer::hash).toArray(), 0, timers.size());
+    long[] hashes = new long[timers.size()];
+    Arrays.setAll(hashes, i -> timers.get(i).hash());
+    table.touch(hashes, 0, hashes.length);
     timers.forEach(timer -> want(timer.key(), 0, timer.key().length, timer.hash()));
     fetchWanted();
   }
 
   /** Reads a key that has no entry from the runs, and returns its new entry. */
   int fetch(byte[] key, int offset, int length, long hash) throws IOException {
-    return load(view.layers().get(hash, key, offset, length), key, offset, length, hash);
+    misses.add(key, offset, length, hash);
+    fetchWanted();
+    return table.find(key, offset, length, hash);
   }
 
-  private int load(@Nullable StoredCell cell, byte[] key, int offset, int length, long hash) {
-    return cell == null ? table.load(hash, key, offset, length, -1, NO_WAKE) : load(cell);
+  private void loadIfAbsent(
+      byte[] key, int offset, int length, long hash, @Nullable StoredCell cell) {
+    if (table.find(key, offset, length, hash) != Table.NONE) {
+      return;
+    }
+    if (cell == null) {
+      table.load(hash, key, offset, length, -1, NO_WAKE);
+    } else {
+      load(cell);
+    }
   }
 
-  private int load(StoredCell cell) {
+  private void load(StoredCell cell) {
     if (mode == Mode.WARMING && cell.wake() != NO_WAKE) {
       wheel.add(cell.wake(), cell.hash());
     }
-    return table.load(
-        cell.hash(), cell.bytes(), 0, cell.keyLength(), cell.valueLength(), cell.wake());
+    table.load(cell.hash(), cell.bytes(), 0, cell.keyLength(), cell.valueLength(), cell.wake());
   }
 
   /** The parts of the key with this hash, and perhaps of others, up to about {@code maxBytes}. */

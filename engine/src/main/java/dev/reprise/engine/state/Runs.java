@@ -58,7 +58,7 @@ public final class Runs {
   /** Writes one run from cells in {@link #ORDER}. It holds only the keys that have a wake time. */
   public static void encode(int keyGroups, Iterator<Cell> cells, OutputStream out)
       throws IOException {
-    var writer = new RunWriter(out, keyGroups);
+    var writer = new RunWriter(out, keyGroups, CompactionPolicy.filterBits(1, 1));
     // Cells that share the high half of a hash, whose parts are interleaved.
     var neighbours = new ArrayList<StoredCell>();
     Cell previous = null;

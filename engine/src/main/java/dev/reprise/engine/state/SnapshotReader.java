@@ -4,6 +4,7 @@ import dev.reprise.engine.state.run.CellCursor;
 import dev.reprise.engine.state.run.HashRange;
 import dev.reprise.engine.state.run.IndexCache;
 import dev.reprise.engine.state.run.Layers;
+import dev.reprise.engine.state.run.Lookups;
 import dev.reprise.engine.state.run.PartKeys;
 import dev.reprise.engine.state.run.RunReader;
 import dev.reprise.engine.state.run.RunSource;
@@ -52,20 +53,15 @@ public final class SnapshotReader implements Iterable<Cell> {
    */
   public @Nullable Cell get(byte[] key) throws IOException {
     long hash = Runs.hash(key);
-    List<Optional<StoredCell>> versions =
-        Parallel.map(
-            THREADS,
-            layers.list(),
-            layer -> Optional.ofNullable(layer.get(hash, key, 0, key.length)));
-    return withParts(
-        key, hash, versions.stream().flatMap(Optional::stream).findFirst().orElse(null));
+    Parallel.forEach(THREADS, layers.list(), layer -> layer.prepare(hash));
+    return read(key, hash);
   }
 
-  private @Nullable Cell withParts(byte[] key, long hash, @Nullable StoredCell own)
-      throws IOException {
+  private @Nullable Cell read(byte[] key, long hash) throws IOException {
+    StoredCell own = Lookups.find(layers, hash, key);
     var stored = new ArrayList<StoredCell>();
     layers.parts(hash, stored::add);
-    if (own != null && !own.isEmpty()) {
+    if (own != null) {
       stored.add(own);
     }
     return Cell.join(key, stored);
@@ -74,14 +70,7 @@ public final class SnapshotReader implements Iterable<Cell> {
   /** The cells of those keys that have one, in the keys' order. The reads overlap. */
   public List<Cell> getAll(List<byte[]> keys) throws IOException {
     List<Optional<Cell>> found =
-        Parallel.map(
-            THREADS,
-            keys,
-            key -> {
-              long hash = Runs.hash(key);
-              return Optional.ofNullable(
-                  withParts(key, hash, layers.get(hash, key, 0, key.length)));
-            });
+        Parallel.map(THREADS, keys, key -> Optional.ofNullable(read(key, Runs.hash(key))));
     return found.stream().flatMap(Optional::stream).toList();
   }
 

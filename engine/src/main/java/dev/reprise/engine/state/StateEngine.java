@@ -52,7 +52,7 @@ public final class StateEngine implements AutoCloseable {
     this.store = store;
     this.clock = clock;
     memory = new MemoryBudget(memoryBytes);
-    long indexBytes = Math.min(memoryBytes / 5 * 2, Runtime.getRuntime().maxMemory() / 3);
+    long indexBytes = Math.min(memoryBytes / 2, Runtime.getRuntime().maxMemory() / 3);
     indexes = new IndexCache(indexBytes, memory.shared()::charge);
     disk = new DiskCache(store, cacheDir, diskBytes, pool("state-download", 2));
     long roomy = Math.min(memoryBytes, Runtime.getRuntime().maxMemory()) / 32;

@@ -47,7 +47,8 @@ final class RepriseBackend implements Backend {
     var names = new AtomicLong();
     state =
         engine.open(
-            new StateSpec(1, 0, 0, List.of(), uploads.open(), _ -> "run-" + names.incrementAndGet()));
+            new StateSpec(
+                1, 0, 0, List.of(), uploads.open(), _ -> "run-" + names.incrementAndGet()));
   }
 
   @Override

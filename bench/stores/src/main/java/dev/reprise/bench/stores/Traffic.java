@@ -15,8 +15,8 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 
 /**
- * A steady stream of parcels, each scanned about eight times and removed by a timer 30 minutes after
- * its last scan. Both stores must print the same {@code fired}.
+ * A steady stream of parcels, each scanned about eight times and removed by a timer 30 minutes
+ * after its last scan. Both stores must print the same {@code fired}.
  */
 public final class Traffic {
   static final int BATCH = 256;
@@ -110,7 +110,8 @@ public final class Traffic {
     long[] micros = pauses.build().sorted().toArray();
     System.out.printf(
         Locale.ROOT,
-        "fired=%d wall_ns_per_scan=%d cpu_ns_per_scan=%d pause_us_p50=%d pause_us_max=%d peak_rss_mib=%d%n",
+        "fired=%d wall_ns_per_scan=%d cpu_ns_per_scan=%d pause_us_p50=%d pause_us_max=%d"
+            + " peak_rss_mib=%d%n",
         fired,
         (System.nanoTime() - start) / scans,
         cpu().minus(cpu).toNanos() / scans,

@@ -20,6 +20,10 @@ public final class Generation {
     return pages;
   }
 
+  public long bytes() {
+    return pages.stream().mapToLong(page -> (long) page.used - page.deadBytes).sum();
+  }
+
   public CellCursor sorted() {
     return new Sorted();
   }

@@ -1,6 +1,7 @@
 package dev.reprise.engine.state.run;
 
 import dev.reprise.engine.bytes.ByteReader;
+import dev.reprise.engine.bytes.LittleEndian;
 import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.record.Keys;
 import dev.reprise.engine.state.KeyedState;
@@ -13,6 +14,26 @@ final class BlockCursor extends CellCursor {
     bytes = array;
     in.reset(array, from, from + blockBytes - RunFormat.CHECK_BYTES);
     return this;
+  }
+
+  /** Moves to a key's cell, if the block has one. */
+  boolean seek(long wanted, byte[] key, int keyOffset, int length) {
+    // Passes over small cells without decoding them.
+    int at = in.position();
+    while (at + 10 <= in.limit()
+        && Long.compareUnsigned(LittleEndian.getLong(bytes, at), wanted) < 0
+        && (bytes[at + 8] | bytes[at + 9]) >= 0) {
+      int form = bytes[at + 9];
+      at += 10 + bytes[at + 8] + Math.max((form >> 1) - 1, 0) + 8 * (form & 1);
+    }
+    in.skip(at - in.position());
+    while (next()) {
+      int order = compareTo(wanted, key, keyOffset, length);
+      if (order >= 0) {
+        return order == 0;
+      }
+    }
+    return false;
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.reprise.engine.state.run;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.Malformed;
 import java.io.IOException;
-import java.util.Arrays;
 
 /** Where a run's partitions and timer blocks are. See {@link RunFormat}. */
 final class Directory {
@@ -75,7 +74,7 @@ final class Directory {
     lastHashes = new long[trailer.timerBlocks];
     starts = new long[partitions + trailer.timerBlocks + 1];
     for (int i = 0; i < partitions; i++) {
-      firstHashes[i] = in.readFixedLong() ^ Long.MIN_VALUE;
+      firstHashes[i] = in.readFixedLong();
       starts[i] = in.readFixedLong();
       indexStarts[i] = in.readFixedLong();
     }
@@ -102,8 +101,7 @@ final class Directory {
 
   /** The last partition that starts at or before the hash, or -1. */
   int partitionOf(long hash) {
-    int found = Arrays.binarySearch(firstHashes, hash ^ Long.MIN_VALUE);
-    return found >= 0 ? found : -found - 2;
+    return HashRange.floor(firstHashes, hash);
   }
 
   long start(int partition) {

@@ -12,6 +12,25 @@ public record HashRange(long first, long last) {
     return Math.ceilDiv((long) group << 32, keyGroups) << 32;
   }
 
+  /** The last of some ascending hashes that is at or before {@code hash}, or -1. */
+  static int floor(long[] hashes, long hash) {
+    if (hashes.length == 0 || Long.compareUnsigned(hash, hashes[0]) < 0) {
+      return -1;
+    }
+    int low = 0;
+    for (int span = hashes.length; span > 1; span -= span >> 1) {
+      low += (span >> 1) & atOrBefore(hashes[low + (span >> 1)], hash);
+    }
+    return low;
+  }
+
+  /**
+   * All ones if so, or else zero. A branch on random hashes would be mispredicted half the time.
+   */
+  static int atOrBefore(long hash, long other) {
+    return ~(int) (((~other & hash) | (~(other ^ hash) & (other - hash))) >> 63);
+  }
+
   public boolean contains(long hash) {
     return Long.compareUnsigned(first, hash) <= 0 && Long.compareUnsigned(hash, last) <= 0;
   }

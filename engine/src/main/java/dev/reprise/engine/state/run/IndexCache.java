@@ -2,25 +2,31 @@ package dev.reprise.engine.state.run;
 
 import java.util.ArrayDeque;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the partition indexes that runs keep in memory. A hit takes no lock: an index lives in its
- * run's {@link Slot}, and this class only empties slots, by the clock algorithm.
+ * {@link OpenRun}, and this class only puts it there and takes it away, by the clock algorithm.
  */
 public final class IndexCache {
   private static final int OVERHEAD_BYTES = 48;
 
-  /** The place of one index. */
-  static final class Slot {
-    volatile byte @Nullable [] index;
-    boolean used;
+  /**
+   * A full cache takes one index in this many. Within a layer all are equally wanted, so taking
+   * each would gain no hits and would churn the heap's old generation.
+   */
+  private static final int ADMIT_ONE_IN = 16;
+
+  private record Slot(OpenRun run, int partition) {
+    boolean isEmpty() {
+      return run.indexes.get(partition) == null;
+    }
   }
 
   private final long limit;
   private final LongConsumer charge;
   private final ArrayDeque<Slot> filled = new ArrayDeque<>();
   private long bytes;
+  private long offers;
   private int dropped;
 
   /** {@code charge} is told each change in the bytes held. */
@@ -29,40 +35,39 @@ public final class IndexCache {
     this.charge = charge;
   }
 
-  synchronized void fill(Slot slot, byte[] index) {
-    if (slot.index != null) {
+  synchronized void offer(OpenRun run, int partition, byte[] index) {
+    int size = index.length + OVERHEAD_BYTES;
+    if ((bytes + size > limit && ++offers % ADMIT_ONE_IN != 0)
+        || !run.indexes.compareAndSet(partition, null, index)) {
       return;
     }
-    slot.index = index;
-    slot.used = false;
-    filled.add(slot);
-    count(index.length + OVERHEAD_BYTES);
+    filled.add(new Slot(run, partition));
+    count(size);
     while (bytes > limit) {
       Slot oldest = filled.remove();
-      if (oldest.used && oldest.index != null) {
-        oldest.used = false;
+      if (oldest.run.used[oldest.partition] && !oldest.isEmpty()) {
+        oldest.run.used[oldest.partition] = false;
         filled.add(oldest);
       } else {
-        empty(oldest);
+        empty(oldest.run, oldest.partition);
       }
     }
   }
 
-  synchronized void drop(Slot[] slots) {
-    for (Slot slot : slots) {
-      empty(slot);
+  synchronized void drop(OpenRun run) {
+    for (int partition = 0; partition < run.used.length; partition++) {
+      empty(run, partition);
     }
-    dropped += slots.length;
-    if (dropped > filled.size() / 2) {
-      filled.removeIf(slot -> slot.index == null);
+    dropped += run.used.length;
+    if (dropped > filled.size() / 4) {
+      filled.removeIf(Slot::isEmpty);
       dropped = 0;
     }
   }
 
-  private void empty(Slot slot) {
-    byte[] index = slot.index;
+  private void empty(OpenRun run, int partition) {
+    byte[] index = run.indexes.getAndSet(partition, null);
     if (index != null) {
-      slot.index = null;
       count(-index.length - OVERHEAD_BYTES);
     }
   }

@@ -1,25 +1,34 @@
 package dev.reprise.engine.state.run;
 
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /** Runs whose hash ranges don't overlap: one flush or compaction, cut into objects. */
 public final class Layer {
   private final List<RunReader> runs;
-  private final long[] firstHashes;
   private final long bytes;
+
+  // What a lookup needs of each run, without going through its reader.
+  private final long[] firstHashes;
+  private final long[] lastHashes;
+  private final AtomicReferenceArray<@Nullable OpenRun> opened;
+  private final AtomicInteger openCount = new AtomicInteger();
 
   public Layer(List<RunReader> unsorted) {
     runs =
         unsorted.stream()
             .sorted(Comparator.comparing(run -> run.range().first(), Long::compareUnsigned))
             .toList();
-    firstHashes = runs.stream().mapToLong(run -> run.range().first() ^ Long.MIN_VALUE).toArray();
     bytes = runs.stream().mapToLong(RunReader::bytes).sum();
+    firstHashes = runs.stream().mapToLong(run -> run.range().first()).toArray();
+    lastHashes = runs.stream().mapToLong(run -> run.range().last()).toArray();
+    opened = new AtomicReferenceArray<>(runs.size());
   }
 
   public List<RunReader> runs() {
@@ -30,17 +39,47 @@ public final class Layer {
     return bytes;
   }
 
-  /** The layer's cell for a key, which may mark a removal, or null if it has none. */
-  public @Nullable StoredCell get(long hash, byte[] key, int offset, int length)
-      throws IOException {
-    int found = Arrays.binarySearch(firstHashes, hash ^ Long.MIN_VALUE);
-    RunReader run = found == -1 ? null : runs.get(found >= 0 ? found : -found - 2);
-    return run != null && run.range().contains(hash) ? run.get(hash, key, offset, length) : null;
+  /** The position of the run whose range has the hash, or -1. */
+  int runOf(long hash) {
+    int run = HashRange.floor(firstHashes, hash);
+    return run >= 0 && Long.compareUnsigned(hash, lastHashes[run]) <= 0 ? run : -1;
+  }
+
+  boolean isOpen() {
+    return openCount.get() == firstHashes.length;
+  }
+
+  boolean isOpen(int run) {
+    return opened.get(run) != null;
+  }
+
+  void open(int run) throws IOException {
+    if (opened.compareAndSet(run, null, runs.get(run).open())) {
+      openCount.incrementAndGet();
+    }
+  }
+
+  OpenRun opened(int run) {
+    return Objects.requireNonNull(opened.get(run));
+  }
+
+  /** Reads what a lookup of this hash will, up to its block, so that layers can do so at once. */
+  public void prepare(long hash) throws IOException {
+    int run = runOf(hash);
+    if (run >= 0) {
+      open(run);
+      int partition = opened(run).directory.partitionOf(hash);
+      if (partition >= 0) {
+        opened(run).index(partition);
+      }
+    }
   }
 
   boolean mayHaveParts(long ownerHash) throws IOException {
-    for (RunReader run : runs) {
-      if (run.mayHaveParts(ownerHash)) {
+    HashRange wanted = PartKeys.range(ownerHash);
+    int last = HashRange.floor(firstHashes, wanted.last());
+    for (int run = Math.max(0, HashRange.floor(firstHashes, wanted.first())); run <= last; run++) {
+      if (runs.get(run).mayHaveParts(ownerHash)) {
         return true;
       }
     }

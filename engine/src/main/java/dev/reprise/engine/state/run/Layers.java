@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** State as runs hold it: layers, newest first, of which the first to have a key decides. */
 public record Layers(List<Layer> list) {
@@ -39,21 +38,13 @@ public record Layers(List<Layer> list) {
     return before != null && before.getValue().range().overlaps(range);
   }
 
+  public long bytes() {
+    return list.stream().mapToLong(Layer::bytes).sum();
+  }
+
   /** Newest first. */
   public List<RunReader> runs() {
     return list.stream().flatMap(layer -> layer.runs().stream()).toList();
-  }
-
-  /** A key's cell, or null if it has none. */
-  public @Nullable StoredCell get(long hash, byte[] key, int offset, int length)
-      throws IOException {
-    for (int i = 0; i < list.size(); i++) {
-      StoredCell cell = list.get(i).get(hash, key, offset, length);
-      if (cell != null) {
-        return cell.isEmpty() ? null : cell;
-      }
-    }
-    return null;
   }
 
   /** Gives the parts of the key with this hash, and perhaps of others, until it is told to stop. */

@@ -29,18 +29,26 @@ final class PartitionIndex {
   }
 
   static boolean mayHold(byte[] index, long hash) {
+    return passes(index, filterOffset(index, hash), hash);
+  }
+
+  /** Where the filter's word for a hash is. */
+  static int filterOffset(byte[] index, long hash) {
     int filter = 4 + blocks(index) * RunFormat.INDEX_ROW_BYTES;
-    int word = RunFormat.filterWord(hash, (index.length - RunFormat.CHECK_BYTES - filter) >> 3);
-    long bits = RunFormat.filterBits(hash);
-    return (LittleEndian.getLong(index, filter + 8 * word) & bits) == bits;
+    int words = (index.length - RunFormat.CHECK_BYTES - filter) >> 3;
+    return filter + 8 * RunFormat.filterWord(hash, words);
+  }
+
+  static boolean passes(byte[] index, int filterOffset, long hash) {
+    return (RunFormat.filterBits(hash) & ~LittleEndian.getLong(index, filterOffset)) == 0;
   }
 
   /** The last block that starts at or before the hash, or else the first. */
   static int blockOf(byte[] index, long hash) {
     int low = 0;
-    for (int span = blocks(index); span > 1; span -= span / 2) {
-      long first = LittleEndian.getLong(index, 4 + (low + span / 2) * RunFormat.INDEX_ROW_BYTES);
-      low += Long.compareUnsigned(first, hash) <= 0 ? span / 2 : 0;
+    for (int span = blocks(index); span > 1; span -= span >> 1) {
+      long first = LittleEndian.getLong(index, 4 + (low + (span >> 1)) * RunFormat.INDEX_ROW_BYTES);
+      low += (span >> 1) & HashRange.atOrBefore(first, hash);
     }
     return low;
   }

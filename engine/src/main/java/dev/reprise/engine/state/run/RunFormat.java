@@ -38,8 +38,6 @@ final class RunFormat {
   /** No reader allocates more than this for one read. */
   static final int MAX_READ_BYTES = 256 << 20;
 
-  static final int FILTER_BITS_PER_KEY = 10;
-
   private RunFormat() {}
 
   static int check(byte[] bytes, int from, int length, long offsetInRun) {
@@ -69,7 +67,6 @@ final class RunFormat {
     return 1L << (mixed >>> 58)
         | 1L << (mixed >>> 52)
         | 1L << (mixed >>> 46)
-        | 1L << (mixed >>> 40)
-        | 1L << (mixed >>> 34);
+        | 1L << (mixed >>> 40);
   }
 }

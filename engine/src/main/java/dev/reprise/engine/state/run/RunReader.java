@@ -13,15 +13,12 @@ import org.jspecify.annotations.Nullable;
 public final class RunReader {
   private static final int MAX_READ_AHEAD_BYTES = 512 * 1024;
 
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Opened(Directory directory, IndexCache.Slot[] slots) {}
-
   private final Run run;
   private final int keyGroups;
   private final HashRange range;
   private final RunSource source;
   private final IndexCache indexes;
-  private volatile @Nullable Opened opened;
+  private volatile @Nullable OpenRun opened;
 
   public RunReader(Run run, int keyGroups, RunSource source, IndexCache indexes) {
     this.run = run;
@@ -54,22 +51,16 @@ public final class RunReader {
   }
 
   /** Reads the directory, unless that has been done. */
-  public void open() throws IOException {
-    var _ = opened();
-  }
-
-  private Opened opened() throws IOException {
-    Opened known = opened;
+  OpenRun open() throws IOException {
+    OpenRun known = opened;
     if (known != null) {
       return known;
     }
     synchronized (this) {
       known = opened;
       if (known == null) {
-        Directory directory = Directory.read(source, run.object().length(), keyGroups);
-        var slots = new IndexCache.Slot[directory.partitions()];
-        Arrays.setAll(slots, _ -> new IndexCache.Slot());
-        known = new Opened(directory, slots);
+        known =
+            new OpenRun(source, Directory.read(source, run.object().length(), keyGroups), indexes);
         opened = known;
       }
       return known;
@@ -78,41 +69,10 @@ public final class RunReader {
 
   /** Gives back the memory of its cached indexes. */
   public void dropIndexes() {
-    Opened known = opened;
+    OpenRun known = opened;
     if (known != null) {
-      indexes.drop(known.slots);
+      indexes.drop(known);
     }
-  }
-
-  /** The run's cell for a key, which may mark a removal, or null if it has none. */
-  @Nullable StoredCell get(long hash, byte[] key, int offset, int length) throws IOException {
-    Opened run = opened();
-    int partition = run.directory.partitionOf(hash);
-    if (partition < 0) {
-      return null;
-    }
-    byte[] index = index(run, partition);
-    if (!PartitionIndex.mayHold(index, hash)) {
-      return null;
-    }
-    int block = PartitionIndex.blockOf(index, hash);
-    int distance = PartitionIndex.distance(index, block);
-    long start = run.directory.indexStart(partition) - distance;
-    BlockCursor cells =
-        source.read(
-            start,
-            distance - PartitionIndex.distance(index, block + 1),
-            bytes -> {
-              RunFormat.verify(bytes, 0, bytes.length, start);
-              return new BlockCursor().reset(bytes, 0, bytes.length);
-            });
-    while (cells.next()) {
-      int order = cells.compareTo(hash, key, offset, length);
-      if (order >= 0) {
-        return order == 0 ? cells.copy() : null;
-      }
-    }
-    return null;
   }
 
   /** False only if the run has no part, nor removal of one, for the key with this hash. */
@@ -121,34 +81,19 @@ public final class RunReader {
     if (!range.overlaps(wanted)) {
       return false;
     }
-    Opened run = opened();
+    OpenRun run = open();
     int last = run.directory.partitionOf(wanted.last());
     for (int i = Math.max(0, run.directory.partitionOf(wanted.first())); i <= last; i++) {
-      if (PartitionIndex.mayHold(index(run, i), PartKeys.filterMark(ownerHash))) {
+      if (PartitionIndex.mayHold(run.index(i), PartKeys.filterMark(ownerHash))) {
         return true;
       }
     }
     return false;
   }
 
-  private byte[] index(Opened run, int partition) throws IOException {
-    IndexCache.Slot slot = run.slots[partition];
-    byte[] index = slot.index;
-    if (index != null) {
-      slot.used = true;
-      return index;
-    }
-    long start = run.directory.indexStart(partition);
-    long cellBytes = start - run.directory.start(partition);
-    int length = (int) (run.directory.end(partition) - start);
-    index = source.read(start, length, bytes -> PartitionIndex.verify(bytes, start, cellBytes));
-    indexes.fill(slot, index);
-    return index;
-  }
-
   /** The cells in a range, removals included. */
   CellCursor cells(HashRange wanted) throws IOException {
-    return new Cells(opened(), range.intersect(wanted));
+    return new Cells(open(), range.intersect(wanted));
   }
 
   private final class Cells extends CellCursor {
@@ -165,13 +110,13 @@ public final class RunReader {
     private List<int[]> blocks = List.of();
     private int nextBlock;
 
-    Cells(Opened run, HashRange wanted) throws IOException {
+    Cells(OpenRun run, HashRange wanted) throws IOException {
       this.directory = run.directory;
       this.wanted = wanted;
       nextPartition = Math.max(0, directory.partitionOf(wanted.first()));
       lastPartition = wanted.isEmpty() ? -1 : directory.partitionOf(wanted.last());
       if (nextPartition == lastPartition) {
-        readBlocks(index(run, lastPartition), directory.indexStart(nextPartition++));
+        readBlocks(run.index(lastPartition), directory.indexStart(nextPartition++));
       }
     }
 
@@ -254,7 +199,7 @@ public final class RunReader {
   }
 
   /** A run's timers in order. A move that throws can be tried again. */
-  public final class TimerCursor {
+  public final class TimerCursor implements Comparable<TimerCursor> {
     private final ByteReader in = new ByteReader();
     private Timer head;
     private boolean started;
@@ -272,6 +217,11 @@ public final class RunReader {
     /** The current timer; before the first move, a lower bound. */
     public Timer head() {
       return head;
+    }
+
+    @Override
+    public int compareTo(TimerCursor other) {
+      return head.compareTo(other.head);
     }
 
     public boolean isStarted() {
@@ -297,7 +247,7 @@ public final class RunReader {
     }
 
     private boolean readBlock() throws IOException {
-      Directory directory = opened().directory;
+      Directory directory = open().directory;
       if (nextBlock < 0) {
         nextBlock = directory.timerBlockOf(head);
       }

@@ -16,19 +16,24 @@ public interface RunSource {
    *
    * @throws Damaged if no copy is sound
    */
-  <T> T read(long offset, int length, Function<byte[], T> parser) throws IOException;
+  <T> T read(long offset, byte[] into, int length, Function<byte[], T> parser) throws IOException;
+
+  /** The same, into a new array of just that length. */
+  default <T> T read(long offset, int length, Function<byte[], T> parser) throws IOException {
+    return read(offset, new byte[length], length, parser);
+  }
 
   /** Reads straight from a store. */
   static RunSource of(Store store, StoredObject object) {
     return new RunSource() {
       @Override
-      public <T> T read(long offset, int length, Function<byte[], T> parser) throws IOException {
-        var bytes = new byte[length];
+      public <T> T read(long offset, byte[] into, int length, Function<byte[], T> parser)
+          throws IOException {
         try {
-          if (store.read(object.name(), offset, ByteBuffer.wrap(bytes)) < length) {
+          if (store.read(object.name(), offset, ByteBuffer.wrap(into, 0, length)) < length) {
             throw new Malformed("it ends before byte " + (offset + length));
           }
-          return parser.apply(bytes);
+          return parser.apply(into);
         } catch (Malformed e) {
           throw new Damaged("the state in " + object.name() + " is damaged: " + e.getMessage());
         }

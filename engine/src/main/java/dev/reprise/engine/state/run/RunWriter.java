@@ -17,6 +17,7 @@ public final class RunWriter {
 
   private final OutputStream out;
   private final int keyGroups;
+  private final int filterBits;
   private final ByteWriter buffer = new ByteWriter(1024);
   private final ByteWriter directory = new ByteWriter();
   private long flushed;
@@ -39,7 +40,9 @@ public final class RunWriter {
   private long firstWake = NO_WAKE;
   private long lastWake = Long.MIN_VALUE;
 
-  public RunWriter(OutputStream out, int keyGroups) {
+  /** {@code filterBits} is how many bits a key the filters get. */
+  public RunWriter(OutputStream out, int keyGroups, int filterBits) {
+    this.filterBits = filterBits;
     this.out = out;
     this.keyGroups = keyGroups;
   }
@@ -115,7 +118,7 @@ public final class RunWriter {
       buffer.writeFixedLong(LittleEndian.getLong(blocks.array(), row));
       buffer.writeFixedInt(indexStart - LittleEndian.getInt(blocks.array(), row + 8));
     }
-    long[] filter = new long[Math.ceilDiv(cells * RunFormat.FILTER_BITS_PER_KEY, 64)];
+    long[] filter = new long[Math.ceilDiv(cells * filterBits, 64)];
     for (int i = 0; i < cells; i++) {
       filter[RunFormat.filterWord(hashes[i], filter.length)] |= RunFormat.filterBits(hashes[i]);
     }
