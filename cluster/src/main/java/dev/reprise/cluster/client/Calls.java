@@ -68,9 +68,11 @@ final class Calls implements Transport.Listener, AutoCloseable {
   @Override
   public void received(Member from, byte[] message) {
     try {
-      if (Messages.decode(message) instanceof Message.Answer(long id, Reply reply)
-          && waiting.get(id) instanceof Waiting call) {
-        call.reply().complete(reply);
+      if (Messages.decode(message) instanceof Message.Answer(long id, Reply reply)) {
+        Waiting call = waiting.get(id);
+        if (call != null) {
+          call.reply().complete(reply);
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

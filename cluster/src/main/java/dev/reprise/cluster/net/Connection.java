@@ -141,7 +141,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements PacketRea
 
   private void close(String reason) {
     closeReason = reason;
-    var unused = channel.close();
+    var _ = channel.close();
   }
 
   @Override

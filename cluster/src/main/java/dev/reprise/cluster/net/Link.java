@@ -77,7 +77,7 @@ final class Link {
 
   synchronized void attach(Channel socket) {
     if (closeReason != null) {
-      var unused = socket.close();
+      var _ = socket.close();
       return;
     }
     sockets.add(socket);
@@ -121,7 +121,9 @@ final class Link {
       open = List.copyOf(sockets);
       messages.clear();
     }
-    open.forEach(Channel::close);
+    for (Channel socket : open) {
+      var _ = socket.close();
+    }
     transport.listener().disconnected(remote, reason);
     lost.forEach(stream -> stream.lose(reason));
   }
@@ -171,8 +173,7 @@ final class Link {
     if (startTimer) {
       // Every link ticks at the same moments, so the loop wakes once for all of them.
       long delay = TICK_NANOS - Math.floorMod(System.nanoTime(), TICK_NANOS);
-      var unused =
-          socket.eventLoop().schedule(() -> flush(socket, true), delay, TimeUnit.NANOSECONDS);
+      var _ = socket.eventLoop().schedule(() -> flush(socket, true), delay, TimeUnit.NANOSECONDS);
     }
   }
 

@@ -12,6 +12,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -209,6 +210,8 @@ public final class Transport implements AutoCloseable {
       protected void initChannel(Channel socket) {
         socket
             .config()
+            .setWriteBufferWaterMark(
+                new WriteBufferWaterMark(PacketWriter.FULL_BYTES, 2 * PacketWriter.FULL_BYTES))
             .setRecvByteBufAllocator(
                 new AdaptiveRecvByteBufAllocator(1 << 10, 4 << 10, 2 * PacketWriter.FULL_BYTES));
         action.accept(socket);

@@ -28,7 +28,7 @@ final class ControlThread implements Executor, AutoCloseable {
   }
 
   void schedule(long delayMillis, Runnable action) {
-    var unused = executor.schedule(() -> run(action), delayMillis, TimeUnit.MILLISECONDS);
+    var _ = executor.schedule(() -> run(action), delayMillis, TimeUnit.MILLISECONDS);
   }
 
   /** Runs {@code last} after what is already due, and then nothing more. */

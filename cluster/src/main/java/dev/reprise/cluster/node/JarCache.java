@@ -8,10 +8,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.SequencedMap;
 import java.util.UUID;
-import java.util.stream.Stream;
 
 /**
  * Pipelines' jars on the node's disk, so that a restarted attempt downloads nothing. A file is
@@ -19,6 +17,9 @@ import java.util.stream.Stream;
  */
 final class JarCache {
   private static final int KEPT_UNUSED = 16;
+
+  /** Marks the files that are ours to delete, whatever folder the node was given. */
+  private static final String SUFFIX = ".cached.jar";
 
   private final Store store;
   private final Path folder;
@@ -29,12 +30,10 @@ final class JarCache {
   JarCache(Store store, Path folder) throws IOException {
     this.store = store;
     this.folder = Files.createDirectories(folder);
-    List<Path> leftOver;
-    try (Stream<Path> files = Files.list(folder)) {
-      leftOver = files.toList();
-    }
-    for (Path file : leftOver) {
-      Files.delete(file);
+    try (var leftOver = Files.newDirectoryStream(folder, "*" + SUFFIX)) {
+      for (Path file : leftOver) {
+        Files.delete(file);
+      }
     }
   }
 
@@ -51,7 +50,7 @@ final class JarCache {
       Files.deleteIfExists(cached);
     }
     byte[] bytes = Checked.read(store, jar);
-    Path file = Files.createDirectories(folder).resolve(UUID.randomUUID() + ".jar");
+    Path file = Files.createDirectories(folder).resolve(UUID.randomUUID() + SUFFIX);
     try {
       return Files.write(file, bytes);
     } catch (IOException e) {

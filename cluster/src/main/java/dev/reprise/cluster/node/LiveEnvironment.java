@@ -194,7 +194,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
         () -> deployer.deploy(assignment, nodeOfTask, reportsHere, lost::complete),
         tasks -> {
           ready.accept(tasks);
-          var unused =
+          var _ =
               lost.thenAccept(why ->
                   control.execute(() -> {
                     if (!tasks.closed()) {

@@ -16,6 +16,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +62,7 @@ public final class Node implements AutoCloseable {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final Duration TASKS_STOP_WITHIN = Duration.ofSeconds(3);
 
   /** What to close, last opened first. */
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
@@ -95,7 +97,8 @@ public final class Node implements AutoCloseable {
     Stores.probe(store);
     Secret secret = Secret.readOrCreate(store);
     JarCache jars = new JarCache(store, dir.resolve("code"));
-    Worker worker = own(new Worker(store, dir.resolve("state"), limits));
+    Worker worker = new Worker(store, dir.resolve("state"), limits);
+    parts.push(() -> stop(worker));
     Member self =
         own(new LiveEnvironment(store, secret, worker, jars, service, this::crash))
             .join(options.listen(), host);
@@ -154,6 +157,14 @@ public final class Node implements AutoCloseable {
       } catch (Exception e) {
         LOG.warn("Part of the node did not close", e);
       }
+    }
+  }
+
+  /** A pipeline's code may never return, and must not keep the process from ending. */
+  private static void stop(Worker worker) throws InterruptedException {
+    Thread stopping = Thread.ofPlatform().name("reprise-stop-tasks").daemon().start(worker::close);
+    if (!stopping.join(TASKS_STOP_WITHIN)) {
+      LOG.warn("Stopping although a task is still running");
     }
   }
 

@@ -53,6 +53,16 @@ class JarCacheTest {
     assertThat(TestCluster.filesUnder(dir)).hasSize(17).contains(inUse);
   }
 
+  @Test
+  void aNewStartClearsOnlyItsOwnFiles() throws IOException {
+    Path notOurs = Files.write(dir.resolve("precious.jar"), BYTES);
+    new JarCache(store, dir).take(stored("a.jar"));
+
+    var _ = new JarCache(store, dir);
+
+    assertThat(TestCluster.filesUnder(dir)).containsExactly(notOurs);
+  }
+
   private StoredObject stored(String name) throws IOException {
     store.put(name, ByteBuffer.wrap(BYTES));
     return Checked.describe(name, ByteBuffer.wrap(BYTES));
