@@ -1,6 +1,7 @@
 package dev.reprise.api;
 
 import java.time.Duration;
+import java.util.function.Function;
 
 /** A stream divided by key. Operators are named because snapshots and bundles refer to them. */
 public interface KeyedFlow<K, T> {
@@ -15,6 +16,12 @@ public interface KeyedFlow<K, T> {
   interface OnTimer<K, S, R> {
     void handle(K key, KeyState<S> state, Emitter<R> out);
   }
+
+  /**
+   * Replaces each record and keeps its key. It runs before records are sent on, so what it leaves
+   * out is neither shuffled nor recorded.
+   */
+  <R> KeyedFlow<K, R> mapValues(Class<R> type, Function<? super T, ? extends R> function);
 
   /** Gives each key of the next {@code process} these lists, maps and totals beside its value. */
   KeyedFlow<K, T> keeping(StateField<?>... fields);

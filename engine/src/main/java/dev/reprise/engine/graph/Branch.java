@@ -35,7 +35,8 @@ record Branch<T>(DataflowBuilder builder, Stage stage, Class<T> type, List<Step>
 
   @Override
   public <K> KeyedFlow<K, T> keyBy(Class<K> keyType, Function<? super T, ? extends K> key) {
-    return new KeyedBranch<>(this, keyType, key);
+    var keying = new Step.Keying<T, K, T>(keyType, key, type, Function.identity());
+    return new KeyedBranch<>(this, keying, List.of(), 0);
   }
 
   @Override

@@ -14,16 +14,13 @@ import java.util.regex.Pattern;
 
 /** A branch with a key, which becomes an edge once an operator is put behind it. */
 record KeyedBranch<K, T>(
-    Branch<T> from,
-    Class<K> keyType,
-    Function<? super T, ? extends K> key,
-    List<StateField<?>> fields,
-    long lifetimeMillis)
+    Branch<?> from, Step.Keying<?, K, T> keying, List<StateField<?>> fields, long lifetimeMillis)
     implements KeyedFlow<K, T> {
   private static final Pattern FIELD_NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_]*");
 
-  KeyedBranch(Branch<T> from, Class<K> keyType, Function<? super T, ? extends K> key) {
-    this(from, keyType, key, List.of(), 0);
+  @Override
+  public <R> KeyedFlow<K, R> mapValues(Class<R> type, Function<? super T, ? extends R> function) {
+    return new KeyedBranch<>(from, keying.then(type, function), fields, lifetimeMillis);
   }
 
   @Override
@@ -42,7 +39,7 @@ record KeyedBranch<K, T>(
     }
     // So that the order in which they are declared does not change the state's bytes.
     all.sort(Comparator.comparing(StateField::name));
-    return new KeyedBranch<>(from, keyType, key, List.copyOf(all), lifetimeMillis);
+    return new KeyedBranch<>(from, keying, List.copyOf(all), lifetimeMillis);
   }
 
   @Override
@@ -51,7 +48,7 @@ record KeyedBranch<K, T>(
         || lifetime.compareTo(Duration.ofMillis(Logic.MAX_TIME)) > 0) {
       throw new IllegalArgumentException("state can't expire after " + lifetime);
     }
-    return new KeyedBranch<>(from, keyType, key, fields, lifetime.toMillis());
+    return new KeyedBranch<>(from, keying, fields, lifetime.toMillis());
   }
 
   @Override
@@ -64,7 +61,7 @@ record KeyedBranch<K, T>(
     return feed(
         name,
         new Logic.Processed<>(
-            keyType, from.type(), stateType, fields, lifetimeMillis, onRecord, onTimer),
+            keying.keyType(), keying.type(), stateType, fields, lifetimeMillis, onRecord, onTimer),
         resultType);
   }
 
@@ -80,8 +77,7 @@ record KeyedBranch<K, T>(
   }
 
   <R> Branch<R> feed(String name, Logic logic, Class<R> resultType) {
-    from.steps()
-        .add(new Step.ToEdge<>(from.stage().addPort(false, name), keyType, key, from.type()));
+    from.steps().add(new Step.ToEdge(from.stage().addPort(false, name), keying));
     return from.builder().add(name, logic, resultType);
   }
 }

@@ -15,9 +15,18 @@ public sealed interface Step {
   record FlatMapped<T, R>(BiConsumer<? super T, Emitter<R>> function, List<Step> next)
       implements Step {}
 
-  record ToEdge<K, T>(
-      int port, Class<K> keyType, Function<? super T, ? extends K> key, Class<T> type)
-      implements Step {}
+  /** How a record of type {@code S} becomes a key and a value. */
+  record Keying<S, K, T>(
+      Class<K> keyType,
+      Function<? super S, ? extends K> key,
+      Class<T> type,
+      Function<? super S, ? extends T> value) {
+    <R> Keying<S, K, R> then(Class<R> resultType, Function<? super T, ? extends R> function) {
+      return new Keying<>(keyType, key, resultType, value.andThen(function));
+    }
+  }
+
+  record ToEdge(int port, Keying<?, ?, ?> keying) implements Step {}
 
   record ToSink<T>(int port, Class<T> type) implements Step {}
 }

@@ -47,9 +47,11 @@ record WindowedBranch<K, T>(KeyedBranch<K, T> keyed, Windows windows, @Nullable 
       Class<R> resultType,
       List<Aggregate<T, ?>> aggregates,
       Result<K, List<Object>, R> result) {
-    Class<T> type = keyed.from().type();
+    Class<T> type = keyed.keying().type();
     List<Step> lateSteps = new ArrayList<>();
-    var logic = new Logic.Windowed<>(keyed.keyType(), type, windows, aggregates, result, lateSteps);
+    var logic =
+        new Logic.Windowed<>(
+            keyed.keying().keyType(), type, windows, aggregates, result, lateSteps);
     Branch<R> results = keyed.feed(name, logic, resultType);
     if (lateOutput != null) {
       new Branch<>(results.builder(), results.stage(), type, lateSteps).writeTo(lateOutput);

@@ -2,6 +2,8 @@ package dev.reprise.engine.record;
 
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.LittleEndian;
+import dev.reprise.engine.bytes.Varints;
 import java.util.Arrays;
 
 /**
@@ -76,11 +78,19 @@ public final class Records {
 
   /** Writes a record up to its value, and returns what {@link #finish} needs after the value. */
   public static int begin(ByteWriter out, byte[] key, int keyOffset, int keyLength, long time) {
-    out.writeVarint(keyLength);
-    out.write(key, keyOffset, keyLength);
-    out.writeFixedLong(time);
-    out.writeByte(0);
-    return out.size();
+    byte[] to = out.reserve(Varints.MAX_BYTES + keyLength + 16);
+    int at = Varints.put(keyLength, to, out.size());
+    if (keyLength <= 16 && keyOffset <= key.length - 16) {
+      LittleEndian.putLong(to, at, LittleEndian.getLong(key, keyOffset));
+      LittleEndian.putLong(to, at + 8, LittleEndian.getLong(key, keyOffset + 8));
+    } else {
+      System.arraycopy(key, keyOffset, to, at, keyLength);
+    }
+    at += keyLength;
+    LittleEndian.putLong(to, at, time);
+    to[at + 8] = 0;
+    out.size(at + 9);
+    return at + 9;
   }
 
   /** Fills in the length of the value that was written since {@link #begin}. */

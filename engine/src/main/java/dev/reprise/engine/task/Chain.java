@@ -1,7 +1,6 @@
 package dev.reprise.engine.task;
 
 import dev.reprise.api.Emitter;
-import dev.reprise.engine.codec.Codecs;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Stage;
 import dev.reprise.engine.graph.Step;
@@ -45,12 +44,10 @@ final class Chain {
           specialized.create(FilterStep.class, filter.keep(), link(filter.next()));
       case Step.FlatMapped<?, ?> flatMap ->
           specialized.create(FlatMapStep.class, flatMap.function(), link(flatMap.next()));
-      case Step.ToEdge<?, ?> edge ->
+      case Step.ToEdge edge ->
           specialized.create(
               EdgeWriter.class,
-              edge.key(),
-              Codecs.of(edge.keyType()),
-              Codecs.of(edge.type()),
+              edge.keying(),
               outbox,
               firstRoute(edge.port()),
               firstRoute(edge.port() + 1) - firstRoute(edge.port()),

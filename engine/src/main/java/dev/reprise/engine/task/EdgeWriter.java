@@ -3,14 +3,17 @@ package dev.reprise.engine.task;
 import dev.reprise.api.Emitter;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.codec.Codec;
+import dev.reprise.engine.codec.Codecs;
+import dev.reprise.engine.graph.Step;
 import dev.reprise.engine.record.Keys;
 import dev.reprise.engine.record.Records;
 import java.util.Objects;
 import java.util.function.Function;
 
 /** Encodes each record onto the route of the task that owns its key. */
-final class EdgeWriter<K, T> implements Emitter<T> {
-  private final Function<T, K> keyOf;
+final class EdgeWriter<S, K, T> implements Emitter<S> {
+  private final Function<? super S, ? extends K> keyOf;
+  private final Function<? super S, ? extends T> valueOf;
   private final Codec<K> keyCodec;
   private final Codec<T> codec;
   private final Outbox outbox;
@@ -18,16 +21,11 @@ final class EdgeWriter<K, T> implements Emitter<T> {
   private final ByteWriter key = new ByteWriter();
 
   EdgeWriter(
-      Function<T, K> keyOf,
-      Codec<K> keyCodec,
-      Codec<T> codec,
-      Outbox outbox,
-      int firstRoute,
-      int consumers,
-      int keyGroups) {
-    this.keyOf = keyOf;
-    this.keyCodec = keyCodec;
-    this.codec = codec;
+      Step.Keying<S, K, T> keying, Outbox outbox, int firstRoute, int consumers, int keyGroups) {
+    this.keyOf = keying.key();
+    this.valueOf = keying.value();
+    this.keyCodec = Codecs.of(keying.keyType());
+    this.codec = Codecs.of(keying.type());
     this.outbox = outbox;
     this.routeOfGroup = new int[keyGroups];
     for (int group = 0; group < keyGroups; group++) {
@@ -36,7 +34,7 @@ final class EdgeWriter<K, T> implements Emitter<T> {
   }
 
   @Override
-  public void emit(T record) {
+  public void emit(S record) {
     key.clear();
     keyCodec.write(Objects.requireNonNull(keyOf.apply(record), "keyBy gave a null key"), key);
     if (key.size() > Keys.MAX_BYTES) {
@@ -48,7 +46,7 @@ final class EdgeWriter<K, T> implements Emitter<T> {
     int start = out.size();
     try {
       int value = Records.begin(out, key.array(), 0, key.size(), outbox.time());
-      codec.write(record, out);
+      codec.write(valueOf.apply(record), out);
       if (out.size() - value > Records.MAX_BYTES) {
         throw tooLarge("record", out.size() - value, Records.MAX_BYTES);
       }

@@ -151,11 +151,7 @@ public final class CodecBench {
                 scans,
                 Sighting.class,
                 s -> new Sighting(s.scanId(), s.parcel(), s.ts(), s.depot(), s.hopsLeft(), false)),
-            edge(
-                name,
-                scans,
-                Lane.Load.class,
-                s -> new Lane.Load(new Lane(s.depot(), s.dest()), s.weightG())),
+            edge(name, scans, Lane.class, s -> new Lane(s.depot(), s.dest())),
             edge(name, scans, Progress.class, this::progress));
     return () -> {
       for (Pass edge : edges) {

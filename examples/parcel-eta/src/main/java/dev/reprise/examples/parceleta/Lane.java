@@ -4,12 +4,12 @@ import dev.reprise.api.Window;
 
 /** The way from a depot to a destination. */
 public record Lane(String depot, String dest) {
-  /** The part of a scan that a lane's totals need. */
-  public record Load(Lane lane, int weightG) {
-    static Load of(Scan scan) {
-      return new Load(new Lane(scan.depot(), scan.dest()), scan.weightG());
-    }
+  static Lane of(Scan scan) {
+    return new Lane(scan.depot(), scan.dest());
   }
+
+  /** The part of a scan that a lane's totals need. */
+  public record Load(int weightG) {}
 
   /** A lane's traffic in one window. */
   public record Total(String depot, String dest, long windowEnd, long scans, long weightG) {

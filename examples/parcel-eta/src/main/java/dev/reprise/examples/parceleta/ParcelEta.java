@@ -43,8 +43,8 @@ public final class ParcelEta implements PipelineDefinition {
         .writeTo("estimates");
 
     scans
-        .map(Lane.Load.class, Lane.Load::of)
-        .keyBy(Lane.class, Lane.Load::lane)
+        .keyBy(Lane.class, Lane::of)
+        .mapValues(Lane.Load.class, scan -> new Lane.Load(scan.weightG()))
         .window(sliding(ofMinutes(10), ofMinutes(5)))
         .aggregate("lanes", Lane.Total.class, count(), sum(Lane.Load::weightG), Lane.Total::of)
         .writeTo("lanes");
