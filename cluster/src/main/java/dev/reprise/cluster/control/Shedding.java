@@ -45,6 +45,7 @@ final class Shedding {
 
   private Level level = Level.EVERYTHING;
   private int epochsAtLevel;
+private boolean wasFull;
 
   // What has been seen since the last choice.
   private @Nullable Level overloaded;
@@ -81,8 +82,9 @@ final class Shedding {
   Level next(boolean storeFull, boolean behind) {
     boolean halfway = !operators(Level.NO_SOURCES).equals(operators(Level.EVERYTHING));
     Level next = level;
-    if (storeFull) {
-      next = Level.NOTHING;
+    if (storeFull || wasFull) {
+      // Lack of space says nothing of speed, so there is no need to come back by steps.
+      next = storeFull ? Level.NOTHING : Level.EVERYTHING;
     } else if (level == Level.NOTHING) {
       next = behind ? level : halfway && !calm() ? Level.NO_SOURCES : Level.EVERYTHING;
     } else if ((pressed || behind) && overloaded != null && overloaded.compareTo(level) >= 0) {
@@ -92,6 +94,7 @@ final class Shedding {
     }
     epochsAtLevel = next == level ? epochsAtLevel + 1 : 1;
     level = next;
+wasFull = storeFull;
     overloaded = null;
     pressed = false;
     lag = Long.MAX_VALUE;
