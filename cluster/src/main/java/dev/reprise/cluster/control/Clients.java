@@ -54,9 +54,7 @@ final class Clients {
       Entry entry = refusal(question, history) == null ? needed(question, history) : null;
       if (entry != null) {
         draft.add(entry);
-        if (entry instanceof Entry.Purged) {
-          housekeeper.purged(draft.number());
-        }
+
         return;
       }
     }
@@ -195,7 +193,7 @@ final class Clients {
                   .plan()
                   .rescaled(rescale.parallelism())
                   .equals(history.version().plan());
-      case Request.Purge _ -> housekeeper.purgesSwept();
+      case Request.Purge _ -> housekeeper.evictionsSwept(history);
       default -> true;
     };
   }

@@ -10,22 +10,18 @@ import java.util.List;
 final class Draft {
   private final List<Entry> entries = new ArrayList<>();
   private final long nowMillis;
-  private final long number;
+
   private History history;
 
   Draft(History base, long nowMillis) {
     history = base;
-    number = base.change() + 1;
+
     this.nowMillis = nowMillis;
   }
 
   /** As it would be with the entries so far, except for its change numbers. */
   History history() {
     return history;
-  }
-
-  long number() {
-    return number;
   }
 
   long nowMillis() {

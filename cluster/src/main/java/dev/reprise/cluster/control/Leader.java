@@ -140,6 +140,7 @@ final class Leader {
       clients.postpone(writer.problem());
       return;
     }
+    housekeeper.manifestFailure(writer.failure());
     publisher.step(now);
     if (attempt != null) {
       stepAttempt(attempt, now);
@@ -249,17 +250,17 @@ final class Leader {
     }
     long begunAt = context.now();
     List<Member> toDeploy = nodes;
-    boolean makeRoom = housekeeper.needsRoom(draft, writer.failure());
+    boolean makeRoom = housekeeper.spendsReserve(draft);
     writer.run(
         () -> {
           if (makeRoom) {
-            housekeeper.releaseReserve();
+            housekeeper.deleteReserve();
           }
           return manifest.append(base, fence, draft.nowMillis(), draft.entries());
         },
         appended -> {
           wroteAt = context.now();
-          housekeeper.wrote();
+
           adopt(appended.history(), begunAt);
           if (appended.written() && !toDeploy.isEmpty() && !stopped) {
             LOG.info(

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 final class Rules {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,99}");
 
+  private static final long LONGEST_EPOCH_MILLIS = 86_400_000;
+
   private Rules() {}
 
   /** Why the request can't be met, or null. */
@@ -25,8 +27,8 @@ final class Rules {
   private static @Nullable String refusal(Submission submission) {
     if (!NAME.matcher(submission.name()).matches()) {
       return "a pipeline's name has up to 100 letters, digits, dots, dashes and underscores";
-    } else if (submission.epochMillis() < 1) {
-      return "an epoch must last at least a millisecond";
+    } else if (submission.epochMillis() < 1 || submission.epochMillis() > LONGEST_EPOCH_MILLIS) {
+      return "an epoch lasts from a millisecond to a day";
     } else if (submission.retention().millis() < 1 || submission.retention().budgetBytes() < 1) {
       return "the retention and the capture budget must be above zero";
     }

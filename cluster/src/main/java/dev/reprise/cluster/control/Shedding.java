@@ -45,7 +45,7 @@ final class Shedding {
 
   private Level level = Level.EVERYTHING;
   private int epochsAtLevel;
-private boolean wasFull;
+  private boolean wasFull;
 
   // What has been seen since the last choice.
   private @Nullable Level overloaded;
@@ -94,7 +94,7 @@ private boolean wasFull;
     }
     epochsAtLevel = next == level ? epochsAtLevel + 1 : 1;
     level = next;
-wasFull = storeFull;
+    wasFull = storeFull;
     overloaded = null;
     pressed = false;
     lag = Long.MAX_VALUE;

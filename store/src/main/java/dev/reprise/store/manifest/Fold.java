@@ -27,6 +27,7 @@ final class Fold {
   private long lastEpoch;
   private List<TaskSnapshot> snapshots;
   private long published;
+  private long lastEviction;
   private long endMillis;
 
   Fold(History base) {
@@ -42,6 +43,7 @@ final class Fold {
     lastEpoch = base.lastEpoch();
     snapshots = base.snapshots();
     published = base.published();
+    lastEviction = base.lastEviction();
     endMillis = base.endMillis();
   }
 
@@ -80,6 +82,7 @@ final class Fold {
         Collections.unmodifiableList(epochs),
         List.copyOf(holds),
         List.copyOf(crashes),
+        lastEviction,
         endMillis);
   }
 
@@ -128,10 +131,12 @@ final class Fold {
         holds.removeIf(hold::sameRange);
         holds.add(hold);
       }
-      case Entry.Expired(long first, long last, long deleteAt) ->
-          epochs.replaceAll(
-              e -> first <= e.number() && e.number() <= last ? e.expired(deleteAt) : e);
+      case Entry.Expired(long first, long last, long deleteAt) -> {
+        epochs.replaceAll(e -> first <= e.number() && e.number() <= last ? e.expired(deleteAt) : e);
+        lastEviction = deleteAt == 0 ? change + 1 : lastEviction;
+      }
       case Entry.Purged(long from, long to) -> {
+        lastEviction = change + 1;
         epochs.replaceAll(epoch -> epoch.overlaps(from, to) ? epoch.expired(0) : epoch);
         crashes.removeIf(crash -> from <= crash.timeMillis() && crash.timeMillis() <= to);
       }

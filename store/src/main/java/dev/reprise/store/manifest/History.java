@@ -16,6 +16,7 @@ import java.util.Optional;
  * @param published the last epoch whose output is known to be published; later ones may be too
  * @param epochs in order. One that is missing has expired and been collected
  * @param crashes the most recent few, oldest first
+ * @param lastEviction the last change that gave up captures to be deleted at once, or 0
  * @param endMillis when the pipeline finished or was cancelled, or 0
  */
 public record History(
@@ -31,6 +32,7 @@ public record History(
     List<Epoch> epochs,
     List<Hold> holds,
     List<Crash> crashes,
+    long lastEviction,
     long endMillis) {
 
   public enum State {
@@ -55,6 +57,7 @@ public record History(
           List.of(),
           List.of(),
           List.of(),
+          0,
           0);
 
   /**

@@ -32,6 +32,11 @@ public final class Layout {
     return pipeline(pipeline) + "code/" + sha256 + ".jar";
   }
 
+  /** Padding, which a leader deletes to get a change into a full store. */
+  public static String reserve(String pipeline) {
+    return pipeline(pipeline) + "manifest/reserve";
+  }
+
   public static String data(String pipeline) {
     return pipeline(pipeline) + "data/";
   }
