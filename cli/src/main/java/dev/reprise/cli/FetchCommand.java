@@ -1,6 +1,5 @@
 package dev.reprise.cli;
 
-import dev.reprise.replay.Fetcher;
 import dev.reprise.replay.Selection;
 import dev.reprise.store.Store;
 import java.nio.file.Path;
@@ -10,6 +9,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -68,9 +68,11 @@ final class FetchCommand extends PipelineCommand {
       description = "Where to write the bundle.")
   Path file;
 
+  @Mixin NearStoreOption near;
+
   @Override
   int run(Store store) throws Exception {
-    Terminal.print(Fetcher.fetch(store, name, selection(), file, new ProgressNotes()));
+    Terminal.print(near.remote(store, name).fetch(selection(), file, new ProgressNotes()));
     return Exit.OK;
   }
 

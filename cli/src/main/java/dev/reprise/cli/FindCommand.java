@@ -42,19 +42,19 @@ final class FindCommand extends PipelineCommand {
   int limit = 100;
 
   @Mixin FormatOption format;
+  @Mixin NearStoreOption near;
 
   @Override
   int run(Store store) throws Exception {
     var found = new AtomicBoolean();
     var summary =
-        Finder.find(
-            store,
-            name,
-            new Finder.Query(text, at, limit),
-            match -> {
-              found.set(true);
-              Terminal.print(format.of(match));
-            });
+        near.remote(store, name)
+            .find(
+                new Finder.Query(text, at, limit),
+                match -> {
+                  found.set(true);
+                  Terminal.print(format.of(match));
+                });
     Terminal.note(summary);
     return found.get() ? Exit.OK : Exit.NOT_FOUND;
   }

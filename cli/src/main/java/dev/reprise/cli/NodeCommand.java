@@ -1,6 +1,7 @@
 package dev.reprise.cli;
 
 import dev.reprise.cluster.node.Node;
+import dev.reprise.replay.Remote;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -56,7 +57,7 @@ final class NodeCommand implements Callable<Integer> {
     var options =
         new Node.Options(
             store.url(), dir, address(), advertise, limits.memoryBytes(), limits.diskBytes());
-    try (Node node = Node.start(options)) {
+    try (Node node = Node.start(options, Remote::serve)) {
       Runtime.getRuntime().addShutdownHook(new Thread(node::close));
       Files.writeString(new LocalNode(dir).addressFile(), node.member().address() + "\n");
       node.awaitStop();

@@ -34,6 +34,10 @@ import org.apache.avro.Schema;
 public final class Fetcher {
   /** A bundle that was written. */
   public record Fetched(String file, String scope, long events, long bytes) {
+    static Fetched of(Path file, Contents contents) throws IOException {
+      return new Fetched(file.toString(), contents.scope(), contents.events(), Files.size(file));
+    }
+
     @Override
     public String toString() {
       return String.format(
@@ -67,7 +71,7 @@ public final class Fetcher {
     try {
       Contents contents =
           new Fetcher(Archive.open(store, pipeline), file, progress).fetch(selection);
-      return new Fetched(file.toString(), contents.scope(), contents.events(), Files.size(file));
+      return Fetched.of(file, contents);
     } catch (IllegalArgumentException e) {
       throw e;
     } catch (IOException | RuntimeException e) {

@@ -1,0 +1,214 @@
+package dev.reprise.replay;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.store.Json;
+import dev.reprise.store.Store;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has a node, which is near the store, do the reading for a search or a slice, so that only the
+ * result crosses a slow link. If no node does, the same work is done here.
+ *
+ * <p>A request is JSON. Its reply is messages, each its length as an i32 and then JSON; a bundle's
+ * bytes follow the last.
+ */
+public record Remote(Store store, String pipeline, Node node) {
+  private static final Logger LOG = LoggerFactory.getLogger(Remote.class);
+  private static final long PROGRESS_NANOS = 500_000_000;
+
+  /** A way to {@link #serve} on some node. */
+  @FunctionalInterface
+  public interface Node {
+    /** Throws, then or while the reply is read, if no node can answer. */
+    InputStream query(byte[] request) throws IOException;
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  @JsonSubTypes({@Type(Find.class), @Type(FetchOutput.class), @Type(FetchKey.class)})
+  private sealed interface Request {}
+
+  private record Find(String pipeline, String text, @Nullable Long atMillis, int limit)
+      implements Request {}
+
+  private record FetchOutput(String pipeline, Selection.Output output) implements Request {}
+
+  private record FetchKey(String pipeline, Selection.Key key) implements Request {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  @JsonSubTypes({
+    @Type(Found.class),
+    @Type(Searched.class),
+    @Type(Advanced.class),
+    @Type(BundleFollows.class),
+    @Type(Refused.class)
+  })
+  private sealed interface Reply {}
+
+  private record Found(Finder.Match match) implements Reply {}
+
+  private record Searched(Finder.Summary summary) implements Reply {}
+
+  private record Advanced(String what, long doneBytes, long totalBytes) implements Reply {}
+
+  private record BundleFollows() implements Reply {}
+
+  private record Refused(boolean badArgument, String message) implements Reply {}
+
+  /** As {@link Finder#find}. */
+  public Finder.Summary find(Finder.Query query, Consumer<Finder.Match> found) throws CannotVerify {
+    Set<String> given = new HashSet<>();
+    Consumer<Finder.Match> once =
+        match -> {
+          if (given.add(match.id())) {
+            found.accept(match);
+          }
+        };
+    Long at = query.at() == null ? null : query.at().toEpochMilli();
+    try (var replies = ask(new Find(pipeline, query.text(), at, query.limit()))) {
+      Reply reply;
+      while ((reply = next(replies)) instanceof Found(Finder.Match match)) {
+        once.accept(match);
+      }
+      return ((Searched) reply).summary;
+    } catch (IOException e) {
+      LOG.info("Searching here, since no node did: {}", e.getMessage());
+      return Finder.find(store, pipeline, query, once);
+    }
+  }
+
+  /** As {@link Fetcher#fetch}. A whole task is read here, since it would fill a node's disk. */
+  public Fetcher.Fetched fetch(Selection selection, Path file, Progress progress)
+      throws CannotVerify {
+    Request request =
+        switch (selection) {
+          case Selection.Output output -> new FetchOutput(pipeline, output);
+          case Selection.Key key -> new FetchKey(pipeline, key);
+          case Selection.Task _, Selection.Crash _ -> null;
+        };
+    if (request != null) {
+      try {
+        return fetch(request, file, progress);
+      } catch (IOException e) {
+        LOG.info("Fetching here, since no node did: {}", e.getMessage());
+      }
+    }
+    return Fetcher.fetch(store, pipeline, selection, file, progress);
+  }
+
+  private Fetcher.Fetched fetch(Request request, Path file, Progress progress)
+      throws IOException, CannotVerify {
+    try (var replies = ask(request);
+        var received = new Temporary()) {
+      while (next(replies) instanceof Advanced(String what, long done, long total)) {
+        progress.advanced(what, done, total);
+      }
+      try (OutputStream out = Files.newOutputStream(received.path)) {
+        replies.transferTo(out);
+      }
+      try (Bundle bundle = Bundle.open(received.path)) {
+        bundle.copyTo(file, bundle.code());
+        return Fetcher.Fetched.of(file, bundle.contents());
+      }
+    }
+  }
+
+  private DataInputStream ask(Request request) throws IOException {
+    return new DataInputStream(node.query(Json.bytes(request)));
+  }
+
+  private static Reply next(DataInputStream replies) throws IOException, CannotVerify {
+    Reply reply = Json.parse(replies.readNBytes(Math.max(0, replies.readInt())), Reply.class);
+    if (reply instanceof Refused(boolean badArgument, String message)) {
+      if (badArgument) {
+        throw new IllegalArgumentException(message);
+      }
+      throw new CannotVerify(message);
+    }
+    return reply;
+  }
+
+  /** Answers a request on a node. It only reads the store. */
+  public static void serve(Store store, byte[] request, OutputStream reply) throws IOException {
+    var replies = new Replies(new DataOutputStream(reply));
+    try {
+      switch (Json.parse(request, Request.class)) {
+        case Find(String pipeline, String text, Long at, int limit) -> {
+          var query = new Finder.Query(text, at == null ? null : Instant.ofEpochMilli(at), limit);
+          replies.send(
+              new Searched(Finder.find(store, pipeline, query, it -> replies.send(new Found(it)))));
+        }
+        case FetchOutput(String pipeline, var output) -> serve(store, pipeline, output, replies);
+        case FetchKey(String pipeline, var key) -> serve(store, pipeline, key, replies);
+      }
+    } catch (CannotVerify | IllegalArgumentException e) {
+      replies.send(
+          new Refused(e instanceof IllegalArgumentException, String.valueOf(e.getMessage())));
+    }
+  }
+
+  private static void serve(Store store, String pipeline, Selection selection, Replies replies)
+      throws IOException, CannotVerify {
+    try (var file = new Temporary()) {
+      Fetcher.fetch(store, pipeline, selection, file.path, replies);
+      replies.send(new BundleFollows());
+      Files.copy(file.path, replies.out);
+    }
+  }
+
+  private static final class Replies implements Progress {
+    final DataOutputStream out;
+    private long lastProgress = System.nanoTime();
+
+    Replies(DataOutputStream out) {
+      this.out = out;
+    }
+
+    synchronized void send(Reply reply) {
+      try {
+        byte[] json = Json.bytes(reply);
+        out.writeInt(json.length);
+        out.write(json);
+        out.flush();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    @Override
+    public synchronized void advanced(String what, long doneBytes, long totalBytes) {
+      if (System.nanoTime() - lastProgress > PROGRESS_NANOS) {
+        lastProgress = System.nanoTime();
+        send(new Advanced(what, doneBytes, totalBytes));
+      }
+    }
+  }
+
+  private static final class Temporary implements Closeable {
+    final Path path = Files.createTempFile("reprise-", ".bundle");
+
+    Temporary() throws IOException {}
+
+    @Override
+    public void close() throws IOException {
+      Files.deleteIfExists(path);
+    }
+  }
+}
