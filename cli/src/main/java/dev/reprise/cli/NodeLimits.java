@@ -8,8 +8,7 @@ final class NodeLimits {
   @Option(
       names = "--memory",
       paramLabel = "SIZE",
-      description =
-          "A node's memory for state, logs and uploads, outside the Java heap, such as 8G.")
+      description = "A node's memory for state and logs, outside the Java heap, such as 8G.")
   Units.@Nullable Size memory;
 
   @Option(
