@@ -51,6 +51,7 @@ final class Ledger {
   private final Map<Long, Member> leaderOfAttempt = new HashMap<>();
   private final Map<List<Long>, Set<String>> recorded = new HashMap<>();
   private Fence fence = Fence.NONE;
+  private int published;
 
   /** When tasks of a new attempt last started, in simulated time. */
   long startedAt;
@@ -110,7 +111,9 @@ final class Ledger {
   void deleted(String name) {
     History now = history();
     long wall = world.earliestClock() + 2 * world.clockErrorMillis;
-    for (int number = 1; number <= epochs.size(); number++) {
+    // No epoch before the one in its name refers to an object.
+    long born = Layout.parseData(name).orElseThrow().epoch();
+    for (long number = born; number <= epochs.size(); number++) {
       Committed epoch = epoch(number);
       if (epoch.fetchableUntil > wall) {
         boolean pinned =
@@ -318,9 +321,10 @@ final class Ledger {
   }
 
   private boolean publishedUpTo(long number) {
-    return epochs.stream()
-        .limit(Math.max(0, number))
-        .allMatch(epoch -> epoch.unpublished.isEmpty());
+    while (published < epochs.size() && epochs.get(published).unpublished.isEmpty()) {
+      published++;
+    }
+    return number <= published;
   }
 
   private String durable(StoredObject object, String invariant) {

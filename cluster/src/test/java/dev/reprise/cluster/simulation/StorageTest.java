@@ -60,7 +60,7 @@ class StorageTest {
     for (int node = 0; node < 3; node++) {
       world.kill(world.nodes.get(node), false);
       world.restart();
-      rig.time.run(900_000);
+      rig.time.run(600_000);
       assertThat(world.shared.list("", "").size()).isLessThan(early * 5 / 4);
     }
   }

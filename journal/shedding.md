@@ -1,0 +1,45 @@
+# Shedding capture
+
+## The problem
+
+Under a store that is too slow, the leader must keep captured epochs consecutive, and also have
+capture back within two epochs of the pressure ending. Those pull against each other. The plain way to
+learn that the pressure has ended is to record everything again, and if it has not, that epoch's
+source logs queue ahead of the other operators' and break their run.
+
+## Knowing when to come back
+
+The first version came back as soon as no node's upload queue was behind. But once the sources are
+shed and the rest fits, the queue is empty whether the store has a little to spare or plenty. And an
+epoch's loss is reported only after the next has been chosen. Worked through, that gives two lost
+epochs for each one kept, and never two in a row.
+
+What does change when a throttle lifts is how long an epoch's last writes take. So the leader keeps the
+median of that lag over the last nine healthy epochs, and brings the sources back when an epoch's lag is
+within 1.5 times that plus 100 ms. A probe every 16 epochs covers a store that has become slower for
+good. In the simulation, with room for the keyed operators alone, they are listed in over 85 of 100
+epochs, and everything is listed two epochs after the pressure ends in each of 60 trials.
+
+A full store at first came back by the same steps, and took three epochs on real processes, because
+catching up looks like lag. Space says nothing about speed, so it now goes straight back.
+
+## Knowing when to step down
+
+Waiting for a log to miss its deadline is two epochs too late, so a log that is most of an epoch late
+counts too. Late since when? Both were run with `faults/run pressure throttled`: 2 s epochs, 7 MB/s of
+checkpoints, and room for half of capture's 4.2 MB/s. `#` is a whole capture, `k` one without sources.
+
+| Late is counted from | Epochs under the throttle | Listed | Worst added delay to a commit |
+|---|---|---|---|
+| The barrier | `##kk..kk..kk..kk..kk..kk..kk..` | 16 of 30 | 3.6 s |
+| The commit | `###............kkkkkkk......kk` | 12 of 30 | 5.8 s |
+
+That is one run each, on a busy machine, and busier for the second. Counting from the commit was
+expected to win, since it matches the deadline and gives longer runs. It does give them, but the backlog
+that builds meanwhile misses its deadline, still has to be uploaded, and delays checkpoints past the
+two epochs allowed. The barrier stayed.
+
+## Left to do
+
+Nodes go on uploading an epoch that the leader has already made a gap. Telling them to drop it would
+shorten each pause, and might make longer runs affordable.
