@@ -207,6 +207,17 @@ class JsonLinesTest {
   }
 
   @Test
+  void aLineNeedNotBeARecordWithFields() {
+    assertThat(write(Tree.class, new Samples.Bud())).isEqualTo("{\"@type\":\"bud\"}\n");
+    assertThat(read(Tree.class, "{\"value\":\"NEW\",\"@type\":\"Stump\"}"))
+        .isEqualTo(Samples.Stump.NEW);
+    assertThat(write(Samples.Bud.class, new Samples.Bud())).isEqualTo("{}\n");
+    assertThat(read(Samples.Bud.class, "{\"x\":1}")).isEqualTo(new Samples.Bud());
+    assertThat(write(String.class, "a\nb")).isEqualTo("\"a\\nb\"\n");
+    assertThat(read(Long.class, " -7 ")).isEqualTo(-7);
+  }
+
+  @Test
   void aFailedWriteLeavesNoPartOfALine() {
     var out = new ByteWriter();
     assertThatIllegalArgumentException()
