@@ -75,7 +75,19 @@ build_reprise() {
   # Programs run from a copy that is replaced, never rewritten, so a build leaves running nodes alone.
   cp "$root/cli/target/reprise.jar" "$root/.build/reprise.jar.new"
   mv "$root/.build/reprise.jar.new" "$root/.build/reprise.jar"
+  cache_classes >>"$root/.build/maven.log" 2>&1 ||
+    echo "reprise: commands will start slowly, as their rehearsal failed; see $root/.build/maven.log."
 }
+
+# Makes the cache of loaded classes that commands start from.
+cache_classes() (
+  local scratch=$root/.build/rehearsal
+  rm -rf "$scratch" "$REPRISE_JAR.aot"
+  mkdir "$scratch" && cd "$scratch" &&
+    timeout 120 "$java" -XX:+UseSerialGC -XX:AOTCacheOutput=cache \
+      -cp "$REPRISE_JAR" dev.reprise.cli.Rehearsal "$root/examples/parcel-eta/target/parcel-eta.jar" &&
+    mv cache "$REPRISE_JAR.aot" && rm -rf "$scratch"
+)
 
 # Sets REPRISE_JAR, building the command and the examples unless it is set already.
 ensure_reprise() {

@@ -10,6 +10,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +28,13 @@ import picocli.CommandLine.UnmatchedArgumentException;
     name = "reprise",
     description = "A stateful stream processor whose incidents replay byte for byte.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {
-      DemoCommand.class,
+    footer = {
+      "",
+      "Exit codes: 0 done or identical, 1 diverged, 2 bad usage, 3 cannot verify, 4 failed.",
+      "New here? Run: reprise demo"
+    })
+public final class Reprise {
+  private static final List<Class<?>> COMMANDS = List.of(DemoCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
       NodesCommand.class,
@@ -44,14 +50,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
       KeepCommand.class,
       AuditCommand.class,
       HoldCommand.class,
-      PurgeCommand.class,
-    },
-    footer = {
-      "",
-      "Exit codes: 0 done or identical, 1 diverged, 2 bad usage, 3 cannot verify, 4 failed.",
-      "New here? Run: reprise demo"
-    })
-public final class Reprise {
+      PurgeCommand.class);
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -64,18 +64,24 @@ public final class Reprise {
 
   public static void main(String[] args) {
     Terminal.claimStandardOutput();
-    int code;
-    try {
-      code = commandLine().execute(args);
-    } catch (Throwable e) { // Left to the JVM, this would exit with 1, which means "diverged".
-      code = report(e);
-    }
-    System.exit(code);
+    System.exit(run(args));
   }
 
-  static CommandLine commandLine() {
-    var line =
-        new CommandLine(new Reprise())
+  /** Returns the exit code. */
+  static int run(String... args) {
+    try {
+      return commandLine(args.length == 0 ? "" : args[0]).execute(args);
+    } catch (Throwable e) { // Left to the JVM, this would exit with 1, which means "diverged".
+      return report(e);
+    }
+  }
+
+  /** Knows only the named command, if there is one, since each takes time to load. */
+  private static CommandLine commandLine(String name) {
+    List<Class<?>> named = COMMANDS.stream().filter(command -> command.getAnnotation(Command.class).name().equals(name)).toList();
+    var line = new CommandLine(new Reprise());
+    (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
+    line
             .setOut(Terminal.writer())
             .setExpandAtFiles(false)
             .setUsageHelpWidth(100)
