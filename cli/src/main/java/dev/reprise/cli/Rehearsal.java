@@ -6,8 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * Runs the everyday commands once, in an empty current folder, so that the JVM can cache the classes
- * that they load. Loading them is most of the time that a command takes.
+ * Runs the everyday commands once, in an empty current folder, so that the JVM can cache the
+ * classes that they load. Loading them is most of the time that a command takes.
  */
 final class Rehearsal {
   private static final String SCAN =
@@ -21,8 +21,12 @@ final class Rehearsal {
   public static void main(String[] args) throws IOException {
     Files.copy(Path.of(args[0]), Path.of("eta.jar"));
     Files.writeString(Files.createDirectory(Path.of("in")).resolve("scans.jsonl"), SCAN);
-    try (var _ = Node.start(Node.Options.local(Path.of("store").toAbsolutePath().toString(), Path.of("node")))) {
-      run("submit eta.jar --store store --name eta --parallelism 1 --wait --in scans=in --out estimates=e --out stalled=s --out lanes=l");
+    try (var _ =
+        Node.start(
+            Node.Options.local(Path.of("store").toAbsolutePath().toString(), Path.of("node")))) {
+      run(
+          "submit eta.jar --store store --name eta --parallelism 1 --wait --in scans=in --out"
+              + " estimates=e --out stalled=s --out lanes=l");
       run("status --store store --json");
       run("captures eta --store store --json");
       run("find eta --store store --match P --json");

@@ -34,23 +34,25 @@ import picocli.CommandLine.UnmatchedArgumentException;
       "New here? Run: reprise demo"
     })
 public final class Reprise {
-  private static final List<Class<?>> COMMANDS = List.of(DemoCommand.class,
-      ClusterCommand.class,
-      NodeCommand.class,
-      NodesCommand.class,
-      SubmitCommand.class,
-      StatusCommand.class,
-      WaitCommand.class,
-      CancelCommand.class,
-      RescaleCommand.class,
-      CapturesCommand.class,
-      FindCommand.class,
-      FetchCommand.class,
-      ReplayCommand.class,
-      KeepCommand.class,
-      AuditCommand.class,
-      HoldCommand.class,
-      PurgeCommand.class);
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DemoCommand.class,
+          ClusterCommand.class,
+          NodeCommand.class,
+          NodesCommand.class,
+          SubmitCommand.class,
+          StatusCommand.class,
+          WaitCommand.class,
+          CancelCommand.class,
+          RescaleCommand.class,
+          CapturesCommand.class,
+          FindCommand.class,
+          FetchCommand.class,
+          ReplayCommand.class,
+          KeepCommand.class,
+          AuditCommand.class,
+          HoldCommand.class,
+          PurgeCommand.class);
 
   @Option(
       names = {"-h", "--help"},
@@ -78,22 +80,24 @@ public final class Reprise {
 
   /** Knows only the named command, if there is one, since each takes time to load. */
   private static CommandLine commandLine(String name) {
-    List<Class<?>> named = COMMANDS.stream().filter(command -> command.getAnnotation(Command.class).name().equals(name)).toList();
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(command -> command.getAnnotation(Command.class).name().equals(name))
+            .toList();
     var line = new CommandLine(new Reprise());
     (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
-    line
-            .setOut(Terminal.writer())
-            .setExpandAtFiles(false)
-            .setUsageHelpWidth(100)
-            .setUsageHelpLongOptionsMaxWidth(26)
-            .setSeparator("=")
-            .registerConverter(Duration.class, converter(Units::duration))
-            .registerConverter(Units.Size.class, converter(Units::size))
-            .registerConverter(
-                Instant.class,
-                converter(text -> Moments.parse(text, Clock.system(ZoneId.systemDefault()))))
-            .setParameterExceptionHandler((e, args) -> misused(e))
-            .setExecutionExceptionHandler((e, command, parsed) -> report(e));
+    line.setOut(Terminal.writer())
+        .setExpandAtFiles(false)
+        .setUsageHelpWidth(100)
+        .setUsageHelpLongOptionsMaxWidth(26)
+        .setSeparator("=")
+        .registerConverter(Duration.class, converter(Units::duration))
+        .registerConverter(Units.Size.class, converter(Units::size))
+        .registerConverter(
+            Instant.class,
+            converter(text -> Moments.parse(text, Clock.system(ZoneId.systemDefault()))))
+        .setParameterExceptionHandler((e, args) -> misused(e))
+        .setExecutionExceptionHandler((e, command, parsed) -> report(e));
     line.getCommandSpec()
         .version("reprise " + Reprise.class.getPackage().getImplementationVersion());
     return line;

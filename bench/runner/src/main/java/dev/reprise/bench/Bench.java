@@ -144,7 +144,7 @@ public final class Bench implements Callable<Integer> {
   @Option(
       names = "--work",
       paramLabel = "DIR",
-      description = "Where to make the folder for all data: 600 bytes a scan.")
+      description = "Where to make the folder for all data: 700 bytes a scan.")
   Path parent = Path.of(System.getProperty("java.io.tmpdir"));
 
   @Option(names = "--keep", description = "Keep that folder.")
