@@ -263,9 +263,7 @@ final class ModelTasks implements Deployment {
       node.sawSlowStore(millis - 2_000);
     }
     node.after(millis, () -> land(name, content, group));
-    return content == LOG || content == RUN
-        ? new StoredObject(name, content.length, 0)
-        : Checked.describe(name, ByteBuffer.wrap(content));
+    return Checked.describe(name, ByteBuffer.wrap(content));
   }
 
   /** An upload that was under way may land even after the deployment is closed. */
@@ -285,7 +283,7 @@ final class ModelTasks implements Deployment {
       node.sawFullStore();
     }
     if (!closed) {
-      node.after(content == LOG ? 1_000 : 300, () -> land(name, content, group));
+      node.after(name.contains("/LOG-") ? 1_000 : 300, () -> land(name, content, group));
     }
   }
 

@@ -29,6 +29,9 @@ final class Network {
   /** The share of messages that are lost with no sign. */
   double loss;
 
+  /** The rosters sent to nodes. */
+  long rosters;
+
   Network(Timeline time) {
     this.time = time;
   }
@@ -38,6 +41,7 @@ final class Network {
   }
 
   void send(Member from, Member to, Message message) {
+    rosters += message instanceof Message.Orders orders && orders.roster() != null ? 1 : 0;
     var way = new Way(from, to);
     if (from.equals(to) || loss == 0 || !time.chance(loss)) {
       queues.computeIfAbsent(way, _ -> new ArrayDeque<>()).add(message);

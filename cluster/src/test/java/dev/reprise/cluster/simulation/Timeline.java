@@ -1,8 +1,10 @@
 package dev.reprise.cluster.simulation;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -16,7 +18,7 @@ final class Timeline {
 
   private record Event(long at, long order, Runnable action) {}
 
-  private record Note(long at, Object[] words) {}
+  private record Note(long at, List<Object> words) {}
 
   final SplittableRandom random;
   private final PriorityQueue<Event> events =
@@ -73,7 +75,7 @@ final class Timeline {
 
   /** Adds to the story that is told if the run fails. */
   void note(Object... words) {
-    notes.add(new Note(now, words));
+    notes.add(new Note(now, Arrays.asList(words)));
     if (notes.size() > NOTES_KEPT) {
       notes.remove();
     }

@@ -39,6 +39,7 @@ final class World {
   long captureDelayMillis = 30;
   Bottleneck captureBottleneck = Bottleneck.NONE;
   boolean everFull;
+  long storeCalls;
 
   /** Sees each call to a store, by its caller and object's name, until it returns true. */
   BiPredicate<Host, String> ambush;
@@ -159,6 +160,7 @@ final class World {
   }
 
   void calling(Host host, String name) {
+    storeCalls++;
     if (ambush != null && ambush.test(host, name)) {
       ambush = null;
     }
