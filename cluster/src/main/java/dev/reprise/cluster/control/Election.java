@@ -70,7 +70,14 @@ final class Election {
     boolean uneasy = term == null || lost() || silentMillis() > 3 * BEAT_MILLIS;
     long interval = leading ? PULSE_MILLIS : uneasy ? BEAT_MILLIS : QUIET_POLL_MILLIS;
     if (!polling && context.now() - polledAt >= interval) {
-      poll(leading ? term : null);
+      Store store = context.env.store();
+      Term known = term;
+      long wall = context.env.wallMillis();
+      if (known == null || (uneasy && !leading)) {
+        poll(() -> Term.current(store));
+      } else {
+        poll(() -> Optional.of(leading ? known.pulse(store, wall) : known.reread(store)));
+      }
     }
     if (context.now() - canvassedAt >= BEAT_MILLIS) {
       canvass();
@@ -147,16 +154,11 @@ final class Election {
     }
   }
 
-  private void poll(@Nullable Term own) {
+  private void poll(Environment.Work<Optional<Term>> read) {
     polling = true;
     polledAt = context.now();
-    Store store = context.env.store();
-    long wall = context.env.wallMillis();
     context.env.io(
-        () ->
-            own == null
-                ? Term.current(store)
-                : Optional.of(new Term(own.number(), own.controller(), wall).pulse(store)),
+        read,
         found -> {
           polling = false;
           context.storeAnswered();

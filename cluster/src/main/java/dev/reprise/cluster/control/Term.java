@@ -43,9 +43,10 @@ public record Term(long number, Member controller, long pulseMillis) {
   }
 
   /** Writes this term's pulse and returns the newest term. */
-  Term pulse(Store store) throws IOException {
+  Term pulse(Store store, long nowMillis) throws IOException {
+    var pulsed = new Term(number, controller, nowMillis);
     try {
-      store.put(name(), ByteBuffer.wrap(Envelope.seal(this)));
+      store.put(name(), ByteBuffer.wrap(Envelope.seal(pulsed)));
     } catch (StoreFull _) {
       // No rival can claim a term either.
       return current(store).orElseThrow();
@@ -54,7 +55,16 @@ public record Term(long number, Member controller, long pulseMillis) {
     if (terms.size() > KEPT) {
       store.delete(terms.getFirst().name());
     }
-    return terms.getLast().name().equals(name()) ? this : current(store).orElseThrow();
+    return terms.getLast().name().equals(name()) ? pulsed : current(store).orElseThrow();
+  }
+
+  /** This term's latest pulse, for the price of one read. It does not look for later terms. */
+  Term reread(Store store) throws IOException {
+    try {
+      return Envelope.open(name(), store.read(name()), Term.class);
+    } catch (NoSuchFileException _) {
+      return current(store).orElseThrow();
+    }
   }
 
   private String name() {
