@@ -260,7 +260,9 @@ final class Attempt {
 
   private void steer() {
     steeredAt = context.now();
-    var steer = new Message.Steer(pipeline, number, phase != Phase.DEPLOYING, barrier);
+    var steer =
+        new Message.Steer(
+            pipeline, number, phase != Phase.DEPLOYING, barrier, recordings.unsettled());
     nodes.keySet().forEach(member -> context.env.send(member, steer));
   }
 

@@ -76,7 +76,8 @@ public sealed interface Message {
       implements ToWorker {}
 
   /** Whether the tasks should be running, and the newest barrier. Answered by {@link Progress}. */
-  record Steer(String pipeline, long attempt, boolean start, @Nullable Barrier barrier)
+  record Steer(
+      String pipeline, long attempt, boolean start, @Nullable Barrier barrier, long unsettledEpoch)
       implements ToWorker {}
 
   record Stop(String pipeline, long attempt) implements ToWorker {}

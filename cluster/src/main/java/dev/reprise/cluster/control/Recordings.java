@@ -49,6 +49,7 @@ final class Recordings {
   private final Shedding shedding;
   private final NavigableMap<Long, Recording> epochs = new TreeMap<>();
   private @Nullable String ended;
+  private long unsettled;
 
   Recordings(Context context, Version version, long attempt, int nodes) {
     this.context = context;
@@ -86,6 +87,11 @@ final class Recordings {
     var recording = new Recording(level, shedding.operators(level));
     epochs.put(epoch, recording);
     return recording.operators;
+  }
+
+  /** The first epoch that the manifest has yet to settle. */
+  long unsettled() {
+    return unsettled;
   }
 
   List<String> shed() {
@@ -133,6 +139,7 @@ final class Recordings {
 
   /** Forgets the epochs that the manifest has settled, once their uploads have ended too. */
   void settledBefore(long epoch) {
+    unsettled = epoch;
     epochs.headMap(epoch).values().removeIf(recording -> recording.landed);
   }
 

@@ -175,6 +175,7 @@ final class Workers {
         share.injected = steer.barrier().epoch();
         deployment.inject(steer.barrier());
       }
+      deployment.settledBefore(steer.unsettledEpoch());
     }
     progress(share);
   }

@@ -104,6 +104,11 @@ final class Deployer {
     }
 
     @Override
+    public void settledBefore(long epoch) {
+      tasks.settledBefore(epoch);
+    }
+
+    @Override
     public void inject(Barrier barrier) {
       tasks.inject(barrier);
     }

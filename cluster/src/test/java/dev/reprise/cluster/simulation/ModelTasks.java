@@ -109,6 +109,9 @@ final class ModelTasks implements Deployment {
   }
 
   @Override
+  public void settledBefore(long epoch) {}
+
+  @Override
   public void inject(Barrier barrier) {
     Violation.check(barrier.epoch() == epoch, "barriers come in order", barrier);
     ledger.barrier(barrier.epoch());

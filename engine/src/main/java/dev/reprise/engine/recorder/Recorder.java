@@ -16,6 +16,9 @@ public final class Recorder implements AutoCloseable {
   /** The chunks that wait for the packer. */
   final AtomicLong backlog = new AtomicLong();
 
+  /** The chunks that wait for the store. */
+  final AtomicLong uploading = new AtomicLong();
+
   final BlockCompressor compressor = new BlockCompressor();
   final ExecutorService packer = Executors.newSingleThreadExecutor(Threads.shared("recorder"));
 

@@ -103,7 +103,10 @@ public final class Recording {
       return;
     }
     unpacked.add(block);
-    boolean hurry = recorder.chunks.used() > SHORT_OF_MEMORY;
+    // Small objects free memory that is gathering here. They would only slow a store that is
+    // behind.
+    double gathering = recorder.chunks.used() - recorder.chunks.share(recorder.uploading.get());
+    boolean hurry = gathering > SHORT_OF_MEMORY;
     if (unpacked.size() >= (hurry ? LEAST_CHUNKS_AN_OBJECT : CHUNKS_AN_OBJECT)) {
       handOver(List.of());
     }
@@ -121,6 +124,11 @@ public final class Recording {
     discarded = true;
     unpacked.forEach(block -> giveChunk(block.chunk));
     unpacked.clear();
+  }
+
+  /** Withdraws the uploads of an epoch that has ended, and will never be listed. */
+  public void withdraw() {
+    recorder.packer.execute(() -> objects.reversed().forEach(upload -> upload.cancel(false)));
   }
 
   private void handOver(List<LogWriter> ended) {
@@ -157,17 +165,22 @@ public final class Recording {
         offset += index.remaining();
       }
     }
-    Runnable free = () -> blocks.forEach(block -> giveChunk(block.chunk));
+    recorder.uploading.addAndGet(blocks.size());
+    Runnable free =
+        () -> {
+          blocks.forEach(block -> giveChunk(block.chunk));
+          recorder.uploading.addAndGet(-blocks.size());
+        };
     if (content.isEmpty()) {
       free.run();
     } else {
-      objects.add(
-          uploads
-              .put(
-                  Uploads.Priority.CAPTURE,
-                  new StoredObject(name, offset, crc),
-                  content.toArray(ByteBuffer[]::new))
-              .whenComplete((_, _) -> free.run()));
+      var upload =
+          uploads.put(
+              Uploads.Priority.CAPTURE,
+              new StoredObject(name, offset, crc),
+              content.toArray(ByteBuffer[]::new));
+      var _ = upload.whenComplete((_, _) -> free.run());
+      objects.add(upload);
     }
     if (!ended.isEmpty()) {
       var _ =

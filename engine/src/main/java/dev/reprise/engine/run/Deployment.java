@@ -11,6 +11,9 @@ public interface Deployment extends Peer, AutoCloseable {
   /** Has the sources here end an epoch. The epoch before it must have committed. */
   void inject(Barrier barrier);
 
+  /** The epochs before this one are listed or gaps, so logs of theirs need not upload. */
+  void settledBefore(long epoch);
+
   /** The records and timers that the tasks here have handled so far. */
   long events();
 

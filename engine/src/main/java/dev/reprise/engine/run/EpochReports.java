@@ -8,14 +8,17 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Gathers what a node's tasks finish, so that the leader hears once from each node. */
 final class EpochReports {
   private final RunningTasks owner;
   private final List<Plan.Task> tasks;
   private final Map<Long, Open> open = new HashMap<>();
+  private final NavigableMap<Long, Recording> unsettled = new TreeMap<>();
   private int drained;
 
   private record Open(Recording recording, boolean recorded, List<TaskSnapshot> snapshots) {}
@@ -46,6 +49,7 @@ final class EpochReports {
                 owner.report(
                     new Report.Recorded(
                         epoch, result.logs(), result.objects(), result.abandoned())));
+    unsettled.put(epoch, recording);
     return new Open(recording, logs > 0, new ArrayList<>());
   }
 
@@ -60,6 +64,11 @@ final class EpochReports {
         owner.report(new Report.Recorded(epoch, List.of(), List.of(), Map.of()));
       }
     }
+  }
+
+  synchronized void settledBefore(long epoch) {
+    unsettled.headMap(epoch).values().forEach(Recording::withdraw);
+    unsettled.headMap(epoch).clear();
   }
 
   /** Each task calls this once. */

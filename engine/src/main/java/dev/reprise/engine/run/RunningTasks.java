@@ -78,6 +78,13 @@ final class RunningTasks implements Deployment {
   }
 
   @Override
+  public void settledBefore(long epoch) {
+    if (!closed) {
+      epochs.settledBefore(epoch);
+    }
+  }
+
+  @Override
   public void inject(Barrier barrier) {
     sources.forEach(source -> source.inject(barrier));
   }

@@ -12,16 +12,12 @@ import java.util.concurrent.TimeUnit;
 final class Congestion {
   static final int MOST_CAPTURES = 8;
 
-  /** Below one, the window is the share of the time for which one upload may run. */
-  private static final double LEAST_WINDOW = 0.25;
-
-  private static final double WIDENING = 0.25;
   private static final double SLOWDOWN = 3;
 
-  /** No upload is slow before this: small ones take a round trip and a sync, whatever the speed. */
-  private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-  private static final long LONGEST_REST_NANOS = TimeUnit.SECONDS.toNanos(2);
+  /**
+   * No upload is slow before this. Shorter stalls come from syncs, and backing off won't end them.
+   */
+  private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The best speed is that of this period and the last, so a store that stays slow is relearnt. */
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(15);
@@ -49,9 +45,9 @@ final class Congestion {
 
   void landed(long bytes, long start, long now) {
     if (!slow(bytes, now - start)) {
-      window = Math.min(MOST_CAPTURES, window + WIDENING);
+      window = Math.min(MOST_CAPTURES, window + 1 / window);
     } else if (start - narrowedAt >= 0) { // Uploads that overlap report the same congestion.
-      window = Math.max(LEAST_WINDOW, window / 2);
+      window = Math.max(1, window / 2);
       narrowedAt = now;
     }
     if (bytes >= SMALL_BYTES) {
@@ -66,11 +62,6 @@ final class Congestion {
 
   /** How many capture uploads may run at once. */
   int captures() {
-    return Math.max(1, (int) window);
-  }
-
-  /** How long capture leaves the store alone after an upload that took this long. */
-  long restNanos(long tookNanos) {
-    return window >= 1 ? 0 : Math.min(LONGEST_REST_NANOS, (long) (tookNanos * (1 / window - 1)));
+    return (int) window;
   }
 }

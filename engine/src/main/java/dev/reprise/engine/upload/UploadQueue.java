@@ -29,7 +29,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -39,8 +38,8 @@ import org.slf4j.LoggerFactory;
  * All of a node's writes to the store.
  *
  * <p>Each priority has a lane with slots of its own, so a checkpoint never queues behind a capture.
- * Compaction and capture start nothing while a checkpoint of any size to speak of is under way, or
- * an upload of an earlier lane is overdue. {@link Congestion} sets the width of capture's lane.
+ * Compaction and capture start nothing while a checkpoint is under way, unless that is small and
+ * not overdue. {@link Congestion} sets the width of capture's lane.
  */
 public final class UploadQueue implements AutoCloseable {
   /** How writes to the store are faring. */
@@ -133,7 +132,6 @@ public final class UploadQueue implements AutoCloseable {
     final long bytes;
     final long queuedAt = System.nanoTime();
     final CountDownLatch withdrawn = new CountDownLatch(1);
-    long restNanos;
 
     Upload(
         Session session,
@@ -199,18 +197,10 @@ public final class UploadQueue implements AutoCloseable {
     start(lane(CHECKPOINT), CHECKPOINT_SLOTS);
     start(lane(OUTPUT), CHECKPOINT_SLOTS);
     long awaited = lane(CHECKPOINT).running.stream().mapToLong(upload -> upload.bytes).sum();
-    if (awaited < Congestion.SMALL_BYTES
-        && !behind(lane(CHECKPOINT), now)
-        && !behind(lane(OUTPUT), now)) {
+    if (awaited < Congestion.SMALL_BYTES && !overdue(lane(CHECKPOINT), now)) {
       start(lane(COMPACTION), COMPACTION_SLOTS);
-      if (!overdue(lane(COMPACTION), now)) {
-        start(lane(CAPTURE), congestion.captures());
-      }
+      start(lane(CAPTURE), congestion.captures());
     }
-  }
-
-  private boolean behind(Lane lane, long now) {
-    return !lane.waiting.isEmpty() || overdue(lane, now);
   }
 
   private boolean overdue(Lane lane, long now) {
@@ -244,7 +234,6 @@ public final class UploadQueue implements AutoCloseable {
     } catch (StoreFull | InterruptedException | RuntimeException | Error e) {
       upload.completeExceptionally(e);
     }
-    LockSupport.parkNanos(upload.restNanos);
     synchronized (this) {
       lane(upload.priority).running.remove(upload);
       dispatch();
@@ -276,9 +265,7 @@ public final class UploadQueue implements AutoCloseable {
   }
 
   private synchronized void landed(Upload upload, long start) {
-    long now = System.nanoTime();
-    congestion.landed(upload.bytes, start, now);
-    upload.restNanos = upload.priority == CAPTURE ? congestion.restNanos(now - start) : 0;
+    congestion.landed(upload.bytes, start, System.nanoTime());
   }
 
   private synchronized void failed(Upload upload, IOException e) {

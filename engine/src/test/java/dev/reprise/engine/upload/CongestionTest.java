@@ -20,26 +20,31 @@ class CongestionTest {
   @Test
   void aLargeUploadMayTakeLong() {
     upload(1, 100);
-    assertThat(congestion.slow(BYTES, 400 * MILLI)).isTrue();
+    assertThat(congestion.slow(BYTES, 1100 * MILLI)).isTrue();
     assertThat(congestion.slow(50 * BYTES, 6000 * MILLI)).isFalse();
   }
 
   @Test
   void captureBacksOffWhenUploadsSlowDownAndReturnsWhenTheyRecover() {
     upload(1, 20);
-    upload(6, 400);
+    upload(3, 1100);
     assertThat(congestion.captures()).isOne();
-    assertThat(congestion.restNanos(400 * MILLI)).isEqualTo(1200 * MILLI);
     upload(40, 20);
     assertThat(congestion.captures()).isEqualTo(Congestion.MOST_CAPTURES);
-    assertThat(congestion.restNanos(20 * MILLI)).isZero();
+  }
+
+  @Test
+  void slowSyncsAreNotCongestion() {
+    upload(1, 5);
+    upload(10, 600);
+    assertThat(congestion.captures()).isEqualTo(Congestion.MOST_CAPTURES);
   }
 
   @Test
   void oneStallCountsOnceHoweverManyUploadsItHits() {
     upload(1, 20);
     for (int i = 0; i < 8; i++) {
-      congestion.landed(BYTES, now, now + 1000 * MILLI);
+      congestion.landed(BYTES, now, now + 2000 * MILLI);
     }
     assertThat(congestion.captures()).isEqualTo(Congestion.MOST_CAPTURES / 2);
   }
@@ -47,7 +52,7 @@ class CongestionTest {
   @Test
   void aStoreThatStaysSlowIsRelearnt() {
     upload(1, 20);
-    upload(130, 400);
+    upload(70, 1100);
     assertThat(congestion.captures()).isEqualTo(Congestion.MOST_CAPTURES);
   }
 

@@ -94,7 +94,7 @@ class UploadQueueTest {
   void capturesWaitForAnOverdueCheckpoint() throws Exception {
     var state = put(CHECKPOINT, "state");
     Write slow = writes.take();
-    Thread.sleep(300);
+    Thread.sleep(1100);
     var log = put(CAPTURE, "log");
     assertThat(writes.poll(100, TimeUnit.MILLISECONDS)).isNull();
     slow.land();
@@ -119,7 +119,7 @@ class UploadQueueTest {
   void aWithdrawnUploadCompletesOnlyWhenItsBuffersAreFree() throws Exception {
     var running = put(CHECKPOINT, "state");
     Write write = writes.take();
-    Thread.sleep(300);
+    Thread.sleep(1100);
     var waiting = put(CAPTURE, "log");
     assertThat(waiting.cancel(false)).isTrue();
     assertThat(running.cancel(false)).isFalse();
