@@ -10,9 +10,11 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -71,6 +73,10 @@ public final class Reprise {
 
   /** Returns the exit code. */
   static int run(String... args) {
+    if (args.length > 0 && args[0].equals("help")) {
+      return run(
+          Stream.concat(Arrays.stream(args).skip(1), Stream.of("--help")).toArray(String[]::new));
+    }
     try {
       return commandLine(args.length == 0 ? "" : args[0]).execute(args);
     } catch (Throwable e) { // Left to the JVM, this would exit with 1, which means "diverged".

@@ -54,7 +54,13 @@ final class WaitCommand extends ControlCommand {
 
   private static @Nullable String problem(ClusterClient client, String name) {
     try {
-      return client.status(name).problem();
+      PipelineStatus status = client.status(name);
+      String event = status.crash() == null ? null : status.crash().event();
+      return status.problem() != null
+              && status.state() == PipelineStatus.State.RESTARTING
+              && event != null
+          ? status.problem() + "\n  the last crash was on " + event
+          : status.problem();
     } catch (IOException | IllegalArgumentException e) {
       return e.getMessage();
     }
