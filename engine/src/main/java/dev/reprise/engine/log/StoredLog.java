@@ -2,17 +2,23 @@ package dev.reprise.engine.log;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.store.Checked;
+import dev.reprise.store.Extent;
 import dev.reprise.store.ReadAhead;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.TaskLog;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
 /** The bytes of a log in the store, checked and decompressed a block at a time. */
 public final class StoredLog extends InputStream {
-  private static final int BLOCKS_AHEAD = 16;
+  private static final int READS_AHEAD = 8;
+  private static final int BLOCKS_A_READ = 8;
 
   private final ReadAhead<byte[]> blocks;
   private long passed;
@@ -20,13 +26,13 @@ public final class StoredLog extends InputStream {
   private int position;
 
   public StoredLog(Store store, TaskLog log) throws IOException {
-    this(store, log, BLOCKS_AHEAD);
+    this(store, log, READS_AHEAD);
   }
 
-  /** Keeps reads of {@code ahead} blocks under way. */
+  /** Keeps {@code ahead} reads under way. */
   public StoredLog(Store store, TaskLog log, int ahead) throws IOException {
     LogIndex index = LogIndex.decode(Checked.read(store, log.index()));
-    this.blocks = ReadAhead.of(index.entries(), ahead, next -> load(store, next));
+    this.blocks = ReadAhead.of(adjacent(index.entries()), ahead, next -> load(store, next));
   }
 
   /** How many bytes have been read. */
@@ -65,13 +71,50 @@ public final class StoredLog extends InputStream {
     return true;
   }
 
-  /** One block, checked and decompressed. */
-  public static byte[] load(Store store, LogIndex.Block next) throws IOException {
-    byte[] stored = Checked.read(store, next.stored());
-    try {
-      return next.kind() == LogIndex.Kind.ZSTD ? Zstd.decompress(stored, next.rawLength()) : stored;
-    } catch (ZstdException e) {
-      throw new Malformed("a block of " + next.stored().object() + " can't be decompressed: " + e);
+  /** Groups the blocks that lie end to end in one object. */
+  private static List<List<LogIndex.Block>> adjacent(List<LogIndex.Block> blocks) {
+    List<List<LogIndex.Block>> groups = new ArrayList<>();
+    for (LogIndex.Block block : blocks) {
+      if (groups.isEmpty()
+          || groups.getLast().size() == BLOCKS_A_READ
+          || !follows(block.stored(), groups.getLast().getLast().stored())) {
+        groups.add(new ArrayList<>());
+      }
+      groups.getLast().add(block);
     }
+    return groups;
+  }
+
+  private static boolean follows(Extent next, Extent before) {
+    return next.object().equals(before.object())
+        && next.offset() == before.offset() + before.length();
+  }
+
+  /** Blocks that lie end to end, in one read, checked and decompressed. */
+  public static byte[] load(Store store, List<LogIndex.Block> blocks) throws IOException {
+    Extent first = blocks.getFirst().stored();
+    int length = 0;
+    int crc = 0;
+    for (LogIndex.Block block : blocks) {
+      crc = Checked.concatenate(crc, block.stored().crc32c(), block.stored().length());
+      length += block.stored().length();
+    }
+    byte[] stored = Checked.read(store, new Extent(first.object(), first.offset(), length, crc));
+    if (blocks.stream().noneMatch(block -> block.kind() == LogIndex.Kind.ZSTD)) {
+      return stored;
+    }
+    var raw = new ByteWriter(blocks.stream().mapToInt(LogIndex.Block::rawLength).sum());
+    int at = 0;
+    for (LogIndex.Block block : blocks) {
+      byte[] bytes = Arrays.copyOfRange(stored, at, at + block.stored().length());
+      at += bytes.length;
+      try {
+        raw.write(
+            block.kind() == LogIndex.Kind.ZSTD ? Zstd.decompress(bytes, block.rawLength()) : bytes);
+      } catch (ZstdException e) {
+        throw new Malformed("a block of " + first.object() + " can't be decompressed: " + e);
+      }
+    }
+    return raw.toArray();
   }
 }

@@ -144,8 +144,13 @@ public final class Recording {
     // Memory that waits for the store is no reason to stop: a slow store needs fewer bytes.
     long backlog = recorder.backlog.addAndGet(-blocks.size());
     boolean compress = !behind.getAsBoolean() && recorder.chunks.share(backlog) < SPARE_MEMORY;
-    // Whole chunks go first, so that they stay aligned for direct writes.
-    blocks.sort(Comparator.comparing(block -> block.chunk.remaining() < ChunkPool.CHUNK_BYTES));
+    // Whole chunks go first, so that they stay aligned for direct writes. A log's stand together,
+    // so that one read gets them all.
+    blocks.sort(
+        Comparator.comparing((Sealed block) -> block.chunk.remaining() < ChunkPool.CHUNK_BYTES)
+            .thenComparing(block -> block.log.operator)
+            .thenComparingInt(block -> block.log.task)
+            .thenComparing(Sealed::kind));
     List<ByteBuffer> content = new ArrayList<>();
     long offset = 0;
     int crc = 0;

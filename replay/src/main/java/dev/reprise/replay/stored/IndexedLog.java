@@ -133,7 +133,7 @@ final class IndexedLog {
 
   private synchronized Ahead<byte[]> start(long offset, LogIndex.Block block) {
     Ahead<byte[]> read =
-        recent.computeIfAbsent(offset, _ -> Ahead.of(() -> StoredLog.load(store, block)));
+        recent.computeIfAbsent(offset, _ -> Ahead.of(() -> StoredLog.load(store, List.of(block))));
     if (recent.size() > BLOCKS_KEPT) {
       recent.pollFirstEntry();
     }

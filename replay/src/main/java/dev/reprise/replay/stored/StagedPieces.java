@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Streams staged output. A part's checksum is checked with its last piece. */
 final class StagedPieces implements RouteReader.Pieces {
-  private static final int PIECE_BYTES = 1 << 20;
-  private static final int PIECES_AHEAD = 4;
+  private static final int PIECE_BYTES = 4 << 20;
+  private static final int PIECES_AHEAD = 3;
 
   private record Piece(StoredObject object, long offset, int length) {}
 

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoredTape implements Tape {
   /** Shared by the consumers' logs, which are all read at once. */
-  private static final int BLOCKS_AHEAD = 32;
+  private static final int READS_AHEAD = 32;
 
   private final Capture capture;
   private final Plan.Task task;
@@ -56,7 +56,7 @@ public final class StoredTape implements Tape {
         ownOutput.put(route, new ArrayDeque<>());
         routes.put(route, new RouteReader(() -> nextOwn(route), false));
       } else if (readConsumers) {
-        int ahead = Math.max(2, BLOCKS_AHEAD / all.size());
+        int ahead = Math.max(2, READS_AHEAD / all.size());
         var log = new LogReader(new StoredLog(capture.store(), capture.log(consumer), ahead));
         int channel = all.get(route).channel();
         routes.put(route, new RouteReader(() -> nextOnChannel(log, channel), false));
