@@ -44,11 +44,7 @@ final class Comparison {
   /** Compares events: their timers, outputs and state. */
   @Nullable Divergence step(Step recorded, Player.Played played) {
     Step replayed = played.step();
-    if (played.failure() == null
-        && sameRoutes
-        && recorded.effects().trace().equals(replayed.effects().trace())
-        && recorded.outputs().equals(replayed.outputs())
-        && (recorded.kind() != Event.Kind.TIMER || recorded.inputs().equals(replayed.inputs()))) {
+    if (played.failure() == null && sameRoutes && recorded.sameAs(replayed)) {
       events = recorded.events();
       return null;
     }

@@ -8,14 +8,15 @@ import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.state.KeyedState;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Contents;
-import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.replay.stored.StepReader;
 import dev.reprise.replay.stored.StoredTape;
+import dev.reprise.store.Parallel;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.TaskLog;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,6 +44,9 @@ import org.slf4j.LoggerFactory;
 record EpochAudit(
     Archive archive, Capture capture, PipelineCode code, Scratch scratch, Executor cores) {
   private static final Logger LOG = LoggerFactory.getLogger(EpochAudit.class);
+
+  /** State of up to so many times its log's size is read whole, and larger state key by key. */
+  private static final int STATE_WORTH_DOWNLOADING = 16;
 
   /**
    * What one pass over a task's log found.
@@ -102,7 +106,11 @@ record EpochAudit(
         }
       }
     } catch (IOException | CannotVerify | RuntimeException e) {
-      LOG.debug("{} will be replayed exactly, which reports the cause", task, e);
+      LOG.warn(
+          "{} of epoch {} will be replayed again: {}",
+          task,
+          capture.epoch().number(),
+          e.toString());
     }
     try {
       return new Pass(null, Map.of(), read(task));
@@ -125,53 +133,59 @@ record EpochAudit(
 
   /** Null at the first difference. */
   private @Nullable Pass replay(Plan.Task task) throws IOException, CannotVerify {
+    List<Run> runs = capture.startingRuns(task);
+    long stateBytes = runs.stream().mapToLong(run -> run.object().length()).sum();
+    if (stateBytes <= capture.log(task).rawBytes() * STATE_WORTH_DOWNLOADING) {
+      runs = Parallel.map(Runnable::run, runs, scratch::download);
+    }
+    int groups = capture.plan().keyGroups();
+    try (KeyedState state =
+        scratch.state(groups, capture.firstGroup(task), capture.lastGroup(task), runs)) {
+      return replay(task, state);
+    } finally {
+      scratch.release(runs);
+    }
+  }
+
+  private @Nullable Pass replay(Plan.Task task, KeyedState state) throws IOException, CannotVerify {
     List<HashStream64> channels = hashes(capture.plan().channels(task).size());
     List<HashStream64> routes = hashes(capture.plan().routes(task).size());
     var tape = new StoredTape(capture, task, false);
-    try (KeyedState state =
-        scratch.state(
-            capture.plan().keyGroups(),
-            capture.firstGroup(task),
-            capture.lastGroup(task),
-            capture.startingRuns(task))) {
-      if (!(tape.next() instanceof Frame.Opening opening)) {
-        return null;
-      }
-      var player = new Player(code, opening, state, null);
-      Frame frame;
-      while ((frame = tape.next()) instanceof Step step) {
-        if (step.cause() instanceof LogEntry.Input input) {
-          add(input.records(), channels.get(input.channel()));
-        }
-        Player.Played played = player.play(step);
-        List<LogEntry.Output> comparable = new ArrayList<>();
-        for (LogEntry.Output output : played.step().outputs()) {
-          if (tape.reads(output.route())) {
-            comparable.add(output);
-          } else {
-            add(output.records(), routes.get(output.route()));
-          }
-        }
-        if (played.failure() != null
-            || !step.effects().equals(played.step().effects())
-            || !step.outputs().equals(comparable)
-            || (step.kind() == Event.Kind.TIMER && !step.inputs().equals(played.step().inputs()))) {
-          return null;
-        }
-      }
-      if (!(frame instanceof Frame.Closing closing)
-          || !player.trailer().equals(closing.trailer())) {
-        return null;
-      }
-      Map<Integer, Long> sent = new HashMap<>();
-      for (int route = 0; route < routes.size(); route++) {
-        if (!tape.reads(route)) {
-          sent.put(route, routes.get(route).getAsLong());
-        }
-      }
-      long[] received = channels.stream().mapToLong(HashStream64::getAsLong).toArray();
-      return new Pass(player.trailer(), sent, received);
+    if (!(tape.next() instanceof Frame.Opening opening)) {
+      return null;
     }
+    var player = new Player(code, opening, state, null);
+    Frame frame;
+    while ((frame = tape.next()) instanceof Step step) {
+      if (step.cause() instanceof LogEntry.Input input) {
+        add(input.records(), channels.get(input.channel()));
+      }
+      Player.Played played = player.play(step);
+      List<LogEntry.Output> comparable = new ArrayList<>();
+      for (LogEntry.Output output : played.step().outputs()) {
+        if (tape.reads(output.route())) {
+          comparable.add(output);
+        } else {
+          add(output.records(), routes.get(output.route()));
+        }
+      }
+      if (played.failure() != null
+          || !step.sameAs(played.step().with(comparable))
+          || step.effects().watermark() != played.step().effects().watermark()) {
+        return null;
+      }
+    }
+    if (!(frame instanceof Frame.Closing closing) || !player.trailer().equals(closing.trailer())) {
+      return null;
+    }
+    Map<Integer, Long> sent = new HashMap<>();
+    for (int route = 0; route < routes.size(); route++) {
+      if (!tape.reads(route)) {
+        sent.put(route, routes.get(route).getAsLong());
+      }
+    }
+    return new Pass(
+        player.trailer(), sent, channels.stream().mapToLong(HashStream64::getAsLong).toArray());
   }
 
   private static List<HashStream64> hashes(int count) {
@@ -214,7 +228,7 @@ record EpochAudit(
       if (verdict.verdict() == Verdict.Outcome.IDENTICAL) {
         throw new CannotVerify(
             "one replay matched and another did not: either the code is not deterministic, or a"
-                + " read of the store failed; audit again");
+                + " read of the store failed");
       }
       return verdict;
     } catch (CannotVerify e) {

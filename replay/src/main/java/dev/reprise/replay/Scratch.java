@@ -4,6 +4,7 @@ import dev.reprise.engine.state.KeyedState;
 import dev.reprise.engine.state.StateEngine;
 import dev.reprise.engine.state.StateSpec;
 import dev.reprise.engine.upload.UploadQueue;
+import dev.reprise.store.Checked;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
@@ -28,6 +29,7 @@ final class Scratch implements Closeable {
 
   private final Path folder = Files.createTempDirectory("reprise-replay-");
   private final AtomicLong names = new AtomicLong();
+  private final Store production;
   private final StateEngine engine;
   private final UploadQueue queue;
   private final UploadQueue.Session uploads;
@@ -38,6 +40,8 @@ final class Scratch implements Closeable {
 
   /** State may start from runs in {@code production}. */
   Scratch(Store production) throws IOException {
+    this.production = production;
+    Files.createDirectory(folder.resolve(SPILLED));
     Store both = new Overlay(production, Stores.open(folder.toString()));
     this.engine = new StateEngine(both, null, Runtime.getRuntime().maxMemory() / 2, 0);
     this.queue = new UploadQueue(both);
@@ -47,6 +51,30 @@ final class Scratch implements Closeable {
   /** A path that nothing has used. */
   Path file(String suffix) {
     return folder.resolve(names.getAndIncrement() + suffix);
+  }
+
+  /** Copies a run here, where a look-up in it costs far less than in a distant store. */
+  Run download(Run run) throws IOException {
+    StoredObject original = run.object();
+    String name = SPILLED + names.getAndIncrement();
+    Files.write(folder.resolve(name), Checked.read(production, original));
+    return new Run(
+        new StoredObject(name, original.length(), original.crc32c()),
+        run.firstKeyGroup(),
+        run.lastKeyGroup(),
+        run.firstHash(),
+        run.lastHash(),
+        run.wakesFrom(),
+        run.writtenMillis());
+  }
+
+  /** Deletes those of the runs that were downloaded. */
+  void release(List<Run> runs) throws IOException {
+    for (Run run : runs) {
+      if (run.object().name().startsWith(SPILLED)) {
+        Files.deleteIfExists(folder.resolve(run.object().name()));
+      }
+    }
   }
 
   KeyedState state(int keyGroups, int firstGroup, int lastGroup, List<Run> runs) {

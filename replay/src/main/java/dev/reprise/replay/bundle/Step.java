@@ -96,6 +96,13 @@ public record Step(
     return split;
   }
 
+  /** Whether another run of this cause, with the same routes, had the same events and results. */
+  public boolean sameAs(Step other) {
+    return effects.trace().equals(other.effects.trace())
+        && outputs.equals(other.outputs)
+        && (kind() != Event.Kind.TIMER || inputs().equals(other.inputs()));
+  }
+
   /** Whether one of a keyed step's events is this key's. */
   public boolean has(Bytes key) {
     Bytes records = inputs();
