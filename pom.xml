@@ -22,6 +22,7 @@
     <module>examples/parcel-eta-bug</module>
     <module>bench/referee</module>
     <module>cli</module>
+    <module>bench/profiles</module>
     <module>bench/runner</module>
     <module>faults</module>
   </modules>

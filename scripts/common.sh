@@ -71,7 +71,7 @@ package() {
 }
 
 build_reprise() {
-  package -pl cli,bench/runner
+  package -pl cli,bench/runner,bench/profiles
   # Programs run from a copy that is replaced, never rewritten, so a build leaves running nodes alone.
   cp "$root/cli/target/reprise.jar" "$root/.build/reprise.jar.new"
   mv "$root/.build/reprise.jar.new" "$root/.build/reprise.jar"

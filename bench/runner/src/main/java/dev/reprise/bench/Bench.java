@@ -123,6 +123,9 @@ public final class Bench implements Callable<Integer> {
   @Option(names = "--memory", paramLabel = "SIZE", description = "Each node's --memory.")
   @Nullable String memory;
 
+  @Option(names = "--disk", paramLabel = "SIZE", description = "Each node's --disk.")
+  @Nullable String disk;
+
   @Option(
       names = "--rate",
       paramLabel = "N",

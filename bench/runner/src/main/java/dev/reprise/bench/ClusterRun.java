@@ -78,6 +78,9 @@ final class ClusterRun {
             options.nodes,
             "--store",
             url);
+    if (options.disk != null) {
+      up.add("--disk=" + options.disk);
+    }
     if (options.memory != null) {
       up.add("--memory=" + options.memory);
     }

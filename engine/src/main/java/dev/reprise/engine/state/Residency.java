@@ -1,5 +1,7 @@
 package dev.reprise.engine.state;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import static dev.reprise.engine.state.KeyedState.NO_WAKE;
 
 import dev.reprise.engine.state.memory.Generation;
@@ -47,6 +49,7 @@ final class Residency {
 
   private record Flush(Generation generation, CompletableFuture<?> done) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(Residency.class);
   private static final int GROWTH_BETWEEN_CHECKS = 128 * 1024;
   private static final int PAGES_TIDIED_AT_ONCE = 8;
 
@@ -310,6 +313,8 @@ final class Residency {
   }
 
   CompletableFuture<List<Run>> snapshot(long epoch) throws IOException {
+    long start = System.nanoTime();
+    long dirty = table.dirtyBytes();
     // A task with no input gets no other chance to give memory back.
     upkeep();
     shed();
@@ -318,7 +323,11 @@ final class Residency {
       flush();
     }
     stack.enter(epoch + 1);
-    return stack.snapshot(floor().time());
+    CompletableFuture<List<Run>> runs = stack.snapshot(floor().time());
+    LOG.debug(
+        "Barrier {} paused state for {} us: {}, {} bytes in memory, {} changed, {} layers",
+        epoch, (System.nanoTime() - start) / 1000, mode, account.bytes(), dirty, view.layers().list().size());
+    return runs;
   }
 
   void close() {
