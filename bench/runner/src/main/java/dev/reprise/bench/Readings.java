@@ -63,7 +63,8 @@ final class Readings {
   }
 
   synchronized void endTheDay() throws IOException {
-    Files.writeString(file, "{\"sensor\":-1,\"time\":" + 2 * DAY_MILLIS + ",\"value\":0}\n", APPEND);
+    Files.writeString(
+        file, "{\"sensor\":-1,\"time\":" + 2 * DAY_MILLIS + ",\"value\":0}\n", APPEND);
   }
 
   /** Checks one line of output, which must be its sensor's only one. */

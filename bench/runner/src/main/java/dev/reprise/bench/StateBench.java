@@ -114,6 +114,9 @@ public final class StateBench implements Callable<Integer> {
       checkOutput();
       Programs.run(Programs.command("reprise", "audit", NAME, "--store", url));
       List<Epoch> epochs = manifest.read().epochs();
+      epochs.stream()
+          .filter(epoch -> !epoch.gaps().isEmpty())
+          .forEach(gap -> System.out.println("  gap in epoch " + gap.number() + ": " + gap.gaps()));
       System.out.printf(
           "check=pass audit=identical peak_rss_mib=%d epochs=%d gaps=%d%n",
           Math.max(first.peakRssMib(), second.peakRssMib()),
@@ -149,7 +152,9 @@ public final class StateBench implements Callable<Integer> {
       await(client, status -> status.sourceRecords() == sensors);
       System.out.printf(
           "sensors=%d fill_ms=%d state_mib=%d%n",
-          sensors, millisSince(start), manifest.read().epochs().getLast().sizes().stateBytes() >> 20);
+          sensors,
+          millisSince(start),
+          manifest.read().epochs().getLast().sizes().stateBytes() >> 20);
     }
 
     void feed() {
@@ -202,7 +207,9 @@ public final class StateBench implements Callable<Integer> {
       Usage replacement = startNode();
       await(client, status -> status.attempt() > before.attempt());
       long deployed = millisSince(start);
-      await(client, status -> status.attempt() > before.attempt() && status.sourceRecords() >= backlog);
+      await(
+          client,
+          status -> status.attempt() > before.attempt() && status.sourceRecords() >= backlog);
       System.out.printf(
           "new_attempt_ms=%d backlog_committed_ms=%d%n", deployed, millisSince(start));
       return replacement;

@@ -67,24 +67,15 @@ final class LayerStack {
 
   /** Writes a generation as the newest layer. */
   CompletableFuture<?> flush(Generation generation) {
-    long inEpoch = epoch;
+    LayerWriter.Order order = order(Priority.CHECKPOINT, generation.bytes());
     tail =
-        tail.thenComposeAsync(_ -> write(generation, inEpoch), engine.flushes)
-            .thenAccept(this::push);
+        tail.thenComposeAsync(_ -> write(generation, order), engine.flushes).thenAccept(this::push);
     return tail;
   }
 
-  private CompletableFuture<Layer> write(Generation generation, long inEpoch) {
+  private CompletableFuture<Layer> write(Generation generation, LayerWriter.Order order) {
     try {
-      var writer =
-          new LayerWriter(
-              engine,
-              spec,
-              open,
-              generation.sorted(),
-              Priority.CHECKPOINT,
-              inEpoch,
-              filterBits(generation.bytes()));
+      var writer = new LayerWriter(engine, spec, open, generation.sorted(), order);
       while (writer.awaitNext()) {
         writer.writeRun();
       }
@@ -129,14 +120,15 @@ final class LayerStack {
     if (count > 0 && !open.isClosed()) {
       List<Layer> inputs = layers.subList(0, count);
       boolean withRemovals = count < layers.size();
-      engine.compactions.execute(() -> compact(inputs, withRemovals));
+      LayerWriter.Order order = order(Priority.COMPACTION, new Layers(inputs).bytes());
+      engine.compactions.execute(() -> compact(inputs, withRemovals, order));
       compacting.addAll(inputs);
     }
   }
 
-  private void compact(List<Layer> inputs, boolean withRemovals) {
+  private void compact(List<Layer> inputs, boolean withRemovals, LayerWriter.Order order) {
     try {
-      install(inputs, merge(new Layers(inputs), withRemovals));
+      install(inputs, merge(new Layers(inputs).cells(spec.range(), withRemovals), order));
     } catch (IOException | RuntimeException e) {
       if (!open.isClosed()) {
         LOG.warn("A compaction failed, and is tried again at the next barrier: {}", e.toString());
@@ -149,15 +141,13 @@ final class LayerStack {
     }
   }
 
-  private int filterBits(long layerBytes) {
-    return CompactionPolicy.filterBits(layerBytes, view.layers.bytes());
+  private LayerWriter.Order order(Priority priority, long layerBytes) {
+    int filterBits = CompactionPolicy.filterBits(layerBytes, view.layers.bytes());
+    return new LayerWriter.Order(priority, epoch, filterBits, engine.clock.millis());
   }
 
-  private Layer merge(Layers inputs, boolean withRemovals) throws IOException {
-    CellCursor cells = inputs.cells(spec.range(), withRemovals);
-    var writer =
-        new LayerWriter(
-            engine, spec, open, cells, Priority.COMPACTION, epoch, filterBits(inputs.bytes()));
+  private Layer merge(CellCursor cells, LayerWriter.Order order) throws IOException {
+    var writer = new LayerWriter(engine, spec, open, cells, order);
     try {
       while (writer.awaitNext()) {
         engine.compactionTurns.acquireUninterruptibly();

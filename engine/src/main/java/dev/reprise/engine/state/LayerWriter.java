@@ -18,34 +18,26 @@ import java.util.concurrent.CompletableFuture;
 
 /** Writes cells as a layer: runs of bounded size whose ranges together cover the task's. */
 final class LayerWriter {
+  /** How to write a layer. {@code asOfMillis} is when its content was settled. */
+  record Order(Priority priority, long epoch, int filterBits, long asOfMillis) {}
+
   private final StateEngine engine;
   private final StateSpec spec;
   private final OpenRuns open;
   private final CellCursor cells;
-  private final Priority priority;
-  private final long epoch;
-  private final int filterBits;
+  private final Order order;
   private final List<RunReader> runs = new ArrayList<>();
   private final List<CompletableFuture<?>> uploads = new ArrayList<>();
   private long nextHash;
   private boolean more;
 
-  LayerWriter(
-      StateEngine engine,
-      StateSpec spec,
-      OpenRuns open,
-      CellCursor cells,
-      Priority priority,
-      long epoch,
-      int filterBits)
+  LayerWriter(StateEngine engine, StateSpec spec, OpenRuns open, CellCursor cells, Order order)
       throws IOException {
     this.engine = engine;
     this.spec = spec;
     this.open = open;
     this.cells = cells;
-    this.priority = priority;
-    this.epoch = epoch;
-    this.filterBits = filterBits;
+    this.order = order;
     nextHash = spec.range().first();
     more = cells.next();
   }
@@ -65,10 +57,10 @@ final class LayerWriter {
     var buffer = new PageBuffer(engine.memory.shared());
     CompletableFuture<?> upload = CompletableFuture.completedFuture(buffer);
     try {
-      var writer = new RunWriter(buffer, spec.keyGroups(), filterBits);
+      var writer = new RunWriter(buffer, spec.keyGroups(), order.filterBits);
       fill(writer);
       ByteBuffer[] content = buffer.content();
-      StoredObject object = Checked.describe(spec.nameInEpoch().apply(epoch), content);
+      StoredObject object = Checked.describe(spec.nameInEpoch().apply(order.epoch), content);
       long lastHash = more ? writer.lastHash() : spec.range().last();
       var run =
           new Run(
@@ -78,11 +70,11 @@ final class LayerWriter {
               nextHash,
               lastHash,
               writer.firstWake(),
-              engine.clock.millis());
+              order.asOfMillis);
       nextHash = lastHash + 1;
-      upload = spec.uploads().put(priority, object, content);
+      upload = spec.uploads().put(order.priority, object, content);
       DiskCache.Handle handle = engine.disk.open(object);
-      handle.put(buffer.content(), priority == Priority.CHECKPOINT);
+      handle.put(buffer.content(), order.priority == Priority.CHECKPOINT);
       runs.add(open.add(run, handle, false));
     } finally {
       uploads.add(upload.whenComplete((_, _) -> buffer.release()));

@@ -1,7 +1,5 @@
 package dev.reprise.engine.state;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import static dev.reprise.engine.state.KeyedState.NO_WAKE;
 
 import dev.reprise.engine.state.memory.Generation;
@@ -26,6 +24,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Moves one task's cells between its table and its runs, on the task's thread.
@@ -326,7 +326,12 @@ final class Residency {
     CompletableFuture<List<Run>> runs = stack.snapshot(floor().time());
     LOG.debug(
         "Barrier {} paused state for {} us: {}, {} bytes in memory, {} changed, {} layers",
-        epoch, (System.nanoTime() - start) / 1000, mode, account.bytes(), dirty, view.layers().list().size());
+        epoch,
+        (System.nanoTime() - start) / 1000,
+        mode,
+        account.bytes(),
+        dirty,
+        view.layers().list().size());
     return runs;
   }
 

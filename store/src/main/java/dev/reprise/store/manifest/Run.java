@@ -8,7 +8,7 @@ import dev.reprise.store.StoredObject;
  * @param firstHash no key in the object has a lower unsigned hash
  * @param lastHash nor a higher one
  * @param wakesFrom the object's timers before this time have fired or moved
- * @param writtenMillis when it was written, which decides when it is next compacted
+ * @param writtenMillis when its content was settled, which decides when it is next compacted
  */
 public record Run(
     StoredObject object,

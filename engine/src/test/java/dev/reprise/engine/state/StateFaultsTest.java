@@ -1,0 +1,303 @@
+package dev.reprise.engine.state;
+
+import static dev.reprise.engine.state.StateRig.KEY_GROUPS;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.store.Checked;
+import dev.reprise.store.Damaged;
+import dev.reprise.store.MemoryStore;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Run;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** State's limits, and what it does when its disk or its store lets it down. */
+@Timeout(60)
+class StateFaultsTest {
+  private static final int MIB = 1 << 20;
+  private static final int KEYS = 40_000;
+
+  private final MemoryStore objects = new MemoryStore();
+  private final AtomicInteger failingReads = new AtomicInteger();
+  private final AtomicLong bytesRead = new AtomicLong();
+  private final Store store =
+      (Store)
+          Proxy.newProxyInstance(
+              getClass().getClassLoader(),
+              new Class<?>[] {Store.class},
+              (_, method, arguments) -> {
+                if (method.getName().equals("read")) {
+                  if (failingReads.getAndDecrement() > 0) {
+                    throw new IOException("the store is down");
+                  }
+                  bytesRead.addAndGet(((ByteBuffer) arguments[2]).remaining());
+                }
+                try {
+                  return method.invoke(objects, arguments);
+                } catch (InvocationTargetException e) {
+                  throw e.getCause();
+                }
+              });
+
+  @TempDir Path cache;
+
+  private static Cell cell(int number) {
+    var value = new byte[500];
+    new Random(number).nextBytes(value);
+    return new Cell(("key" + number).getBytes(UTF_8), value, number);
+  }
+
+  private static void fill(KeyedState state, int keys) {
+    IntStream.range(0, keys).forEach(i -> StateRig.put(state, cell(i)));
+  }
+
+  private static void verify(KeyedState state, int step) {
+    for (int i = 0; i < KEYS; i += step) {
+      assertEquals(cell(i), StateRig.get(state, cell(i).key()));
+    }
+  }
+
+  private List<Run> written() {
+    try (var engine = new StateEngine(store, cache, 16 * MIB, 64 * MIB);
+        var state = StateRig.open(engine, List.of())) {
+      fill(state, KEYS);
+      return state.snapshot(1).join();
+    }
+  }
+
+  private List<Path> cached() throws IOException {
+    try (Stream<Path> files = Files.list(cache)) {
+      return files.toList();
+    }
+  }
+
+  private static void await(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(2);
+    }
+  }
+
+  @Test
+  void keepsWithinMemoryAndDiskAndGivesAllMemoryBack() throws Exception {
+    try (var engine = new StateEngine(store, cache, 4 * MIB, 3 * MIB)) {
+      try (var state = StateRig.open(engine, List.of())) {
+        for (int i = 0; i < 2 * KEYS; i++) {
+          StateRig.put(state, cell(i));
+          assertThat(engine.memoryBytes()).isLessThan(5 * MIB);
+        }
+        verify(state, 3);
+        var key = new ByteWriter();
+        for (int i = 0; i < 2 * KEYS; i++) {
+          assertEquals(i, state.firstDue(Long.MAX_VALUE, key));
+          StateRig.put(state, new Cell(key.toArray(), null, KeyedState.NO_WAKE));
+        }
+        state.snapshot(1).join();
+      }
+      await(() -> engine.memoryBytes() == 0);
+      assertThat(cached().stream().mapToLong(file -> file.toFile().length()).sum())
+          .isLessThanOrEqualTo(3 * MIB);
+    }
+  }
+
+  @Test
+  void anIdleTaskHoldsNothingAndWritesNothing() throws IOException {
+    try (var engine = new StateEngine(store, cache, 16 * MIB, MIB);
+        var state = StateRig.open(engine, List.of())) {
+      assertThat(state.snapshot(1).join()).isEmpty();
+      assertThat(engine.memoryBytes()).isZero();
+      fill(state, 10);
+      assertThat(state.snapshot(2).join()).hasSize(1).isEqualTo(state.snapshot(3).join());
+      assertThat(objects.list("", "")).hasSize(1);
+    }
+  }
+
+  @Test
+  void aSurvivingDiskSparesTheStore() {
+    List<Run> runs = written();
+    bytesRead.set(0);
+    try (var engine = new StateEngine(store, cache, 2 * MIB, 64 * MIB);
+        var state = StateRig.open(engine, runs)) {
+      verify(state, 7);
+    }
+    assertThat(bytesRead.get()).isLessThan(KEYS * 500 / 2);
+  }
+
+  @Test
+  void aDamagedDiskIsHarmless() throws IOException {
+    List<Run> runs = written();
+    var random = new Random(1);
+    for (Path file : cached()) {
+      byte[] bytes = Files.readAllBytes(file);
+      switch (random.nextInt(4)) {
+        case 0 -> bytes = Arrays.copyOf(bytes, bytes.length / 2);
+        case 1 -> Arrays.fill(bytes, (byte) 0);
+        case 2 -> System.arraycopy(bytes, 0, bytes, bytes.length / 2, bytes.length / 4);
+        default -> bytes[random.nextInt(bytes.length)] ^= 1;
+      }
+      Files.write(file, bytes);
+    }
+    try (var engine = new StateEngine(store, cache, 2 * MIB, 64 * MIB);
+        var state = StateRig.open(engine, runs)) {
+      verify(state, 1);
+    }
+  }
+
+  @Test
+  void anOutageCostsOnlyTime() {
+    List<Run> runs = written();
+    try (var engine = new StateEngine(store, cache, 2 * MIB, 0);
+        var state = StateRig.open(engine, runs)) {
+      for (int outage = 0; outage < 3; outage++) {
+        failingReads.set(5);
+        verify(state, 101 + outage);
+        assertThat(failingReads.get()).isNegative();
+      }
+    }
+  }
+
+  @Test
+  void aTaskWaitsForStalledUploadsRatherThanOutgrowItsMemory() throws Exception {
+    var recovered = new CompletableFuture<Void>();
+    var uploads = StateRig.uploadsTo(store);
+    StateSpec spec =
+        StateRig.spec(
+            (priority, name, content) ->
+                recovered.thenCompose(_ -> uploads.put(priority, name, content)),
+            0,
+            KEY_GROUPS - 1,
+            List.of());
+    try (var engine = new StateEngine(store, cache, 4 * MIB, 64 * MIB);
+        var state = engine.open(spec)) {
+      var filled = new AtomicBoolean();
+      Thread task =
+          Thread.startVirtualThread(() -> {
+            fill(state, KEYS);
+            filled.set(true);
+          });
+      await(() -> task.getState() == Thread.State.WAITING);
+      assertThat(filled).isFalse();
+      assertThat(engine.memoryBytes()).isLessThan(5 * MIB);
+      recovered.complete(null);
+      task.join();
+      verify(state, 5);
+    }
+  }
+
+  @Test
+  void restoringReadsOnlyWhatAKeyNeeds() throws IOException {
+    List<Run> runs = written();
+    bytesRead.set(0);
+    try (var engine = new StateEngine(store, null, MIB / 2, 0);
+        var state = StateRig.open(engine, runs)) {
+      verify(state, KEYS);
+    }
+    assertEquals(cell(5), new SnapshotReader(store, KEY_GROUPS, runs).get(cell(5).key()));
+    assertThat(bytesRead.get()).isLessThan(64 * 1024);
+  }
+
+  @Test
+  void aDamagedStoreFailsTheTask() throws IOException {
+    List<Run> runs = written();
+    String name = runs.getFirst().object().name();
+    store.put(name, ByteBuffer.allocate(objects.read(name).length));
+    try (var engine = new StateEngine(store, null, 2 * MIB, 0);
+        var state = StateRig.open(engine, runs)) {
+      assertThatThrownBy(() -> verify(state, 1))
+          .isInstanceOf(UncheckedIOException.class)
+          .hasMessageContaining(name);
+    }
+  }
+
+  @Test
+  void everyFlippedByteAndEveryTruncationOfARunIsRefused() throws IOException {
+    List<Cell> cells = IntStream.range(0, 8).mapToObj(StateFaultsTest::cell).toList();
+    byte[] sound = Runs.encode(KEY_GROUPS, cells);
+    var run = new Run(Checked.describe("run", ByteBuffer.wrap(sound)), 0, KEY_GROUPS - 1);
+    for (int at = 0; at < sound.length; at++) {
+      byte[] flipped = sound.clone();
+      flipped[at] ^= (byte) (1 << (at % 8));
+      for (byte[] bytes : List.of(flipped, Arrays.copyOf(sound, at))) {
+        store.put("run", ByteBuffer.wrap(bytes));
+        assertThatThrownBy(() -> new SnapshotReader(store, KEY_GROUPS, List.of(run)).due(8))
+            .isInstanceOf(Damaged.class);
+      }
+    }
+  }
+
+  @Test
+  void storageStaysBoundedAndADeletedKeyLeavesItInTime() throws Exception {
+    var clock = new AtomicLong();
+    byte[] secret = "a deleted key's value".getBytes(UTF_8);
+    try (var engine =
+            new StateEngine(store, cache, 64 * MIB, 0, () -> Instant.ofEpochMilli(clock.get()));
+        var state = StateRig.open(engine, List.of())) {
+      var epoch = new AtomicLong();
+      for (int round = 0; round < 40; round++) {
+        fill(state, 1000);
+        state.snapshot(epoch.incrementAndGet()).join();
+      }
+      await(() -> bytes(state.snapshot(epoch.incrementAndGet()).join()) < 6 * 1000 * 540);
+      StateRig.put(state, new Cell(secret, secret, KeyedState.NO_WAKE));
+      state.snapshot(epoch.incrementAndGet()).join();
+      StateRig.put(state, new Cell(secret, null, KeyedState.NO_WAKE));
+      state.snapshot(epoch.incrementAndGet()).join();
+      clock.addAndGet(CompactionPolicy.MAX_AGE.toMillis() + 1);
+      await(() -> !holds(state.snapshot(epoch.incrementAndGet()).join(), secret));
+    }
+  }
+
+  @Test
+  void runsThatNoSnapshotNamedAreDeleted() throws Exception {
+    try (var engine = new StateEngine(store, cache, 2 * MIB, 0);
+        var state = StateRig.open(engine, List.of())) {
+      fill(state, KEYS);
+      var named = new ArrayList<Run>();
+      await(() -> {
+        named.addAll(state.snapshot(1).join());
+        return objects.list("", "").size() == named.stream().map(Run::object).distinct().count();
+      });
+    }
+  }
+
+  private static long bytes(List<Run> runs) {
+    return runs.stream().mapToLong(run -> run.object().length()).sum();
+  }
+
+  private boolean holds(List<Run> runs, byte[] bytes) {
+    try {
+      for (Run run : runs) {
+        if (new String(objects.read(run.object().name()), UTF_8)
+            .contains(new String(bytes, UTF_8))) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
