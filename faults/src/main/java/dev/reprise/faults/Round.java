@@ -97,7 +97,7 @@ final class Round {
         Machine.delete(folder.resolve("data"));
       }
       tally.count("bundles replayed with the store gone", replays.replayBundles());
-      tally.count("replays of a task's epoch that were identical", replays.identical());
+
     } catch (IOException | RuntimeException e) {
       findings.broke(Promise.CHECKED, "the round was cut short: " + describe(e));
     } finally {
@@ -125,16 +125,17 @@ final class Round {
         chores.add(
             repeat(turn ->
                 tally.pipeline(
-                    ParcelJob.run(cluster, "parcels-" + turn, seed + turn, replays, findings))));
+                    ParcelJob.run(cluster, "parcels-" + turn, seed + turn, replays, findings),
+                    replays)));
       }
       if (load.retention()) {
         chores.add(repeat(turn -> replayBeforeExpiry(ledger, replays, turn)));
       }
       new Nemesis(this, cluster, ledger, bystander, replays).inflict(faults, random);
-      ending = true;
       if (load.retention()) {
         awaitCollection(ledger);
       }
+      ending = true;
       List<Thread> ends = new ArrayList<>();
       for (LedgerJob job : List.of(ledger, bystander)) {
         ends.add(start(_ -> finish(job, replays)));
@@ -182,7 +183,7 @@ final class Round {
   private void finish(LedgerJob job, ReplayCheck replays) throws IOException, InterruptedException {
     job.finish();
     replays.audit(job.manifest());
-    tally.pipeline(job.manifest());
+    tally.pipeline(job.manifest(), replays);
   }
 
   /** Does a chore again and again in the background, until the faults are over. */

@@ -2,6 +2,7 @@ package dev.reprise.faults;
 
 import dev.reprise.faults.check.Findings;
 import dev.reprise.faults.check.ManifestWatch;
+import dev.reprise.faults.check.ReplayCheck;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -40,11 +41,13 @@ final class Tally {
     return counts.getOrDefault(what, 0L);
   }
 
-  synchronized void pipeline(ManifestWatch manifest) {
+  synchronized void pipeline(ManifestWatch manifest, ReplayCheck replays) {
     if (!manifest.commits().isEmpty()) {
       count("pipelines", 1);
       count("attempts", manifest.history().attempt());
       count("lines of input", manifest.commits().lastEntry().getValue().linesRead());
+      count("captures, whole or of some operators", manifest.captures().size());
+      count("captures that were identical on replay", replays.identical(manifest));
       epochs += manifest.commits().size();
       listed += manifest.settled().values().stream().filter(e -> !ManifestWatch.isGap(e)).count();
     }

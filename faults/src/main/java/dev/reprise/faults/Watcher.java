@@ -103,10 +103,10 @@ public final class Watcher implements Callable<Integer> {
       checkGaps(manifest);
       replays.audit(manifest);
       replays.fetch(watch, "chain", 4, new Random(1));
-      tally.pipeline(manifest);
+      tally.pipeline(manifest, replays);
     }
     tally.count("bundles replayed", replays.replayBundles());
-    tally.count("replays of a task's epoch that were identical", replays.identical());
+
     tally.round(NAME, findings);
     System.out.println(tally);
     return tally.broken().isEmpty() ? 0 : 1;

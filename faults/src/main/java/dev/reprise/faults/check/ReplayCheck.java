@@ -16,19 +16,27 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Replays captures through the command line, in the store and from bundles. */
 public final class ReplayCheck {
   /** A bundle of one task's epoch, and the bytes that were published for it. */
   private record Sample(Path bundle, Path published) {}
 
+  private record Capture(String pipeline, long epoch) {}
+
+  private static final Pattern EPOCH = Pattern.compile("epoch (\\d+)");
+
   private final Cli cli;
   private final Path bundles;
   private final Findings findings;
   private final List<Sample> samples = new CopyOnWriteArrayList<>();
-  private final AtomicLong identical = new AtomicLong();
+  private final Set<Capture> identical = ConcurrentHashMap.newKeySet();
 
   public ReplayCheck(Cli cli, Path bundles, Findings findings) throws IOException {
     this.cli = cli;
@@ -36,36 +44,54 @@ public final class ReplayCheck {
     this.findings = findings;
   }
 
-  /** The replays of a task's epoch that were identical. */
-  public long identical() {
-    return identical.get();
+  /** How many of a pipeline's captures have been identical on replay, in every task and event. */
+  public long identical(ManifestWatch manifest) {
+    return identical.stream()
+        .filter(capture -> capture.pipeline().equals(manifest.pipeline()))
+        .count();
   }
 
   /** Runs {@code audit}, and checks that it left out nothing that stayed listed throughout. */
   public void audit(ManifestWatch manifest) throws IOException, InterruptedException {
-    List<Epoch> listed = listed(manifest);
+    List<Epoch> before = listed(manifest);
     Cli.Result audit = cli.run("audit", manifest.pipeline(), "--json");
-    List<JsonNode> passed = new ArrayList<>();
-    for (JsonNode verdict : audit.objects()) {
-      if (verdict.path("verdict").asText().equals("identical")) {
-        passed.add(verdict);
-      } else {
-        findings.broke(Promise.REPLAYS, verdict.toString());
+    List<Epoch> after = listed(manifest);
+    Map<Long, List<JsonNode>> verdicts =
+        audit.objects().stream().collect(Collectors.groupingBy(ReplayCheck::epochOf));
+    for (Epoch epoch : before) {
+      List<JsonNode> own = verdicts.getOrDefault(epoch.number(), List.of());
+      List<JsonNode> failed = own.stream().filter(verdict -> !is(verdict, "identical")).toList();
+      List<TaskSnapshot> tasks = tasks(manifest, epoch);
+      long events = tasks.stream().mapToLong(TaskSnapshot::events).sum();
+      long replayed = own.stream().mapToLong(verdict -> verdict.path("events").asLong()).sum();
+      if (failed.isEmpty() && own.size() == tasks.size() && replayed == events) {
+        identical.add(new Capture(manifest.pipeline(), epoch.number()));
+      } else if (after.contains(epoch) || failed.stream().anyMatch(v -> is(v, "diverged"))) {
+        findings.broke(
+            Promise.REPLAYS,
+            "%s, epoch %d has %d tasks and %d events, but audit replayed %d and %d: %s"
+                .formatted(
+                    manifest.pipeline(),
+                    epoch.number(),
+                    tasks.size(),
+                    events,
+                    own.size(),
+                    replayed,
+                    failed.isEmpty() ? audit.err() : failed.getFirst()));
       }
     }
-    identical.addAndGet(passed.size());
-    listed.retainAll(listed(manifest));
-    List<TaskSnapshot> tasks = listed.stream().flatMap(e -> tasks(manifest, e).stream()).toList();
-    long events = tasks.stream().mapToLong(TaskSnapshot::events).sum();
-    long replayed = passed.stream().mapToLong(verdict -> verdict.path("events").asLong()).sum();
-    if ((audit.exit() != 0 && !tasks.isEmpty())
-        || passed.size() < tasks.size()
-        || replayed < events) {
-      findings.broke(
-          Promise.REPLAYS,
-          "%d of %d logs, and %d of %d events, were identical; %s"
-              .formatted(passed.size(), tasks.size(), replayed, events, audit));
+    if (audit.exit() != 0 && !before.isEmpty() && after.containsAll(before)) {
+      findings.broke(Promise.REPLAYS, "audit exited with " + audit.exit() + ": " + audit.err());
     }
+  }
+
+  private static boolean is(JsonNode verdict, String outcome) {
+    return verdict.path("verdict").asText().equals(outcome);
+  }
+
+  private static long epochOf(JsonNode verdict) {
+    Matcher epoch = EPOCH.matcher(verdict.path("scope").asText());
+    return epoch.find() ? Long.parseLong(epoch.group(1)) : 0;
   }
 
   /**
