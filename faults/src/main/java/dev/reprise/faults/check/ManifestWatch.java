@@ -23,7 +23,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
  * Follows one pipeline's manifest, keeps all that it ever said, and checks each entry as soon as it
- * appears. One thread polls; any may read.
+ * appears. It is thread-safe.
  */
 public final class ManifestWatch {
   private final Store store;
@@ -90,7 +90,7 @@ public final class ManifestWatch {
     return Layout.pipeline(pipeline) + "manifest/changes/" + Layout.number(number);
   }
 
-  void poll() throws IOException {
+  synchronized void poll() throws IOException {
     History latest = manifest.refresh(history);
     for (long number = history.change() + 1; number <= latest.change(); number++) {
       // Only a change that no retained epoch needs can be trimmed before it is seen here.
@@ -190,8 +190,8 @@ public final class ManifestWatch {
       return;
     }
     var commit = new Commit(pipeline, epoch.get(), committed.snapshots());
-    verify(commit.runs(), "the commit of epoch " + number);
-    verify(commit.staged(), "the commit of epoch " + number);
+    verify(commit.runs(), number, "the commit of epoch " + number);
+    verify(commit.staged(), number, "the commit of epoch " + number);
     commits.put(number, commit);
   }
 
@@ -202,7 +202,7 @@ public final class ManifestWatch {
       broke(Promise.NO_ROLLED_BACK_CAPTURE, what + " is of an attempt that did not commit it");
       return;
     }
-    verify(listed.objects(), what);
+    verify(listed.objects(), listed.epoch(), what);
     for (StoredObject object : listed.objects()) {
       if (Layout.parseData(object.name())
           .filter(data -> data.attempt() == listed.attempt() && data.epoch() == listed.epoch())
@@ -221,14 +221,26 @@ public final class ManifestWatch {
     captures.put(listed.epoch(), listed);
   }
 
-  private void verify(List<StoredObject> objects, String owner) throws IOException {
+  private void verify(List<StoredObject> objects, long epoch, String owner) throws IOException {
     for (StoredObject object : objects) {
       try {
         if (verified.add(object)) {
           Checked.read(store, object);
         }
       } catch (NoSuchFileException | Damaged e) {
-        broke(Promise.NEVER_TORN, owner + " names an object that is not whole: " + e);
+        boolean expired =
+            manifest
+                .read()
+                .epoch(epoch)
+                .filter(one -> one.status() != Epoch.Status.EXPIRED)
+                .isEmpty();
+        broke(
+            expired ? Promise.CHECKED : Promise.NEVER_TORN,
+            owner
+                + (expired
+                    ? " expired before it was checked: "
+                    : " names an object that is not whole: ")
+                + e);
       }
     }
   }

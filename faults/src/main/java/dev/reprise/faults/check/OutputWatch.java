@@ -114,7 +114,7 @@ final class OutputWatch {
 
   /** A listing can miss a file that appears meanwhile, so absence is only taken from a read. */
   private void readWhatIsThere() throws IOException {
-    long published = manifest.history().published();
+    long published = Math.min(lastCommit, manifest.history().published());
     while (!unread.isEmpty() && unread.getFirst().epoch() <= Math.max(newestSeen, published)) {
       Due due = unread.getFirst();
       try {

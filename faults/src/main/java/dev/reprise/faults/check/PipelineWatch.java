@@ -7,6 +7,7 @@ import dev.reprise.store.Damaged;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,11 @@ import java.util.function.BiConsumer;
 
 /** Checks one pipeline's manifest, output and objects all the time that it runs. */
 public final class PipelineWatch implements AutoCloseable {
-  private static final long POLL_MILLIS = 50;
+  private interface Poll {
+    void run() throws IOException;
+  }
+
+  private static final long POLL_MILLIS = 100;
   private static final long SWEEP_MILLIS = 3_000;
 
   private final Map<String, Store> folders = new HashMap<>();
@@ -22,7 +27,8 @@ public final class PipelineWatch implements AutoCloseable {
   private final OutputWatch output;
   private final Pins pins;
   private final Findings findings;
-  private final Thread poller = Thread.ofPlatform().daemon().name("watch").unstarted(this::run);
+  private final List<Thread> pollers = new ArrayList<>();
+  private long nextSweep;
   private volatile boolean closed;
 
   /**
@@ -44,7 +50,10 @@ public final class PipelineWatch implements AutoCloseable {
   }
 
   public void start() {
-    poller.start();
+    // The manifest has a thread to itself, because what it names may expire during a long listing.
+    for (Poll poll : List.<Poll>of(manifest::poll, this::pollOutput)) {
+      pollers.add(Thread.ofPlatform().daemon().start(() -> repeat(poll)));
+    }
   }
 
   public ManifestWatch manifest() {
@@ -63,23 +72,28 @@ public final class PipelineWatch implements AutoCloseable {
   /** Stops watching, and makes the checks that need an ended pipeline. */
   public void finish() throws IOException, InterruptedException {
     closed = true;
-    poller.join();
+    for (Thread poller : pollers) {
+      poller.join();
+    }
     output.finish();
     pins.check();
     manifest.finish();
   }
 
-  private void run() {
-    long nextSweep = 0;
+  private void pollOutput() throws IOException {
+    boolean sweep = System.currentTimeMillis() >= nextSweep;
+    output.poll(sweep);
+    if (sweep) {
+      pins.check();
+      nextSweep = System.currentTimeMillis() + SWEEP_MILLIS;
+    }
+  }
+
+  private void repeat(Poll poll) {
     while (!closed) {
       try {
         Thread.sleep(POLL_MILLIS);
-        boolean sweep = System.currentTimeMillis() >= nextSweep;
-        output.poll(sweep);
-        if (sweep) {
-          pins.check();
-          nextSweep = System.currentTimeMillis() + SWEEP_MILLIS;
-        }
+        poll.run();
       } catch (Damaged e) {
         findings.broke(Promise.FENCED, e.toString());
       } catch (IOException | InterruptedException | RuntimeException e) {

@@ -155,7 +155,8 @@ public final class ReplayCheck {
     return before != null && before.epoch().attempt() != epoch.attempt();
   }
 
-  private static List<Epoch> listed(ManifestWatch manifest) {
+  private static List<Epoch> listed(ManifestWatch manifest) throws IOException {
+    manifest.poll();
     List<Epoch> listed = new ArrayList<>(manifest.history().epochs());
     listed.removeIf(epoch -> epoch.status() != Epoch.Status.LISTED);
     return listed;

@@ -61,13 +61,18 @@ public record Cli(Map<String, String> environment, Path scratch) {
     Path out = Files.createTempFile(scratch, "command", ".out");
     Path err = Files.createTempFile(scratch, "command", ".err");
     // Audits can use every core, and must not be what slows the nodes down.
- ProcessBuilder builder = command(List.of("nice"), List.of(arguments));
- builder.environment().put("JDK_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2");
+    ProcessBuilder builder = command(List.of("nice"), List.of(arguments));
+    builder
+        .environment()
+        .put("JDK_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2");
     Process process = builder.redirectOutput(out.toFile()).redirectError(err.toFile()).start();
     try {
       int exit = process.waitFor(LIMIT_MINUTES, TimeUnit.MINUTES) ? process.exitValue() : -1;
       return new Result(
-          String.join(" ", builder.command()), exit, Files.readString(out), Files.readString(err).replaceFirst("NOTE: Picked up .*\n", ""));
+          String.join(" ", builder.command()),
+          exit,
+          Files.readString(out),
+          Files.readString(err).replaceFirst("NOTE: Picked up .*\n", ""));
     } finally {
       process.destroyForcibly();
       Files.deleteIfExists(out);
