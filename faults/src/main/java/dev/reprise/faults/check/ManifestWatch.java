@@ -132,17 +132,12 @@ public final class ManifestWatch {
     }
   }
 
-  /** Only a purge may take an epoch that a hold covers. */
   private void checkHolds(History latest) {
     long now = System.currentTimeMillis();
     for (Epoch epoch : history.epochs()) {
       if (epoch.status() == Epoch.Status.LISTED
           && history.holds().stream().anyMatch(hold -> hold.covers(epoch, now))
-          && latest.epoch(epoch.number()).filter(e -> e.status() == epoch.status()).isEmpty()
-          && changes.values().stream()
-              .flatMap(change -> change.entries().stream())
-              .noneMatch(entry ->
-                  entry instanceof Entry.Purged(long from, long to) && epoch.overlaps(from, to))) {
+          && latest.epoch(epoch.number()).filter(e -> e.status() == epoch.status()).isEmpty()) {
         broke(Promise.PINNED, "epoch " + epoch.number() + " expired under a hold");
       }
     }

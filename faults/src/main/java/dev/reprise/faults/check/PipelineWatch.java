@@ -92,8 +92,11 @@ public final class PipelineWatch implements AutoCloseable {
   private void repeat(Poll poll) {
     while (!closed) {
       try {
-        Thread.sleep(POLL_MILLIS);
+        long start = System.currentTimeMillis();
         poll.run();
+        // Resting in proportion keeps listings from becoming the store's main load.
+        Thread.sleep(
+            Math.clamp(2 * (System.currentTimeMillis() - start), POLL_MILLIS, SWEEP_MILLIS));
       } catch (Damaged e) {
         findings.broke(Promise.FENCED, e.toString());
       } catch (IOException | InterruptedException | RuntimeException e) {
