@@ -37,7 +37,7 @@ import picocli.CommandLine.Option;
     usageHelpWidth = 100,
     description = {
       "Fill a day's window with a kilobyte a sensor, feed it steady skewed traffic, kill the node",
-      "and erase its disk, fetch one key, close the window, check the output, and audit."
+      "and erase its disk, fetch one key, rescale, close the window, check the output, and audit."
     })
 public final class StateBench implements Callable<Integer> {
   private static final String NAME = "profiles";
@@ -103,6 +103,7 @@ public final class StateBench implements Callable<Integer> {
           steady(client);
           second = killAndResume(client, first);
           fetchOneKey(client);
+ rescale(client);
           feeding.cancel(false);
         }
         closeWindow(client);
@@ -226,6 +227,16 @@ public final class StateBench implements Callable<Integer> {
       long fetched = millisSince(start);
       Programs.run(Programs.command("reprise", "replay", bundle));
       System.out.printf("fetch_key_ms=%d bundle_bytes=%d%n", fetched, Files.size(bundle));
+    }
+
+    void rescale(ClusterClient client) throws Exception {
+      int parallelism = cores.count() + 1;
+      long start = System.nanoTime();
+      client.rescale(NAME, parallelism);
+      await(client, status -> status.parallelism() == parallelism);
+      long backlog = readings.lines();
+      await(client, status -> status.sourceRecords() > backlog);
+      System.out.printf("rescale_to_commit_ms=%d%n", millisSince(start));
     }
 
     void closeWindow(ClusterClient client) throws Exception {

@@ -1,5 +1,7 @@
 package dev.reprise.engine.state;
 
+import java.util.concurrent.Executor;
+import dev.reprise.engine.state.run.HashRange;
 import static dev.reprise.engine.state.KeyedState.NO_WAKE;
 
 import dev.reprise.engine.state.memory.Generation;
@@ -36,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * mode      a key with no entry    the wheel covers        runs' timers are followed
  * COMPLETE  has no cell            every entry             no
- * WARMING   is as it was restored  every entry             yes
+ * WARMING   is as the runs had it  every entry             yes
  * SPILLED   is as the runs have it entries not yet flushed yes
  * </pre>
  */
@@ -61,6 +63,8 @@ final class Residency {
   final TimerWheel wheel;
   final ColdTimers coldTimers;
 
+  private final Executor loads;
+ private final HashRange range;
   private final MemoryBudget memory;
   private final MemoryBudget.Account account;
   private final LayerStack stack;
@@ -72,6 +76,8 @@ final class Residency {
   private long nextCheck;
 
   Residency(StateEngine engine, StateSpec spec) {
+    loads = engine.loads;
+ range = spec.range();
     memory = engine.memory;
     account = memory.openAccount();
     table = new Table(account);
@@ -83,11 +89,18 @@ final class Residency {
     view = stack.view();
     Layers layers = view.layers();
     if (!layers.list().isEmpty()) {
-      boolean mayFit = layers.list().getLast().bytes() < memory.limit();
-      mode = mayFit ? Mode.WARMING : Mode.SPILLED;
-      warmUp = mayFit ? new WarmUp(engine.loads, layers, spec.range()) : null;
+      mode = Mode.SPILLED;
       coldTimers.follow(layers, Timer.before(Long.MIN_VALUE, 0));
+      if (layers.list().getLast().bytes() < memory.limit()) {
+        startWarming();
+      }
     }
+  }
+
+  private void startWarming() {
+    mode = Mode.WARMING;
+    warmUp = new WarmUp(loads, view.layers(), range);
+    requeue();
   }
 
   boolean isComplete() {
@@ -318,6 +331,11 @@ final class Residency {
     // A task with no input gets no other chance to give memory back.
     upkeep();
     shed();
+    // Cells take up to twice as much memory as they do in a run.
+    if (mode == Mode.SPILLED
+        && memory.used() - account.bytes() + 2 * view.layers().bytes() < memory.limit() / 2) {
+      startWarming();
+    }
     stack.enter(epoch);
     if (table.dirtyBytes() > 0) {
       flush();

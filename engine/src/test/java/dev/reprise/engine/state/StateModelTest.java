@@ -105,7 +105,9 @@ class StateModelTest {
       restore(new Saved(List.of(), cells));
       for (int step = 0; step < 700; step++) {
         int choice = random.nextInt(200);
-        if (choice < 130) {
+        if (choice < 3) {
+          squeeze();
+        } else if (choice < 130) {
           batch();
         } else if (choice < 182) {
           now += random.nextLong(300) * timeStep;
@@ -123,6 +125,15 @@ class StateModelTest {
       close();
       check(saved.get(random.nextInt(saved.size())));
       check(saved.getLast());
+    }
+
+    /** Another pipeline takes all of the node's memory for a while. */
+    void squeeze() {
+      engine.memory.shared().charge(engine.memory.limit());
+      for (int i = 0; i < 10; i++) {
+        batch();
+      }
+      engine.memory.shared().charge(-engine.memory.limit());
     }
 
     void close() {

@@ -37,6 +37,9 @@ public final class Table {
   private long[] slots = new long[0];
   private long nextSurvey;
 
+  /** Whether two keys may share a hash. A key is always looked for before it is added. */
+  private boolean collided;
+
   @SuppressWarnings("UnusedVariable") // Keeps loads alive whose purpose is to fill the cache.
   private long touched;
 
@@ -99,10 +102,12 @@ public final class Table {
     for (int at = index.home((int) hash); (slot = index.get(at)) != 0; at = index.next(at)) {
       if (SlotIndex.tag(slot) == (int) hash) {
         long entry = log.address((int) slot);
-        if (Entry.hash(entry) == hash
-            && Entry.keyLength(Entry.layout(entry)) == length
-            && Native.matches(entry + Entry.HEADER_BYTES, key, offset, length)) {
-          return (int) slot;
+        if (Entry.hash(entry) == hash) {
+          if (Entry.keyLength(Entry.layout(entry)) == length
+              && Native.matches(entry + Entry.HEADER_BYTES, key, offset, length)) {
+            return (int) slot;
+          }
+          collided = true;
         }
       }
     }
@@ -118,6 +123,9 @@ public final class Table {
           && Entry.hash(log.address((int) slot)) == hash
           && (first == NONE || wakesBefore(log.address((int) slot), log.address(first)))) {
         first = (int) slot;
+        if (!collided) {
+          break;
+        }
       }
     }
     return first;
