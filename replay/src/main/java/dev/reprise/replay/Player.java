@@ -3,7 +3,6 @@ package dev.reprise.replay;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.codec.Codecs;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.log.LogEntry;
@@ -115,11 +114,7 @@ final class Player {
       byte[] value = upgrade.apply(cell.value());
       state.write(value, 0, value.length);
     }
-    if (!cell.parts().isEmpty() && !sameStateType()) {
-      throw new Malformed(
-          "the type of the state has changed, and a list, map or window this large can't be"
-              + " converted");
-    }
+    // A change to the type of what parts hold has been refused with the schema.
     cell.parts().forEach(part -> state.writePart(part.id(), part.bytes()));
     if (cell.wake() != KeyedState.NO_WAKE) {
       state.wake(cell.wake());

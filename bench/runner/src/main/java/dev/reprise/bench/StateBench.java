@@ -103,7 +103,7 @@ public final class StateBench implements Callable<Integer> {
           steady(client);
           second = killAndResume(client, first);
           fetchOneKey(client);
- rescale(client);
+          rescale(client);
           feeding.cancel(false);
         }
         closeWindow(client);

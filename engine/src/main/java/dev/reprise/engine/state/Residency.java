@@ -1,13 +1,12 @@
 package dev.reprise.engine.state;
 
-import java.util.concurrent.Executor;
-import dev.reprise.engine.state.run.HashRange;
 import static dev.reprise.engine.state.KeyedState.NO_WAKE;
 
 import dev.reprise.engine.state.memory.Generation;
 import dev.reprise.engine.state.memory.MemoryBudget;
 import dev.reprise.engine.state.memory.Table;
 import dev.reprise.engine.state.memory.TimerWheel;
+import dev.reprise.engine.state.run.HashRange;
 import dev.reprise.engine.state.run.Layers;
 import dev.reprise.engine.state.run.Lookups;
 import dev.reprise.engine.state.run.PartKeys;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,7 +64,7 @@ final class Residency {
   final ColdTimers coldTimers;
 
   private final Executor loads;
- private final HashRange range;
+  private final HashRange range;
   private final MemoryBudget memory;
   private final MemoryBudget.Account account;
   private final LayerStack stack;
@@ -77,7 +77,7 @@ final class Residency {
 
   Residency(StateEngine engine, StateSpec spec) {
     loads = engine.loads;
- range = spec.range();
+    range = spec.range();
     memory = engine.memory;
     account = memory.openAccount();
     table = new Table(account);
