@@ -21,8 +21,8 @@ public final class CannotVerify extends Exception {
   private static String explain(Exception cause) {
     return switch (cause) {
       case NoSuchFileException missing -> missing.getFile() + " is missing";
-      case UncheckedIOException wrapper when wrapper.getCause() instanceof IOException inner ->
-          explain(inner);
+      case UncheckedIOException wrapper when wrapper.getCause() != null ->
+          explain(wrapper.getCause());
       case IOException failure when failure.getMessage() != null -> failure.getMessage();
       case Malformed bytes when bytes.getMessage() != null -> bytes.getMessage();
       default -> "the recording can't be read: " + cause;

@@ -55,7 +55,7 @@ record EpochAudit(
    * @param sent the hash of each route whose bytes are in a consumer's log
    */
   private record Pass(
-      LogEntry.@Nullable Trailer trailer, Map<Integer, Long> sent, long[] received) {}
+      LogEntry.@Nullable Trailer trailer, Map<Integer, Long> sent, List<Long> received) {}
 
   List<Verdict> run() {
     Map<Integer, CompletableFuture<Pass>> passes = new HashMap<>();
@@ -83,9 +83,10 @@ record EpochAudit(
     List<Plan.Route> routes = capture.plan().routes(task);
     for (var sent : own.sent.entrySet()) {
       Plan.Route route = routes.get(sent.getKey());
-      long[] received =
-          route.consumer() == null ? new long[0] : passOf(route.consumer(), passes).received;
-      if (route.channel() >= received.length || received[route.channel()] != sent.getValue()) {
+      List<Long> received =
+          route.consumer() == null ? List.of() : passOf(route.consumer(), passes).received;
+      if (route.channel() >= received.size()
+          || !received.get(route.channel()).equals(sent.getValue())) {
         return null;
       }
     }
@@ -94,7 +95,7 @@ record EpochAudit(
 
   private static Pass passOf(Plan.Task task, Map<Integer, CompletableFuture<Pass>> passes) {
     var pass = passes.get(task.id());
-    return pass == null ? new Pass(null, Map.of(), new long[0]) : pass.join();
+    return pass == null ? new Pass(null, Map.of(), List.of()) : pass.join();
   }
 
   private Pass pass(Plan.Task task) {
@@ -115,12 +116,12 @@ record EpochAudit(
     try {
       return new Pass(null, Map.of(), read(task));
     } catch (IOException | RuntimeException e) {
-      return new Pass(null, Map.of(), new long[0]);
+      return new Pass(null, Map.of(), List.of());
     }
   }
 
   /** Hashes the channels of a task that is not replayed, for its producers' sake. */
-  private long[] read(Plan.Task task) throws IOException {
+  private List<Long> read(Plan.Task task) throws IOException {
     List<HashStream64> channels = hashes(capture.plan().channels(task).size());
     var steps = new StepReader(capture, task);
     for (Frame frame; (frame = steps.next()) != null; ) {
@@ -128,7 +129,7 @@ record EpochAudit(
         add(input.records(), channels.get(input.channel()));
       }
     }
-    return channels.stream().mapToLong(HashStream64::getAsLong).toArray();
+    return channels.stream().map(HashStream64::getAsLong).toList();
   }
 
   /** Null at the first difference. */
@@ -155,8 +156,8 @@ record EpochAudit(
       return null;
     }
     var player = new Player(code, opening, state, null);
-    Frame frame;
-    while ((frame = tape.next()) instanceof Step step) {
+    Frame frame = tape.next();
+    for (; frame instanceof Step step; frame = tape.next()) {
       if (step.cause() instanceof LogEntry.Input input) {
         add(input.records(), channels.get(input.channel()));
       }
@@ -185,7 +186,7 @@ record EpochAudit(
       }
     }
     return new Pass(
-        player.trailer(), sent, channels.stream().mapToLong(HashStream64::getAsLong).toArray());
+        player.trailer(), sent, channels.stream().map(HashStream64::getAsLong).toList());
   }
 
   private static List<HashStream64> hashes(int count) {

@@ -1,7 +1,6 @@
 package dev.reprise.replay;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.store.Json;
@@ -42,7 +41,11 @@ public record Remote(Store store, String pipeline, Node node) {
   }
 
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-  @JsonSubTypes({@Type(Find.class), @Type(FetchOutput.class), @Type(FetchKey.class)})
+  @JsonSubTypes({
+    @JsonSubTypes.Type(Find.class),
+    @JsonSubTypes.Type(FetchOutput.class),
+    @JsonSubTypes.Type(FetchKey.class)
+  })
   private sealed interface Request {}
 
   private record Find(String pipeline, String text, @Nullable Long atMillis, int limit)
@@ -54,11 +57,11 @@ public record Remote(Store store, String pipeline, Node node) {
 
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
   @JsonSubTypes({
-    @Type(Found.class),
-    @Type(Searched.class),
-    @Type(Advanced.class),
-    @Type(BundleFollows.class),
-    @Type(Refused.class)
+    @JsonSubTypes.Type(Found.class),
+    @JsonSubTypes.Type(Searched.class),
+    @JsonSubTypes.Type(Advanced.class),
+    @JsonSubTypes.Type(BundleFollows.class),
+    @JsonSubTypes.Type(Refused.class)
   })
   private sealed interface Reply {}
 
@@ -83,8 +86,8 @@ public record Remote(Store store, String pipeline, Node node) {
         };
     Long at = query.at() == null ? null : query.at().toEpochMilli();
     try (var replies = ask(new Find(pipeline, query.text(), at, query.limit()))) {
-      Reply reply;
-      while ((reply = next(replies)) instanceof Found(Finder.Match match)) {
+      Reply reply = next(replies);
+      for (; reply instanceof Found(Finder.Match match); reply = next(replies)) {
         once.accept(match);
       }
       return ((Searched) reply).summary;

@@ -2,9 +2,11 @@ package dev.reprise.replay;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.engine.state.Cell;
 import dev.reprise.replay.Divergence.Kind;
 import dev.reprise.replay.Verdict.Outcome;
 import dev.reprise.replay.bundle.Bundle;
@@ -24,7 +26,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -162,56 +163,58 @@ class ReplayTest {
     }
   }
 
-  /** Writes a bundle that has valid checksums and other frames. */
-  private static Path rewrite(Path file, UnaryOperator<List<Frame>> change, boolean keepState)
-      throws Exception {
-    Path rewritten = Files.createTempFile(dir, "rewritten", ".bundle");
+  private static List<Frame> frames(Path file) throws Exception {
+    List<Frame> frames = new ArrayList<>();
     try (Bundle bundle = Bundle.open(file);
-        Tape tape = bundle.tape();
-        var out = new BundleWriter(rewritten)) {
-      List<Frame> frames = new ArrayList<>();
+        Tape tape = bundle.tape()) {
       for (Frame frame; (frame = tape.next()) != null; ) {
         frames.add(frame);
       }
-      for (Frame frame : change.apply(frames)) {
+    }
+    return frames;
+  }
+
+  /** Replays a copy of a bundle that has valid checksums and other frames. */
+  private static Verdict replayWith(Path file, List<Frame> frames, boolean keepState)
+      throws Exception {
+    Path rewritten = dir.resolve("rewritten.bundle");
+    try (Bundle bundle = Bundle.open(file);
+        var out = new BundleWriter(rewritten)) {
+      for (Frame frame : frames) {
         out.add(frame);
       }
-      var cells = new ArrayList<dev.reprise.engine.state.Cell>();
+      List<Cell> cells = new ArrayList<>();
       bundle.forEachCell(cells::add);
-      for (var cell : keepState ? cells : cells.subList(0, 0)) {
+      for (Cell cell : keepState ? cells : List.<Cell>of()) {
         out.add(cell);
       }
       out.commit(bundle.contents(), bundle.code());
     }
-    return rewritten;
+    return Replay.run(rewritten, null, null);
   }
 
   @Test
   void aBundleThatLacksAnyFrameWithEventsOrChecksNeverPasses() throws Exception {
     Path key = run.fetch(new Selection.Key("ledger", 2, 3, places().getFirst().account));
-    List<Frame> frames = new ArrayList<>();
-    Path same = rewrite(key, all -> frames.addAll(all) ? all : all, true);
-    assertThat(Replay.run(same, null, null).exitCode()).isZero();
-    for (Frame lost : frames) {
+    List<Frame> frames = frames(key);
+    assertThat(replayWith(key, frames, true).exitCode()).isZero();
+    for (int i = 0; i < frames.size(); i++) {
+      List<Frame> rest = new ArrayList<>(frames);
+      Frame lost = rest.remove(i);
       if (!(lost instanceof Step step) || step.events() > 0) {
-        Path lacking = rewrite(key, _ -> frames.stream().filter(it -> it != lost).toList(), true);
-        assertThat(Replay.run(lacking, null, null).exitCode()).as("%s", lost).isNotZero();
+        assertThat(replayWith(key, rest, true).exitCode()).as("%s", lost).isNotZero();
       }
     }
   }
 
   @Test
   void stateThatIsNotInABundleIsNotTakenForAbsent() throws Exception {
-    List<Place> places = places();
-    Path key = run.fetch(new Selection.Key("ledger", 2, 3, places.getFirst().account));
-    assertThat(Replay.run(rewrite(key, frames -> frames, false), null, null).detail())
-        .contains("is not in this bundle");
-
-    List<Frame> everyKey = new ArrayList<>();
-    rewrite(ledger, frames -> everyKey.addAll(frames) ? frames : frames, true);
-    Verdict verdict = Replay.run(rewrite(key, _ -> everyKey, true), null, null);
-    assertThat(verdict.verdict()).isEqualTo(Outcome.CANNOT_VERIFY);
-    assertThat(verdict.detail()).contains("is not in this bundle");
+    Path key = run.fetch(new Selection.Key("ledger", 2, 3, places().getFirst().account));
+    for (Verdict verdict :
+        List.of(replayWith(key, frames(key), false), replayWith(key, frames(ledger), true))) {
+      assertThat(verdict.verdict()).isEqualTo(Outcome.CANNOT_VERIFY);
+      assertThat(verdict.detail()).contains("is not in this bundle");
+    }
   }
 
   @Test
@@ -280,7 +283,7 @@ class ReplayTest {
     assertThat(Replay.run(dir.resolve("none"), null, null).detail()).endsWith("none is missing");
     assertThat(Replay.run(ledger, ledger, null).exitCode()).isEqualTo(3);
     Path turnover = run.fetch(new Selection.Task("turnover", 1, 1, 0));
-    org.assertj.core.api.Assertions.assertThatExceptionOfType(CannotVerify.class)
+    assertThatExceptionOfType(CannotVerify.class)
         .isThrownBy(() -> replay(turnover, ReplayTest::defineWider))
         .withMessageContaining("no operator is called 'turnover'");
   }

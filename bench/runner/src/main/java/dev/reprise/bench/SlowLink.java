@@ -84,7 +84,7 @@ final class SlowLink {
       to.setOption(StandardSocketOptions.TCP_NODELAY, true);
       Thread reader = start(() -> send(from, inFlight));
       try {
-        for (Chunk next; (next = inFlight.take()).bytes.hasRemaining(); ) {
+        for (Chunk next = inFlight.take(); next.bytes.hasRemaining(); next = inFlight.take()) {
           Thread.sleep(Duration.ofNanos(next.dueNanos - System.nanoTime()));
           to.write(next.bytes);
         }

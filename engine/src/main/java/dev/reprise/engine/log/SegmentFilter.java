@@ -25,8 +25,8 @@ import java.util.List;
 public final class SegmentFilter {
   public static final int GROUP = 16;
 
-  /** The hashes at which it is wrong for about one segment in 500. */
-  static final int CAPACITY = 6000;
+  /** The bits that 6,000 hashes set, which make it wrong for about one segment in 500. */
+  static final int FULL_BITS = 26_000;
 
   private static final int PAGES = 255;
   private static final int PAGE_WORDS = 8;
@@ -34,12 +34,17 @@ public final class SegmentFilter {
 
   private final long[] words = new long[WORDS];
 
-  /** Adds a hash, and returns true only if it was not there before. */
-  public boolean add(long hash) {
-    int at = word(hash);
-    long before = words[at];
-    words[at] = before | bits(hash);
-    return words[at] != before;
+  /** Adds hashes, and returns how many bits that set. */
+  public int add(long[] hashes, int count) {
+    long[] filter = words;
+    int newBits = 0;
+    for (int i = 0; i < count; i++) {
+      int at = word(hashes[i]);
+      long bits = bits(hashes[i]);
+      newBits += Long.bitCount(bits & ~filter[at]);
+      filter[at] |= bits;
+    }
+    return newBits;
   }
 
   // The top bits of a key's hash choose its task, so they are much the same within one log.
@@ -48,11 +53,11 @@ public final class SegmentFilter {
   }
 
   private static long bits(long hash) {
-    return 1L << hash
-        | 1L << (hash >>> 6)
-        | 1L << (hash >>> 12)
-        | 1L << (hash >>> 18)
-        | 1L << (hash >>> 24);
+    return (1L << hash)
+        | (1L << (hash >>> 6))
+        | (1L << (hash >>> 12))
+        | (1L << (hash >>> 18))
+        | (1L << (hash >>> 24));
   }
 
   /** Writes the block of consecutive segments' filters. */

@@ -28,26 +28,68 @@ public final class SegmentNotes {
   private static final int MAX_ANCHORS_BYTES = 32 << 10;
 
   private final ByteWriter anchors = new ByteWriter();
+
+  /** A bit for each key that has had its chance of an anchor in this segment. */
+  private final long[] considered = new long[128];
+
+  /** For each route, where the lines in its buffer end. */
+  private final int[][] lineEnds;
+
+  private final int[] lineCounts;
+  private long[] lineHashes = new long[0];
   private SegmentFilter filter = new SegmentFilter();
-  private int hashes;
+  private int bitsSet;
   private int segment;
   private long lastAnchored;
 
-  /** Notes an event's key, and returns whether its state should now be anchored. */
-  public boolean sawKey(long hash) {
-    boolean first = filter.add(hash);
-    hashes += first ? 1 : 0;
-    return ((hash >>> 46) + segment) % ANCHOR_PERIOD == 0 && first;
+  public SegmentNotes(int routes) {
+    this.lineEnds = new int[routes][0];
+    this.lineCounts = new int[routes];
   }
 
-  public void sawLine(byte[] array, int from, int to) {
-    filter.add(Keys.hash(array, from, to - from));
-    hashes++;
+  /** Notes events' keys. Many at a time are far cheaper, since their cache misses overlap. */
+  public void sawKeys(long[] keyHashes, int count) {
+    bitsSet += filter.add(keyHashes, count);
+  }
+
+  /** Notes that a line now ends a sink's buffer. It is hashed later, by {@link #sawLines}. */
+  public void endOfLine(int route, int end) {
+    if (lineCounts[route] == lineEnds[route].length) {
+      lineEnds[route] = Arrays.copyOf(lineEnds[route], 2 * lineCounts[route] + 16);
+    }
+    lineEnds[route][lineCounts[route]++] = end;
+  }
+
+  /** Notes the lines in a sink's buffer, which is about to be emptied. */
+  public void sawLines(int route, byte[] buffer) {
+    int[] ends = lineEnds[route];
+    int count = lineCounts[route];
+    if (lineHashes.length < count) {
+      lineHashes = new long[ends.length];
+    }
+    int start = 0;
+    for (int i = 0; i < count; i++) {
+      lineHashes[i] = Keys.hash(buffer, start, ends[i] - start);
+      start = ends[i];
+    }
+    sawKeys(lineHashes, count);
+    lineCounts[route] = 0;
+  }
+
+  /** Whether the state before this event of a key should be anchored. Ask at every event. */
+  public boolean wantsAnchor(long hash) {
+    if ((((hash >>> 46) + segment) & (ANCHOR_PERIOD - 1)) != 0) {
+      return false;
+    }
+    int at = (int) (hash >>> 6) & (considered.length - 1);
+    boolean first = (considered[at] & (1L << hash)) == 0;
+    considered[at] |= 1L << hash;
+    return first;
   }
 
   /** Whether the segment should end, since its filter would soon be wrong too often. */
   public boolean full() {
-    return hashes >= SegmentFilter.CAPACITY;
+    return bitsSet >= SegmentFilter.FULL_BITS;
   }
 
   /** Keeps the state before an event, unless that would take much room. */
@@ -74,8 +116,9 @@ public final class SegmentNotes {
     SegmentFilter ended = filter;
     filter = new SegmentFilter();
     anchors.clear();
+    Arrays.fill(considered, 0);
     lastAnchored = 0;
-    hashes = 0;
+    bitsSet = 0;
     segment++;
     return ended;
   }

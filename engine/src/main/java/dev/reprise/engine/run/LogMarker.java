@@ -13,7 +13,7 @@ final class LogMarker {
   private final LogWriter log;
   private final Task task;
   private final Shipper shipper;
-  private final SegmentNotes notes = new SegmentNotes();
+  private final SegmentNotes notes;
   private final long[] received;
   private long events;
   private long nextMarkAt;
@@ -23,6 +23,7 @@ final class LogMarker {
     this.log = log;
     this.task = task;
     this.shipper = shipper;
+    this.notes = new SegmentNotes(task.outbox().routes().size());
     this.received = new long[channels];
     task.outbox().takeNotes(notes);
     mark();

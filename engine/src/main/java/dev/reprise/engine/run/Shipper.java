@@ -6,6 +6,7 @@ import dev.reprise.engine.exchange.Batch;
 import dev.reprise.engine.exchange.Outlet;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.Mark;
+import dev.reprise.engine.log.SegmentNotes;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.sink.Stager;
 import dev.reprise.engine.task.Outbox;
@@ -109,6 +110,10 @@ final class Shipper {
   }
 
   private void stage(Sink sink) {
+    SegmentNotes notes = outbox.notes();
+    if (notes != null) {
+      notes.sawLines(sink.route, outbox.buffer(sink.route).array());
+    }
     try {
       sink.stager.append(outbox.buffer(sink.route), outbox.outputs(sink.route));
       outbox.buffer(sink.route).clear();

@@ -102,6 +102,7 @@ public final class KeyedTask implements Task {
     byte[] array = input.records().array();
     records.reset(array, input.records().from(), input.records().to());
     for (int count; (count = readAhead()) > 0; ) {
+      noteKeys(count);
       state.prefetch(array, keyOffsets, keyLengths, hashes, count);
       for (int i = 0; i < count; i++) {
         handle(input, array, i);
@@ -134,6 +135,13 @@ public final class KeyedTask implements Task {
       throw recordFailed(input, i, e);
     }
     endEvent();
+  }
+
+  private void noteKeys(int count) {
+    SegmentNotes notes = outbox.notes();
+    if (notes != null) {
+      notes.sawKeys(hashes, count);
+    }
   }
 
   private void endEvent() {
@@ -183,6 +191,8 @@ public final class KeyedTask implements Task {
     if (outbox.tracing()) {
       Records.begin(fired, dueKey.array(), 0, dueKey.size(), time);
     }
+    hashes[0] = hash;
+    noteKeys(1);
     slot.open(dueKey.array(), 0, dueKey.size(), hash);
     slot.wake = NO_WAKE;
     outbox.time(time);

@@ -69,7 +69,7 @@ public final class Outbox {
     notes = into;
   }
 
-  @Nullable SegmentNotes notes() {
+  public @Nullable SegmentNotes notes() {
     return notes;
   }
 

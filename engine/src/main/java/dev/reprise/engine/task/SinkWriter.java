@@ -29,7 +29,7 @@ final class SinkWriter<T> implements Emitter<T> {
     }
     SegmentNotes notes = outbox.notes();
     if (notes != null) {
-      notes.sawLine(out.array(), start, out.size());
+      notes.endOfLine(route, out.size());
     }
     outbox.wrote(route);
   }

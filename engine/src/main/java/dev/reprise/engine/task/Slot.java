@@ -118,7 +118,7 @@ final class Slot {
 
   /** Call it before {@link #commit}. A value is not all of the state once parts are in use. */
   void note(SegmentNotes notes, long event) {
-    if (notes.sawKey(keyHash) && parts == null) {
+    if (notes.wantsAnchor(keyHash) && parts == null) {
       notes.anchor(event, storedWake, wasPresent ? stored() : null);
     }
   }

@@ -16,6 +16,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SegmentFilterTest {
+  private static final int HASHES = 6000;
+
   private final MemoryStore store = new MemoryStore();
 
   private static long hash(int id) {
@@ -27,11 +29,11 @@ class SegmentFilterTest {
 
   private Extent storeFullFilters(int segments) throws IOException {
     List<SegmentFilter> group = new ArrayList<>();
-    for (int id = 0; id < segments * SegmentFilter.CAPACITY; id++) {
-      if (id % SegmentFilter.CAPACITY == 0) {
+    for (int id = 0; id < segments * HASHES; id++) {
+      if (id % HASHES == 0) {
         group.add(new SegmentFilter());
       }
-      group.getLast().add(hash(id));
+      group.getLast().add(new long[] {hash(id)}, 1);
     }
     ByteBuffer block = ByteBuffer.allocate(ChunkPool.CHUNK_BYTES);
     SegmentFilter.writeGroup(group, block);
@@ -45,12 +47,12 @@ class SegmentFilterTest {
       Extent block = storeFullFilters(segments);
       int asked = 0;
       int wrong = 0;
-      for (int id = 0; id < segments * SegmentFilter.CAPACITY; id += 3) {
+      for (int id = 0; id < segments * HASHES; id += 3) {
         boolean[] maybe = SegmentFilter.lookUp(store, block, hash(id));
-        assertThat(maybe[id / SegmentFilter.CAPACITY]).isTrue();
+        assertThat(maybe[id / HASHES]).isTrue();
         for (int segment = 0; segment < segments; segment++) {
           asked++;
-          wrong += maybe[segment] && segment != id / SegmentFilter.CAPACITY ? 1 : 0;
+          wrong += maybe[segment] && segment != id / HASHES ? 1 : 0;
         }
       }
       assertThat(wrong).isLessThan(asked / 300);

@@ -1,5 +1,7 @@
 package dev.reprise.replay.bundle;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
@@ -25,8 +27,11 @@ public final class BundleFileWriter implements AutoCloseable {
   public BundleFileWriter(Path path) throws IOException {
     this.path = path.toAbsolutePath();
     Path folder = this.path.getParent();
-    if (folder == null || !Files.isDirectory(folder) || Files.isDirectory(path)) {
-      throw new IllegalArgumentException(path + " must name a file in a folder that exists");
+    // The file is renamed into place, which would replace a device or a link.
+    boolean special =
+        Files.exists(path, NOFOLLOW_LINKS) && !Files.isRegularFile(path, NOFOLLOW_LINKS);
+    if (folder == null || !Files.isDirectory(folder) || special) {
+      throw new IllegalArgumentException(path + " must name a plain file in a folder that exists");
     }
     partial = Files.createTempFile(folder, ".bundle-", ".partial");
     file = Files.newOutputStream(partial);

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,6 +75,15 @@ class BundleFileTest {
     ByteBuffer.wrap(bytes).putInt(bytes.length - 4, Checked.crc32c(bytes, 0, bytes.length - 4));
     Files.write(path, bytes);
     assertThatIOException().isThrownBy(() -> BundleFile.open(path)).withMessageContaining("99");
+  }
+
+  @Test
+  void onlyAPlainFileIsReplaced() throws IOException {
+    Path link = Files.createSymbolicLink(dir.resolve("link"), dir.resolve("elsewhere"));
+    for (Path path : List.of(link, dir, dir.resolve("no/folder"))) {
+      assertThatExceptionOfType(IllegalArgumentException.class)
+          .isThrownBy(() -> new BundleFileWriter(path));
+    }
   }
 
   @Test
