@@ -1,7 +1,20 @@
 package dev.reprise.cli;
 
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpHandlers;
+import com.sun.net.httpserver.HttpServer;
+import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.node.Node;
+import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.Finder;
+import dev.reprise.replay.Progress;
+import dev.reprise.replay.Remote;
+import dev.reprise.replay.Selection;
+import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -18,12 +31,13 @@ final class Rehearsal {
   private Rehearsal() {}
 
   /** Takes the path of parcel-eta's jar. */
-  public static void main(String[] args) throws IOException {
+  public static void main(String[] args) throws IOException, CannotVerify {
     Files.copy(Path.of(args[0]), Path.of("eta.jar"));
     Files.writeString(Files.createDirectory(Path.of("in")).resolve("scans.jsonl"), SCAN);
     try (var _ =
         Node.start(
-            Node.Options.local(Path.of("store").toAbsolutePath().toString(), Path.of("node")))) {
+            Node.Options.local(Path.of("store").toAbsolutePath().toString(), Path.of("node")),
+            Remote::serve)) {
       run(
           "submit eta.jar --store store --name eta --parallelism 1 --wait --in scans=in --out"
               + " estimates=e --out stalled=s --out lanes=l");
@@ -31,11 +45,42 @@ final class Rehearsal {
       run("captures eta --store store --json");
       run("find eta --store store --match P --json");
       run("fetch eta --store store --operator estimate --epoch 1 --key A -o bundle");
+      run("fetch eta --store store --output estimate.0.a1.e1.r0.0 -o bundle");
+      askANode();
     }
+    readFromS3();
     run("replay bundle --print --json");
     run("audit eta --store store");
     run("submit --help");
     System.exit(Exit.OK);
+  }
+
+  /** The commands do this only when the store is distant. */
+  private static void askANode() throws IOException, CannotVerify {
+    try (Store store = Stores.open("store");
+        var client = ClusterClient.connect(store)) {
+      var remote = new Remote(store, "eta", client::query);
+      remote.find(new Finder.Query("P", null, 1), _ -> {});
+      remote.fetch(new Selection.Key("estimate", 1, 1, "A"), Path.of("bundle"), Progress.NONE);
+    }
+  }
+
+  /** Uses the S3 client on a server of our own, which gives one answer to everything. */
+  private static void readFromS3() throws IOException {
+    String listing =
+        "<ListBucketResult><Contents><Key>a</Key><Size>1</Size></Contents></ListBucketResult>";
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+    server.createContext("/", HttpHandlers.of(200, new Headers(), listing));
+    server.start();
+    System.setProperty("aws.accessKeyId", "rehearsal");
+    System.setProperty("aws.secretAccessKey", "rehearsal");
+    try (Store store =
+        Stores.open("s3://bucket?endpoint=http://127.0.0.1:" + server.getAddress().getPort())) {
+      store.list("", "");
+      store.read("a");
+    } finally {
+      server.stop(0);
+    }
   }
 
   private static void run(String command) {
