@@ -92,7 +92,7 @@ final class Player {
     if (was.kind() == Plan.Kind.SOURCE) {
       return UnaryOperator.identity();
     }
-    if (!production.schema(was.keySchema()).equals(replay.schema(is.keySchema()))) {
+    if (!SameBytes.test(production.schema(was.keySchema()), replay.schema(is.keySchema()))) {
       throw new IllegalArgumentException("the type of its key has changed");
     }
     return sameStateType()
@@ -104,7 +104,7 @@ final class Player {
   boolean sameStateType() {
     String was = production.operator().stateSchema();
     String is = replay.operator().stateSchema();
-    return Objects.equals(was, is) || production.schema(was).equals(replay.schema(is));
+    return Objects.equals(was, is) || SameBytes.test(production.schema(was), replay.schema(is));
   }
 
   /** Sets a key's state from production's, before the first step. */

@@ -1,0 +1,112 @@
+package dev.reprise.junit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import dev.reprise.api.PipelineDefinition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.function.Predicate;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The bundle is of format 1, and must stay readable. Its operator is written again here, in another
+ * pipeline and with classes of other names.
+ */
+class IncidentTest {
+  private static final String BUNDLE = "incidents/skewed-eta.bundle";
+  private static final String APPROVED = "incidents/skewed-eta.approved.jsonl";
+  private static final PipelineDefinition BUGGY = estimating(leg -> leg.n > 1);
+  private static final PipelineDefinition FIXED = estimating(leg -> leg.legMs >= 0);
+
+  record Leg(
+      long scanId,
+      String parcel,
+      long since,
+      int n,
+      long ts,
+      String depot,
+      int hopsLeft,
+      long legMs) {}
+
+  record Speed(long k, long paceMs) {}
+
+  record Eta(long scanId, String parcel, long since, int n, String depot, long k, long eta) {}
+
+  private static PipelineDefinition estimating(Predicate<Leg> counts) {
+    return pipeline ->
+        pipeline
+            .read("legs", Leg.class)
+            .untimed()
+            .keyBy(Leg::depot)
+            .process(
+                "estimate",
+                Speed.class,
+                Eta.class,
+                (leg, state, out) -> {
+                  Speed old = state.orElse(new Speed(0, 300_000));
+                  long drift = counts.test(leg) ? Math.floorDiv(leg.legMs - old.paceMs, 16) : 0;
+                  Speed now = state.set(new Speed(old.k + 1, old.paceMs + drift));
+                  long eta = leg.ts + leg.hopsLeft * now.paceMs;
+                  out.emit(
+                      new Eta(leg.scanId, leg.parcel, leg.since, leg.n, leg.depot, now.k, eta));
+                })
+            .writeTo("estimates");
+  }
+
+  private static void assertFails(ThrowingCallable test, String... phrases) {
+    assertThatExceptionOfType(AssertionError.class)
+        .isThrownBy(test)
+        .withMessageContainingAll(phrases);
+  }
+
+  @Test
+  void theBugReproducesAndIsNotApproved() {
+    Replayed replayed = Incident.resource(BUNDLE).replay(BUGGY).assertMatchesProduction();
+    assertFails(
+        () -> replayed.assertMatchesApproved(APPROVED),
+        "line 7",
+        "record.eta",
+        "-Dreprise.approve=true");
+    assertFails(() -> replayed.assertFirstDivergenceAt(64), "identical");
+  }
+
+  @Test
+  void theFixDivergesAndIsApproved() {
+    Replayed replayed = Incident.resource(BUNDLE).replay(FIXED);
+    replayed.assertFirstDivergenceAt(64).assertMatchesApproved(APPROVED);
+    assertThat(replayed.single("estimates", Eta.class, eta -> eta.scanId == 5587).eta)
+        .isEqualTo(1_798_762_859_739L);
+    assertFails(replayed::assertMatchesProduction, "event 64", "eta: production");
+    assertFails(() -> replayed.single("estimates", Eta.class, eta -> eta.n == 1), "expected one");
+  }
+
+  @Test
+  void oneFlagApprovesOutputButNeverAnException(@TempDir Path dir) {
+    String file = dir.resolve("new.jsonl").toString();
+    Replayed buggy = Incident.resource(BUNDLE).replay(BUGGY);
+    Replayed throwing = Incident.resource(BUNDLE).replay(estimating(leg -> 1 / (leg.n - 2) > 0));
+    assertFails(() -> buggy.assertMatchesApprovedWithState(file), "is missing");
+    System.setProperty("reprise.approve", "true");
+    try {
+      buggy.assertMatchesApprovedWithState(file);
+      assertFails(() -> throwing.assertMatchesApproved(file), "ArithmeticException");
+    } finally {
+      System.clearProperty("reprise.approve");
+    }
+    buggy.assertMatchesApprovedWithState(file);
+    assertThat(Path.of(file)).content().hasLineCount(8).contains("\"pace_ms\"");
+  }
+
+  @Test
+  void aMissingOrDamagedBundleFailsTheTest(@TempDir Path dir) throws IOException {
+    assertFails(() -> Incident.resource("none.bundle").replay(FIXED), "cannot verify", "missing");
+    byte[] whole = Files.readAllBytes(Path.of("src/test/resources", BUNDLE));
+    Path cut = Files.write(dir.resolve("cut.bundle"), Arrays.copyOf(whole, whole.length - 1));
+    assertFails(() -> Incident.file(cut).replay(FIXED), "cannot verify", "damaged");
+  }
+}

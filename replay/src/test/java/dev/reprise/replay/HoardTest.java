@@ -1,0 +1,60 @@
+package dev.reprise.replay;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.engine.state.Cell;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.sample.Bank;
+import dev.reprise.replay.sample.Hoard;
+import java.io.ByteArrayOutputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HoardTest {
+  @TempDir Path dir;
+
+  private static String printed(Path bundle) {
+    var printed = new ByteArrayOutputStream();
+    Verdict verdict = Replay.run(bundle, null, printed);
+    assertThat(verdict.exitCode()).as("%s", verdict).isZero();
+    return printed.toString(UTF_8);
+  }
+
+  @Test
+  void listsAndWindowsThatAreKeptInPartsAreSlicedShrunkAndAudited() throws Exception {
+    try (var run = new Recording(dir, 1, Hoard.class).start(1, Recording.ALL)) {
+      run.feed(4000, 5).commit().feed(4000, 5).commit().stop();
+      for (String operator : List.of("branches", "turnover")) {
+        String output = run.output(2, operator, 0);
+        assertThat(printed(run.fetch(new Selection.Task(operator, 2, 2, 0)))).isEqualTo(output);
+        List<String> busy = output.lines().filter(line -> line.contains("busy")).toList();
+        Path key = run.fetch(new Selection.Key(operator, 2, 2, "busy"));
+        assertThat(printed(key).lines()).isEqualTo(busy);
+
+        Path shrunk = run.fetch(new Selection.Output(run.find(busy.getLast()).getFirst().id()));
+        assertThat(printed(shrunk)).contains(busy.getLast());
+        List<Cell> cells = new ArrayList<>();
+        try (Bundle bundle = Bundle.open(shrunk)) {
+          bundle.forEachCell(cells::add);
+          assertThat(bundle.contents().scope()).contains(" events of key");
+        }
+        assertThat(cells.getFirst().parts()).as(operator).isNotEmpty();
+      }
+      assertThat(Auditor.audit(run.store, Recording.NAME, _ -> {}).exitCode()).isZero();
+    }
+  }
+
+  @Test
+  void aTimerThatThrowsReplaysToItsException() throws Exception {
+    try (var run = new Recording(dir, 2, Hoard.class).start(1, Recording.ALL)) {
+      run.feed(List.of(new Bank.Payment(0, "x", "b", 0, Bank.POISON))).feed(300, 5).awaitCrash();
+      assertThat(Replay.run(run.fetch(new Selection.Crash()), null, null).toString())
+          .startsWith("identical")
+          .contains("the timer of x");
+    }
+  }
+}

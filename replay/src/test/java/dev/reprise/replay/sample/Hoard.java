@@ -1,0 +1,59 @@
+package dev.reprise.replay.sample;
+
+import dev.reprise.api.Aggregate;
+import dev.reprise.api.ListState;
+import dev.reprise.api.Pipeline;
+import dev.reprise.api.StateField;
+import dev.reprise.api.Windows;
+import java.time.Duration;
+
+/** The bank's names, with state that is kept in parts: long lists, and windows of many panes. */
+public final class Hoard extends Bank {
+  private static final StateField<ListState<Payment>> RECENT =
+      StateField.list("recent", Payment.class);
+
+  @Override
+  public void define(Pipeline pipeline) {
+    var payments = pipeline.read("in", Payment.class).eventTime(Payment::ts, Duration.ofMillis(50));
+    payments.filter(payment -> payment.amount() > 95).writeTo("large");
+    payments
+        .keyBy(Payment::account)
+        .process(
+            "ledger",
+            Long.class,
+            Long.class,
+            (payment, state, out) -> {
+              if (payment.amount() == POISON) {
+                state.wakeAt(payment.ts());
+              }
+            },
+            (account, state, out) -> {
+              throw new IllegalStateException("the timer of " + account);
+            })
+        .writeTo("posted");
+    payments
+        .keyBy(Payment::branch)
+        .keeping(RECENT)
+        .expireAfter(Duration.ofMillis(3000))
+        .process(
+            "branches",
+            Long.class,
+            Running.class,
+            (payment, state, out) -> {
+              ListState<Payment> recent = state.get(RECENT);
+              recent.add(payment);
+              out.emit(
+                  new Running(payment.id(), payment.branch(), recent.first().id() + recent.size()));
+            })
+        .writeTo("running");
+    payments
+        .keyBy(Payment::branch)
+        .window(Windows.sliding(Duration.ofMillis(3000), Duration.ofMillis(5)))
+        .aggregate(
+            "turnover",
+            Turnover.class,
+            Aggregate.sum(Payment::amount),
+            (branch, window, total) -> new Turnover(branch, window.end(), total))
+        .writeTo("turnover");
+  }
+}
