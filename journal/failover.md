@@ -40,3 +40,28 @@ processes:
 | The controller wakes from a pause | Its connections had closed, so it reappointed everything, with fences above those of its own earlier appointments. | A new leader checks that its term is still the newest before it writes. |
 
 The price is that when most nodes really do die at once, pipelines that they led wait about 4 s.
+
+## Measured
+
+`faults/run --timing` on real processes: 4 nodes on 8 cores, 5,000 records a second, 1 s epochs, three
+faults of each kind on each of leader, controller and worker. Seconds from the fault, as the range of the
+three medians, and the longest:
+
+| Fault | Store | Resumed | First commit, and caught up |
+|---|---|---|---|
+| Kill | Directory | 0.12 to 0.41; 0.48 | 1.07 to 1.21; 1.29 |
+| Kill | MinIO | 0.13 to 0.43; 0.52 | 1.09 to 1.27; 1.35 |
+| Pause | Directory | 4.36 to 4.56; 4.96 | 5.17 to 5.51; 5.72 |
+| Isolate | MinIO | 4.47 to 4.70; 5.03 | 5.37 to 5.59; 5.90 |
+
+None of the 36 faults cost a gap. A fault on a node with no task of the pipeline has no time. One such
+kill was reported at 3.6 s, because an unrelated new attempt followed it, and is left out. The state was
+small; these are the control plane's times, and say nothing of restoring a large one.
+
+Twelve nodes on two saturated cores ran parcel-eta for 57 s in one attempt, with commits up to 5.9 s
+after their barriers.
+
+In the simulation, killing the controller and a tenth of 1,000 nodes under 400 pipelines restarted only
+the 74 with a task there, within 190 simulated ms, for 888 rosters sent. It also showed that at rest three
+quarters of the store's requests were nodes polling the term, with a listing and a read each time. A node
+that hears the controller now does the read alone.

@@ -39,7 +39,9 @@ expected to win, since it matches the deadline and gives longer runs. It does gi
 that builds meanwhile misses its deadline, still has to be uploaded, and delays checkpoints past the
 two epochs allowed. The barrier stayed.
 
-## Left to do
-
-Nodes go on uploading an epoch that the leader has already made a gap. Telling them to drop it would
-shorten each pause, and might make longer runs affordable.
+A third rule came from 12 nodes sharing two saturated cores, where commits took longer than an epoch, and
+one epoch in 21 had its source shed although no log was lost. Counting a log as late only while some
+node reported a slow store gave 19 of 19 there. Under the throttle, though, it stepped down two epochs
+later (`####.k..kk..kkk..kkk..kkk..kkk`) and delayed a commit by 6.8 s, against 3.5 s for the barrier
+rule on the same build. A delayed record breaks a promise and a shed source does not, so it was dropped:
+a pipeline whose commits fall a whole epoch behind may shed its sources, whatever the cause.
