@@ -120,16 +120,36 @@ public final class ManifestWatch {
     }
     Set<Long> inUse = new HashSet<>();
     history.epochs().forEach(e -> inUse.addAll(List.of(e.commitChange(), e.listChange())));
-    long summarised = manifest.summarised();
-    for (Change seen : changes.values()) {
-      // A stalled leader may fill a trimmed number again, where no reader looks.
-      if (seen.number() > summarised || inUse.contains(seen.number())) {
-        Optional<Change> now = read(seen.number());
-        if (now.isPresent() && !now.get().equals(seen)) {
-          broke(Promise.FENCED, "change " + seen.number() + " was overwritten");
-        }
+    for (long number : inUse) {
+      if (overwritten(number)) {
+        broke(Promise.FENCED, "change " + number + " was overwritten");
       }
     }
+    checkUnchanged();
+  }
+
+  /**
+   * Reads again each change past the trim boundary. Those before it are left out, because a stalled
+   * leader may fill a trimmed number again, where no reader looks.
+   */
+  void checkUnchanged() throws IOException {
+    for (long number : List.copyOf(changes.tailMap(boundary(), false).keySet())) {
+      if (overwritten(number) && number > boundary()) {
+        broke(Promise.FENCED, "change " + number + " was overwritten");
+      }
+    }
+  }
+
+  private boolean overwritten(long number) throws IOException {
+    return read(number).filter(now -> !now.equals(changes.get(number))).isPresent();
+  }
+
+  private long boundary() throws IOException {
+    String prefix = Layout.pipeline(pipeline) + "manifest/marks/boundary-";
+    return store.list(prefix, "").stream()
+        .mapToLong(mark -> Long.parseLong(mark.name().substring(prefix.length())))
+        .max()
+        .orElse(0);
   }
 
   private void checkHolds(History latest) {

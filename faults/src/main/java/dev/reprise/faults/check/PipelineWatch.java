@@ -84,6 +84,7 @@ public final class PipelineWatch implements AutoCloseable {
     boolean sweep = System.currentTimeMillis() >= nextSweep;
     output.poll(sweep);
     if (sweep) {
+      manifest.checkUnchanged();
       pins.check();
       nextSweep = System.currentTimeMillis() + SWEEP_MILLIS;
     }
