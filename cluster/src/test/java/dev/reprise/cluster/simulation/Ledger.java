@@ -151,13 +151,13 @@ final class Ledger {
         leaderOfAttempt.computeIfAbsent(attempt, _ -> leader).equals(leader),
         "an attempt has one leader",
         attempt);
-    if (attempt == history().attempt()) {
-      check(
-          assignment.firstEpoch() == epochs.size() + 1
-              && assignment.restore().equals(history().snapshots()),
-          "an attempt starts from the last committed epoch",
-          attempt);
-    }
+    // A paused leader may deploy long after, so the moment that counts is the attempt's entry.
+    History atStart = histories.stream().filter(h -> h.attempt() == attempt).findFirst().orElseThrow();
+    check(
+        assignment.firstEpoch() == atStart.lastEpoch() + 1
+            && assignment.restore().equals(atStart.snapshots()),
+        "an attempt starts from the last committed epoch",
+        attempt);
   }
 
   void started(Member node, Assignment assignment) {
