@@ -52,3 +52,11 @@ Each of these was patched in alone, and run on seeds 1 to 2,000 at 3b0d6a3:
 | Staged output is collected before it is published | 318 | staged output stays until it is published |
 
 The boundary is the rarest, at one seed in 200, so `FailoverTest` also stages it.
+
+## A long run
+
+Seeds 100,001 to 350,000 took 10 minutes on 8 shared cores at 7113f78, and two failed (205020 and
+222577). In both, a paused leader woke and deployed an attempt of a pipeline that had since been
+cancelled and collected. Such an attempt can commit nothing. The check was wrong: it compared the
+deployment with the newest history. It now compares it with the history at that attempt's own entry,
+which also covers older attempts that it used to skip, and both seeds pass on the same code.

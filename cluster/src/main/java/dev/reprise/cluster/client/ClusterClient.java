@@ -33,6 +33,8 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Commands for the cluster that runs on a store. Calls block, are thread-safe, and carry on through
@@ -40,6 +42,7 @@ import java.util.stream.Collectors;
  * request can't be met, and {@link NoCluster} if no node is running.
  */
 public final class ClusterClient implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterClient.class);
   private static final long MAX_JAR_BYTES = 512 << 20;
   private static final int MAX_DEFAULT_PARALLELISM = 8;
 
@@ -110,8 +113,11 @@ public final class ClusterClient implements AutoCloseable {
   public List<PipelineStatus> status() throws IOException {
     List<PipelineStatus> all = new ArrayList<>();
     for (String name : new TreeSet<>(overview().leaders().keySet())) {
-      if (router.ask(new Request.Status(name)) instanceof Reply.Done(PipelineStatus status)) {
+      Reply reply = router.ask(new Request.Status(name));
+      if (reply instanceof Reply.Done(PipelineStatus status)) {
         all.add(status);
+      } else if (reply instanceof Reply.Refused(String why)) {
+        LOG.warn("{} can't run: {}", name, why);
       }
     }
     return all;

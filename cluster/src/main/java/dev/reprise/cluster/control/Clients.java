@@ -1,5 +1,6 @@
 package dev.reprise.cluster.control;
 
+import dev.reprise.store.Damaged;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
@@ -36,14 +37,18 @@ final class Clients {
     waiting.clear();
   }
 
-  /** Sends back those that have waited too long for the manifest to be read. */
-  void postpone(@Nullable String problem) {
-    var retry = new Reply.Retry(problem == null ? "its manifest is being read" : problem);
+  /** Answers those that can't wait for the manifest, whose last read ended in {@code failure}. */
+  void postpone(@Nullable Exception failure) {
+    Reply reply =
+        failure instanceof Damaged
+            ? new Reply.Refused(failure.getMessage() + "; restore it from a copy of the store")
+            : new Reply.Retry(failure == null ? "its manifest is being read" : failure.toString());
     waiting.removeIf(question -> {
-      if (question.overdue()) {
-        question.answer(retry);
+      boolean due = question.overdue() || reply instanceof Reply.Refused;
+      if (due) {
+        question.answer(reply);
       }
-      return question.overdue();
+      return due;
     });
   }
 

@@ -137,7 +137,7 @@ final class Leader {
       if (writer.idle()) {
         load();
       }
-      clients.postpone(writer.problem());
+      clients.postpone(writer.failure());
       return;
     }
     housekeeper.manifestFailure(writer.failure());

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.control;
 
+import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,7 @@ final class Rules {
   /** Why the request can't be met, or null. */
   static @Nullable String refusal(Request.OfPipeline request) {
     return switch (request) {
-      case Request.Submit submit -> refusal(submit.submission());
+      case Request.Submit submit -> refusal(submit.submission(), submit.plan());
       case Request.Keep keep when keep.hold().fromMillis() > keep.hold().toMillis() ->
           "the range to hold ends before it starts";
       case Request.Purge purge when purge.fromMillis() > purge.toMillis() ->
@@ -24,13 +25,17 @@ final class Rules {
     };
   }
 
-  private static @Nullable String refusal(Submission submission) {
+  private static @Nullable String refusal(Submission submission, Plan plan) {
     if (!NAME.matcher(submission.name()).matches()) {
       return "a pipeline's name has up to 100 letters, digits, dots, dashes and underscores";
     } else if (submission.epochMillis() < 1 || submission.epochMillis() > LONGEST_EPOCH_MILLIS) {
       return "an epoch lasts from a millisecond to a day";
     } else if (submission.retention().millis() < 1 || submission.retention().budgetBytes() < 1) {
       return "the retention and the capture budget must be above zero";
+    } else if (plan.operators().isEmpty()
+        || plan.operators().stream()
+            .anyMatch(o -> o.parallelism() < 1 || o.parallelism() > plan.keyGroups())) {
+      return "a pipeline needs an operator, and a parallelism from 1 to " + plan.keyGroups();
     }
     return null;
   }

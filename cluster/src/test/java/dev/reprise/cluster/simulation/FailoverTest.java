@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.reprise.cluster.control.PipelineStatus;
 import dev.reprise.cluster.control.Reply;
 import dev.reprise.cluster.control.Request;
+import dev.reprise.store.StoreFull;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Retention;
 import java.util.HashMap;
@@ -228,6 +229,36 @@ class FailoverTest {
     assertThat(healthy.history().attempt()).isOne();
     assertThat(rig.status(new Request.Cancel("p")).state())
         .isEqualTo(PipelineStatus.State.CANCELLED);
+  }
+
+  @Test
+  void aDamagedManifestStopsOnlyItsPipelineAndSaysSo() throws StoreFull {
+    var rig = new Rig(1, 3);
+    rig.start("p", 3);
+    Ledger healthy = rig.start("healthy", 3);
+    rig.world.shared.put("pipelines/p/manifest/marks/summary-0000000099", new byte[100]);
+    rig.world.nodes.forEach(node -> rig.world.kill(node, false));
+    rig.world.restart();
+    rig.timeToResume(healthy);
+    assertThat(rig.world.call(new Request.Status("p")))
+        .isInstanceOfSatisfying(
+            Reply.Refused.class,
+            refused -> assertThat(refused.why()).contains("summary-0000000099 is damaged"));
+  }
+
+  @Test
+  void anImpossibleSubmissionIsRefusedAndLeavesNothing() {
+    var rig = new Rig(1, 1);
+    for (Request.Submit submit :
+        List.of(
+            World.submission("../p", 1, 1, 1_000, List.of(), Retention.DEFAULT),
+            World.submission("p", 0, 1, 1_000, List.of(), Retention.DEFAULT),
+            World.submission("p", 1, 1, Long.MAX_VALUE, List.of(), Retention.DEFAULT),
+            World.submission("p", 1, 1, 1_000, List.of(), new Retention(0, 1)))) {
+      assertThat(rig.world.call(submit)).isInstanceOf(Reply.Refused.class);
+    }
+    assertThat(rig.world.call(new Request.Status("p"))).isInstanceOf(Reply.Unknown.class);
+    assertThat(rig.world.shared.list("pipelines/", "")).isEmpty();
   }
 
   @Test

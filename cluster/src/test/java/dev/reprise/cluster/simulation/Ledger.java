@@ -152,7 +152,8 @@ final class Ledger {
         "an attempt has one leader",
         attempt);
     // A paused leader may deploy long after, so the moment that counts is the attempt's entry.
-    History atStart = histories.stream().filter(h -> h.attempt() == attempt).findFirst().orElseThrow();
+    History atStart =
+        histories.stream().filter(h -> h.attempt() == attempt).findFirst().orElseThrow();
     check(
         assignment.firstEpoch() == atStart.lastEpoch() + 1
             && assignment.restore().equals(atStart.snapshots()),
