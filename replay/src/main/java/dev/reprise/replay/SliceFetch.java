@@ -14,7 +14,6 @@ import dev.reprise.replay.stored.Capture;
 import dev.reprise.replay.stored.SliceReader;
 import dev.reprise.replay.stored.SliceReader.Segment;
 import dev.reprise.store.Ahead;
-import dev.reprise.store.Parallel;
 import dev.reprise.store.ReadAhead;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.StagedPart;
@@ -30,12 +29,13 @@ final class SliceFetch {
   static final int EVENTS_BEFORE_AN_OUTPUT = 1000;
 
   /** An anchor with fewer events than this between it and the output shows too little. */
-  private static final int LEAST_EVENTS = 20;
+  private static final int LEAST_EVENTS = 50;
 
   /** A key in more segments than this is read from an anchor on, instead of whole. */
   private static final int SEGMENTS_OF_A_RARE_KEY = 24;
 
-  private static final int SEGMENTS_AT_ONCE = 16;
+  private static final int SEGMENTS_AT_ONCE = 12;
+  private static final int SEGMENTS_HELD = 8 * SegmentNotes.ANCHOR_PERIOD;
   private static final long SEGMENT_BYTES = 256 << 10;
 
   private final String pipeline;
@@ -123,7 +123,7 @@ final class SliceFetch {
       if (segments.size() > SEGMENTS_OF_A_RARE_KEY) {
         var upToIt = segments.stream().filter(number -> number <= segment.number()).toList();
         Path recent = recent(reader, upToIt, key, focus, scratch.file(".bundle"));
-        Contents shrunk = shrink(recent, production, scratch, file);
+        Contents shrunk = recent == null ? null : shrink(recent, production, scratch, file);
         if (shrunk != null) {
           return shrunk;
         }
@@ -169,33 +169,30 @@ final class SliceFetch {
     }
   }
 
-  /** The key's events in the last of some segments, from an anchor on if one serves. */
-  private Path recent(
+  /**
+   * The key's events in the last of some segments: from an anchor on, or else from the start.
+   *
+   * @return null if there are too many of them to hold, and no anchor among them
+   */
+  private @Nullable Path recent(
       SliceReader reader, List<Integer> numbers, byte[] key, Contents.Focus focus, Path file)
       throws IOException {
     List<Segment> newestFirst = new ArrayList<>();
+    var back = ReadAhead.of(numbers.reversed(), SEGMENTS_AT_ONCE, it -> reader.ofKey(it, key));
     Cell start = null;
-    int used = 0;
     long events = 0;
-    for (int end = numbers.size(); end > 0 && start == null; end -= SegmentNotes.ANCHOR_PERIOD) {
-      var more = numbers.subList(Math.max(0, end - SegmentNotes.ANCHOR_PERIOD), end).reversed();
-      for (Segment next :
-          Parallel.map(Thread::startVirtualThread, more, it -> reader.ofKey(it, key))) {
-        if (start != null && events >= EVENTS_BEFORE_AN_OUTPUT) {
-          break;
-        }
+    for (int read = 1; start == null && back.hasNext(); read++) {
+      Segment next = back.next();
+      if (newestFirst.size() == SEGMENTS_HELD) {
+        return null;
+      } else if (!next.events().isEmpty()) {
         newestFirst.add(next);
         events += next.events().stream().filter(it -> it.number() <= focus.event()).count();
-        if (events >= LEAST_EVENTS && next.anchor() != null) {
-          start = next.anchor();
-          used = newestFirst.size();
-        }
+        start = events >= LEAST_EVENTS ? next.anchor() : null;
       }
-      progress.advanced(
-          "reading back", newestFirst.size() * SEGMENT_BYTES, numbers.size() * SEGMENT_BYTES);
+      progress.advanced("reading back", read * SEGMENT_BYTES, numbers.size() * SEGMENT_BYTES);
     }
-    List<Segment> segments =
-        (start == null ? newestFirst : newestFirst.subList(0, used)).reversed();
+    List<Segment> segments = newestFirst.reversed();
     try (var out = new BundleWriter(file)) {
       var slice = new KeySlice(key, reader.opening(), out);
       for (var steps = ReadAhead.of(segments, SEGMENTS_AT_ONCE, Segment::steps);

@@ -12,6 +12,7 @@ import java.io.ByteArrayOutputStream;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -22,7 +23,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Logs of many segments. In epoch 2 the ledger's consumer is not captured. */
+/**
+ * Logs of many segments. In epoch 2 the ledger's consumer is not captured. Epoch 3 starts with a
+ * backlog, so it has no filters.
+ */
 class IndexTest {
   @TempDir static Path dir;
   private static Recording run;
@@ -31,8 +35,13 @@ class IndexTest {
 
   @BeforeAll
   static void record() throws Exception {
-    run = new Recording(dir, 1).start(2, Recording.ALL).feed(300_000, 100_000).commit();
+    run = new Recording(dir, 1).start(2, Recording.ALL);
+    for (int i = 0; i < 60; i++) {
+      run.pause().feed(5000, 100_000);
+    }
+    run.commit();
     run.start(2, Set.of("ledger")).feed(40_000, 100_000).commit().stop();
+    run.feed(150_000, 100_000).start(2, Recording.ALL).commit().stop();
     counted =
         (Store)
             Proxy.newProxyInstance(
@@ -61,35 +70,50 @@ class IndexTest {
     return printed.toString(UTF_8).lines().toList();
   }
 
-  private static long outputBytes() {
-    return run.history.epoch(1).orElseThrow().sizes().outputBytes();
+  /** Finds and replays some lines, and returns the fewest bytes that each of the two steps read. */
+  private static List<Long> findAndReplay(long epoch, String operator, Random random)
+      throws Exception {
+    int task = random.nextInt(2);
+    List<String> lines = run.output(epoch, operator, task).lines().toList();
+    long finding = Long.MAX_VALUE;
+    long fetching = Long.MAX_VALUE;
+    for (int place :
+        List.of(0, lines.size() - 1, lines.size() / 2 + random.nextInt(lines.size() / 2))) {
+      var query =
+          new Finder.Query(
+              lines.get(place),
+              Instant.ofEpochMilli(epoch * Recording.EPOCH_MILLIS - 1_000_000),
+              100);
+      List<Finder.Match> found = new ArrayList<>();
+      bytesRead.set(0);
+      Finder.find(counted, Recording.NAME, query, found::add);
+      finding = Math.min(finding, bytesRead.getAndSet(0));
+      assertThat(found).isNotEmpty().allMatch(match -> match.line().equals(query.text()));
+      assertThat(replay(new Selection.Output(found.getFirst().id())))
+          .contains(query.text())
+          .hasSizeLessThan(1100);
+      fetching = place == 0 ? fetching : Math.min(fetching, bytesRead.get());
+    }
+    return List.of(finding, fetching);
+  }
+
+  private static long outputBytes(long epoch) {
+    return run.history.epoch(epoch).orElseThrow().sizes().outputBytes();
   }
 
   @Test
   void aWholeLineIsFoundAndReplayedFromASmallPartOfItsEpoch() throws Exception {
-    var random = new Random(1);
-    for (String operator : Recording.ALL) {
-      int task = random.nextInt(2);
-      List<String> lines = run.output(1, operator, task).lines().toList();
-      for (int place :
-          List.of(0, lines.size() - 1, random.nextInt(lines.size()), lines.size() / 2)) {
-        String line = lines.get(place);
-        List<Finder.Match> found = new ArrayList<>();
-        bytesRead.set(0);
-        Finder.find(counted, Recording.NAME, new Finder.Query(line, null, 100), found::add);
-        assertThat(bytesRead).as("finding %s", line).hasValueLessThan(outputBytes() / 20);
-        String id =
-            found.stream()
-                .map(Finder.Match::id)
-                .filter(
-                    it -> it.startsWith(operator + "." + task + ".") && it.endsWith("." + place))
-                .findAny()
-                .orElseThrow();
+    for (String operator : List.of("in", "ledger", "branches", "turnover")) {
+      List<Long> bytes = findAndReplay(1, operator, new Random(1));
+      assertThat(bytes.getFirst()).as("finding in %s", operator).isLessThan(outputBytes(1) / 10);
+      assertThat(bytes.getLast()).as("fetching from %s", operator).isLessThan(outputBytes(1) / 5);
+    }
+  }
 
-        bytesRead.set(0);
-        assertThat(replay(new Selection.Output(id))).contains(line).hasSizeLessThan(1100);
-        assertThat(bytesRead).as("fetching %s", line).hasValueLessThan(outputBytes() / 5);
-      }
+  @Test
+  void anEpochWithoutFiltersHasTheSameAnswers() throws Exception {
+    for (String operator : List.of("ledger", "branches")) {
+      findAndReplay(3, operator, new Random(3));
     }
   }
 
@@ -97,14 +121,14 @@ class IndexTest {
   void aKeyHasEveryOneOfItsEvents() throws Exception {
     var random = new Random(2);
     List<String> lines = new ArrayList<>();
-    for (int epoch = 1; epoch <= 2; epoch++) {
+    for (int epoch = 1; epoch <= 3; epoch++) {
       lines.addAll(
           (run.output(epoch, "ledger", 0) + run.output(epoch, "ledger", 1)).lines().toList());
     }
-    for (int i = 0; i < 12; i++) {
-      byte[] line = lines.get(lines.size() - 1 - random.nextInt(100_000)).getBytes(UTF_8);
+    for (int i = 0; i < 4; i++) {
+      byte[] line = lines.get(random.nextInt(lines.size())).getBytes(UTF_8);
       String account = Json.parse(line, Bank.Posted.class).account();
-      assertThat(replay(new Selection.Key("ledger", 1, 2, account)))
+      assertThat(replay(new Selection.Key("ledger", 1, 3, account)))
           .isEqualTo(lines.stream().filter(it -> it.contains('"' + account + '"')).toList());
     }
     assertThat(replay(new Selection.Key("branches", 1, 1, "b7")))

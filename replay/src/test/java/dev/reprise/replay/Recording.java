@@ -174,6 +174,14 @@ final class Recording implements AutoCloseable {
     return this;
   }
 
+  /** Waits until the tasks have handled nothing for a moment. */
+  Recording pause() throws InterruptedException {
+    for (long seen = -1; seen != deployment.events(); Thread.sleep(10)) {
+      seen = deployment.events();
+    }
+    return this;
+  }
+
   Recording feedLine(String line) throws IOException {
     Files.writeString(partition(0), line + "\n", StandardOpenOption.APPEND);
     return this;

@@ -4,13 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.reprise.engine.log.LogIndex;
+import dev.reprise.engine.log.Mark;
 import dev.reprise.fixtures.Minio;
+import dev.reprise.store.Checked;
 import dev.reprise.store.Json;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.TaskLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -39,7 +43,7 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     sortOptions = false,
     description =
-        "Record parcel-eta on MinIO at full speed, then time find, fetch and replay of sample lines"
+        "Record parcel-eta on MinIO, then time find, fetch and replay of sample lines"
             + " over a slow link, each in a new JVM, with the cluster down and with a node up.")
 public final class FetchBench implements Callable<Integer> {
   private static final String NAME = "eta";
@@ -50,6 +54,12 @@ public final class FetchBench implements Callable<Integer> {
       paramLabel = "DIR",
       description = "From 'bench/yardstick gen'.")
   Path in = Path.of("");
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Scans a second; 0 is all that it can take.")
+  long rate;
 
   @Option(names = "--epoch", paramLabel = "TIME", description = "Time between commits.")
   String epochLength = "30s";
@@ -65,6 +75,9 @@ public final class FetchBench implements Callable<Integer> {
 
   @Option(names = "--samples", paramLabel = "N", description = "Lines of each kind.")
   int samples = 3;
+
+  @Option(names = "--up-only", description = "Leave out the times with the cluster down.")
+  boolean upOnly;
 
   @Option(names = "--work", paramLabel = "DIR", description = "Where to put 550 bytes a scan.")
   Path parent = Path.of(System.getProperty("java.io.tmpdir"));
@@ -91,11 +104,14 @@ public final class FetchBench implements Callable<Integer> {
       String url = minio.url("store");
       Epoch epoch = record(work, url);
       Map<String, List<String>> lines = sample(work.output(), epoch);
+      printUnfiltered(url, epoch);
       var link = new SlowLink(mbit, Duration.ofMillis(roundTrip));
       int port = link.forward(loopback(1, 0), loopback(1, minio.port()));
       var laptop =
           new Laptop(link, Minio.url("store", port), epoch, work.dir().resolve("a.bundle"));
-      laptop.time("down", lines, false);
+      if (!upOnly) {
+        laptop.time("down", lines, false);
+      }
       Process node = startNode(work, url, link);
       try {
         laptop.time("up", lines, false);
@@ -120,7 +136,10 @@ public final class FetchBench implements Callable<Integer> {
     var submit =
         Programs.command("reprise", "submit", jar, "--name", NAME, "--store", url, "--wait");
     submit.addAll(
-        List.of("--in=scans=" + in, "--epoch=" + epochLength, "--parallelism=" + parallelism));
+        List.of(
+            "--in=scans=" + in + (rate == 0 ? "" : "?rate=" + rate),
+            "--epoch=" + epochLength,
+            "--parallelism=" + parallelism));
     for (String output : List.of("estimates", "stalled", "lanes")) {
       submit.add("--out=" + output + "=" + work.output().resolve(output));
     }
@@ -144,6 +163,20 @@ public final class FetchBench implements Callable<Integer> {
           String.join(",", epoch.operators()));
       return epoch;
     }
+  }
+
+  /** A laptop must read every segment that was written while the pipeline was behind. */
+  private static void printUnfiltered(String url, Epoch epoch) throws IOException {
+    long segments = 0;
+    long filters = 0;
+    try (Store store = Stores.open(url)) {
+      for (TaskLog log : new Manifest(store, NAME).capture(epoch).logs()) {
+        List<Mark> marks = LogIndex.decode(Checked.read(store, log.index())).decodeMarks();
+        segments += Math.max(0, marks.size() - 1);
+        filters += marks.isEmpty() ? 0 : marks.getLast().filters();
+      }
+    }
+    System.out.printf("segments=%d without_filters=%d%n", segments, segments - filters);
   }
 
   /** An idle node that clients reach only through the link, and that reads the store directly. */

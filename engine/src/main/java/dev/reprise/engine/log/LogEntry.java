@@ -54,7 +54,7 @@ public sealed interface LogEntry {
    */
   record Output(int route, Bytes records) implements LogEntry {}
 
-  /** Ends a segment. See {@link SegmentNotes}; a replay does not need it. */
+  /** May end a segment. See {@link SegmentNotes}; a replay does not need it. */
   record Anchors(Bytes anchors) implements LogEntry {}
 
   /**

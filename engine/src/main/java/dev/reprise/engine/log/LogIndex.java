@@ -34,12 +34,16 @@ public record LogIndex(List<Block> blocks, Bytes marks) {
   private static final int VERSION = 1;
   private static final int MAX_BLOCK_BYTES = 16 << 20;
 
+  public List<Mark> decodeMarks() {
+    return Mark.decode(new ByteReader().reset(marks.array(), marks.from(), marks.to()));
+  }
+
   /** The blocks that hold entries. */
   public List<Block> entries() {
     return blocks.stream().filter(block -> block.kind != Kind.FILTERS).toList();
   }
 
-  /** Each has the next {@link SegmentFilter#GROUP} segments' filters. A short log has none. */
+  /** Each has the next {@link SegmentFilter#GROUP} filters. A short log has none. */
   public List<Extent> filters() {
     return blocks.stream().filter(block -> block.kind == Kind.FILTERS).map(Block::stored).toList();
   }

@@ -11,17 +11,19 @@ import java.util.List;
  *
  * <pre>
  * marks = channels | routes | mark...
- * mark  = offset | events | watermark | emitted watermark | records, for each channel
+ * mark  = offset | filters | events | watermark | emitted watermark | records, for each channel
  *         | records, bytes, CRC32C, for each route
  * </pre>
  *
  * A mark's numbers are zigzag varints, each less the same number of the mark before.
  *
  * @param offset in the log's bytes before compression
+ * @param filters how many of the segments before it have a {@link SegmentFilter}
  * @param received the records taken from each channel
  */
 public record Mark(
     long offset,
+    long filters,
     long events,
     long watermark,
     long emittedWatermark,
@@ -36,12 +38,13 @@ public record Mark(
    */
   public record Sent(long records, long bytes, int crc32c) {}
 
-  private static final int FIXED = 4;
+  private static final int FIXED = 5;
 
   private long[] numbers() {
     long[] numbers = new long[FIXED + received.size() + 3 * sent.size()];
     int at = 0;
     numbers[at++] = offset;
+    numbers[at++] = filters;
     numbers[at++] = events;
     numbers[at++] = watermark;
     numbers[at++] = emittedWatermark;
@@ -79,7 +82,7 @@ public record Mark(
     }
   }
 
-  public static List<Mark> decode(ByteReader in) {
+  static List<Mark> decode(ByteReader in) {
     List<Mark> marks = new ArrayList<>();
     if (in.remaining() == 0) {
       return marks;
@@ -100,7 +103,8 @@ public record Mark(
       while (sent.size() < routes) {
         sent.add(new Sent(numbers[at++], numbers[at++], (int) numbers[at++]));
       }
-      marks.add(new Mark(numbers[0], numbers[1], numbers[2], numbers[3], received, sent));
+      marks.add(
+          new Mark(numbers[0], numbers[1], numbers[2], numbers[3], numbers[4], received, sent));
     }
     return marks;
   }

@@ -60,7 +60,7 @@ public final class SegmentFilter {
         | (1L << (hash >>> 24));
   }
 
-  /** Writes the block of consecutive segments' filters. */
+  /** Writes the block of a log's next filters. */
   public static void writeGroup(List<SegmentFilter> group, ByteBuffer to) {
     ByteBuffer page = ByteBuffer.allocate(pageBytes(group.size())).order(ByteOrder.LITTLE_ENDIAN);
     int checked = page.capacity() - Integer.BYTES;

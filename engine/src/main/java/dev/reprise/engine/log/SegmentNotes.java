@@ -9,12 +9,12 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a task notes about the open segment of its log, so that one key can be fetched from it with
- * few reads: a filter, which spares a rare key the segments that it isn't in, and anchors, which
- * spare a busy key those that are long before the event that matters.
+ * What a task notes about one segment of its log, so that one key can be fetched from it with few
+ * reads: a filter, which spares a rare key the segments that it isn't in, and anchors, which spare
+ * a busy key those that are long before the event that matters.
  *
- * <p>An <em>anchor</em> is a key's state before its first event in a segment. A key gets one in
- * every sixteenth segment, if it is in it.
+ * <p>An <em>anchor</em> is a key's state before its first event in a segment. Every sixteenth
+ * segment has them, for as many of its keys as fit; the busiest come first.
  *
  * <pre>
  * anchor = event's number, less the anchor's before: varint | wake: i64
@@ -25,37 +25,51 @@ public final class SegmentNotes {
   public static final int ANCHOR_PERIOD = 16;
 
   private static final int MAX_VALUE_BYTES = 1 << 10;
-  private static final int MAX_ANCHORS_BYTES = 32 << 10;
+  private static final int MAX_ANCHORS_BYTES = 64 << 10;
+  private static final int CONSIDERED_BITS = 16;
 
+  private final @Nullable SegmentFilter filter;
   private final ByteWriter anchors = new ByteWriter();
 
-  /** A bit for each key that has had its chance of an anchor in this segment. */
-  private final long[] considered = new long[128];
+  /** A bit for each key that has had its chance of an anchor; none if there are no anchors. */
+  private final long[] considered;
+
+  private final long salt;
 
   /** For each route, where the lines in its buffer end. */
   private final int[][] lineEnds;
 
   private final int[] lineCounts;
   private long[] lineHashes = new long[0];
-  private SegmentFilter filter = new SegmentFilter();
   private int bitsSet;
-  private int segment;
   private long lastAnchored;
 
-  public SegmentNotes(int routes) {
+  /**
+   * Starts a segment's notes.
+   *
+   * @param anchorSalt 0 for no anchors; otherwise it differs between segments, so that two keys
+   *     don't always share a bit
+   */
+  public SegmentNotes(int routes, boolean filtered, long anchorSalt) {
+    this.filter = filtered ? new SegmentFilter() : null;
+    this.considered = new long[anchorSalt == 0 ? 0 : (1 << CONSIDERED_BITS) / Long.SIZE];
+    this.salt = (anchorSalt * 0x9E3779B97F4A7C15L) | 1;
     this.lineEnds = new int[routes][0];
     this.lineCounts = new int[routes];
   }
 
   /** Notes events' keys. Many at a time are far cheaper, since their cache misses overlap. */
   public void sawKeys(long[] keyHashes, int count) {
-    bitsSet += filter.add(keyHashes, count);
+    bitsSet += filter == null ? 0 : filter.add(keyHashes, count);
   }
 
   /** Notes that a line now ends a sink's buffer. It is hashed later, by {@link #sawLines}. */
   public void endOfLine(int route, int end) {
+    if (filter == null) {
+      return;
+    }
     if (lineCounts[route] == lineEnds[route].length) {
-      lineEnds[route] = Arrays.copyOf(lineEnds[route], 2 * lineCounts[route] + 16);
+      lineEnds[route] = Arrays.copyOf(lineEnds[route], 2 * lineCounts[route] + 64);
     }
     lineEnds[route][lineCounts[route]++] = end;
   }
@@ -78,12 +92,12 @@ public final class SegmentNotes {
 
   /** Whether the state before this event of a key should be anchored. Ask at every event. */
   public boolean wantsAnchor(long hash) {
-    if ((((hash >>> 46) + segment) & (ANCHOR_PERIOD - 1)) != 0) {
+    if (considered.length == 0 || anchors.size() >= MAX_ANCHORS_BYTES) {
       return false;
     }
-    int at = (int) (hash >>> 6) & (considered.length - 1);
-    boolean first = (considered[at] & (1L << hash)) == 0;
-    considered[at] |= 1L << hash;
+    int bit = (int) ((hash * salt) >>> (Long.SIZE - CONSIDERED_BITS));
+    boolean first = (considered[bit / Long.SIZE] & (1L << bit)) == 0;
+    considered[bit / Long.SIZE] |= 1L << bit;
     return first;
   }
 
@@ -95,7 +109,7 @@ public final class SegmentNotes {
   /** Keeps the state before an event, unless that would take much room. */
   public void anchor(long event, long wake, @Nullable ByteReader value) {
     int length = value == null ? -1 : value.remaining();
-    if (length <= MAX_VALUE_BYTES && anchors.size() < MAX_ANCHORS_BYTES) {
+    if (length <= MAX_VALUE_BYTES) {
       anchors.writeVarint(event - lastAnchored);
       anchors.writeFixedLong(wake);
       anchors.writeVarint(length + 1L);
@@ -106,21 +120,12 @@ public final class SegmentNotes {
     }
   }
 
-  /** The open segment's anchors, until it ends. */
   public LogEntry.Anchors anchors() {
     return new LogEntry.Anchors(Bytes.of(anchors));
   }
 
-  /** Starts the next segment, and returns the filter of the one that ended. */
-  public SegmentFilter endSegment() {
-    SegmentFilter ended = filter;
-    filter = new SegmentFilter();
-    anchors.clear();
-    Arrays.fill(considered, 0);
-    lastAnchored = 0;
-    bitsSet = 0;
-    segment++;
-    return ended;
+  public @Nullable SegmentFilter filter() {
+    return filter;
   }
 
   /** The state that {@code key} had before an event of its own, if a segment's anchors have it. */

@@ -63,7 +63,7 @@ public final class LogWriter {
     return Bytes.of(marks.toArray());
   }
 
-  /** Takes each segment's filter, in order. */
+  /** Takes the filter of each segment that has one, in order. */
   public void addFilter(SegmentFilter filter) {
     filters.add(filter);
     if (filters.size() == SegmentFilter.GROUP) {

@@ -3,30 +3,39 @@ package dev.reprise.engine.run;
 import dev.reprise.engine.buffer.ChunkPool;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.Mark;
+import dev.reprise.engine.log.SegmentFilter;
 import dev.reprise.engine.log.SegmentNotes;
 import dev.reprise.engine.recorder.LogWriter;
 import dev.reprise.engine.task.Task;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** Divides one log into segments of about a block each. */
+/**
+ * Divides one log into segments of about a block each. Like compression, their filters are left out
+ * while the pipeline is behind, when they would delay its records.
+ */
 final class LogMarker {
   private final LogWriter log;
   private final Task task;
   private final Shipper shipper;
-  private final SegmentNotes notes;
+  private final BooleanSupplier behind;
   private final long[] received;
+  private @Nullable SegmentNotes notes;
+  private long segments;
+  private long filters;
   private long events;
   private long nextMarkAt;
 
   /** Starts the first segment, after the log's header. */
-  LogMarker(LogWriter log, Task task, Shipper shipper, int channels) {
+  LogMarker(LogWriter log, Task task, Shipper shipper, int channels, BooleanSupplier behind) {
     this.log = log;
     this.task = task;
     this.shipper = shipper;
-    this.notes = new SegmentNotes(task.outbox().routes().size());
+    this.behind = behind;
     this.received = new long[channels];
-    task.outbox().takeNotes(notes);
     mark();
+    beginSegment();
   }
 
   /** Follows each cause into the log, after its effects. */
@@ -35,16 +44,33 @@ final class LogMarker {
       received[input.channel()] += task.outbox().events() - events;
     }
     events = task.outbox().events();
-    if (log.length() >= nextMarkAt || notes.full()) {
+    if (log.length() >= nextMarkAt || (notes != null && notes.full())) {
       endSegment();
+      beginSegment();
     }
+  }
+
+  private void beginSegment() {
+    boolean filtered = !behind.getAsBoolean();
+    boolean anchored = ++segments % SegmentNotes.ANCHOR_PERIOD == 0;
+    int routes = task.outbox().routes().size();
+    notes =
+        filtered || anchored ? new SegmentNotes(routes, filtered, anchored ? segments : 0) : null;
+    task.outbox().takeNotes(notes);
+    nextMarkAt = log.length() + ChunkPool.CHUNK_BYTES;
   }
 
   /** Must also come just before the trailer. */
   void endSegment() {
     shipper.settle();
-    log.append(notes.anchors());
-    log.addFilter(notes.endSegment());
+    if (notes != null) {
+      log.append(notes.anchors());
+      SegmentFilter filter = notes.filter();
+      if (filter != null) {
+        log.addFilter(filter);
+        filters++;
+      }
+    }
     mark();
   }
 
@@ -52,11 +78,11 @@ final class LogMarker {
     log.mark(
         new Mark(
             log.length(),
+            filters,
             events,
             task.watermark(),
             task.emittedWatermark(),
             Arrays.stream(received).boxed().toList(),
             shipper.sent()));
-    nextMarkAt = log.length() + ChunkPool.CHUNK_BYTES;
   }
 }

@@ -198,7 +198,9 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     // Only a key or a sink's line is ever looked up in a log.
     if (log != null
         && (operator.keySchema() != null || operator.ports().stream().anyMatch(Plan.Port::sink))) {
-      marker = new LogMarker(log, task, shipper, owner.assignment.plan().channels(self).size());
+      marker =
+          new LogMarker(
+              log, task, shipper, owner.assignment.plan().channels(self).size(), owner::behind);
     }
   }
 

@@ -64,8 +64,8 @@ public final class Outbox {
     Arrays.fill(outputs, 0);
   }
 
-  /** Has keys and lines noted for a log's index, until the epoch ends. */
-  public void takeNotes(SegmentNotes into) {
+  /** Has keys and lines noted for a log's index, or with null not, until the epoch ends. */
+  public void takeNotes(@Nullable SegmentNotes into) {
     notes = into;
   }
 

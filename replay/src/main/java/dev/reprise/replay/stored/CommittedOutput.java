@@ -42,6 +42,8 @@ public final class CommittedOutput implements AutoCloseable {
       long firstLine,
       Ahead.Read<byte[]> bytes) {}
 
+  private static final int FEW_SEGMENTS = 4;
+
   private final Archive archive;
   private final Map<String, Store> folders = new HashMap<>();
 
@@ -71,7 +73,9 @@ public final class CommittedOutput implements AutoCloseable {
     return all;
   }
 
-  /** The little of a listed epoch's captured output that may have exactly this line. */
+  /**
+   * The little of a listed epoch's output that may have exactly this line, as far as it is indexed.
+   */
   public List<Lines> mayHave(Epoch epoch, String line) throws IOException {
     byte[] bytes = (line + "\n").getBytes(UTF_8);
     long hash = Keys.hash(bytes, 0, bytes.length);
@@ -94,7 +98,11 @@ public final class CommittedOutput implements AutoCloseable {
     var log = new IndexedLog(capture.store(), capture.log(task));
     List<Plan.Route> routes = capture.plan().routes(task);
     List<Lines> found = new ArrayList<>();
-    for (int segment : log.candidates(hash)) {
+    List<Integer> segments = new ArrayList<>(log.filtered(hash));
+    if (log.unfiltered().size() <= FEW_SEGMENTS) {
+      segments.addAll(log.unfiltered());
+    }
+    for (int segment : segments) {
       for (int route = 0; route < routes.size(); route++) {
         Mark.Sent from = log.mark(segment).sent().get(route);
         Mark.Sent to = log.mark(segment + 1).sent().get(route);

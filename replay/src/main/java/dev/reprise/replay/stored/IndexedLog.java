@@ -1,6 +1,5 @@
 package dev.reprise.replay.stored;
 
-import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.log.LogEntry;
@@ -9,7 +8,6 @@ import dev.reprise.engine.log.LogReader;
 import dev.reprise.engine.log.Mark;
 import dev.reprise.engine.log.SegmentFilter;
 import dev.reprise.engine.log.StoredLog;
-import dev.reprise.engine.record.Bytes;
 import dev.reprise.store.Ahead;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Extent;
@@ -41,9 +39,9 @@ final class IndexedLog {
 
   IndexedLog(Store store, TaskLog log) throws IOException {
     LogIndex index = LogIndex.decode(Checked.read(store, log.index()));
-    Bytes encoded = index.marks();
+
     this.store = store;
-    this.marks = Mark.decode(new ByteReader().reset(encoded.array(), encoded.from(), encoded.to()));
+    this.marks = index.decodeMarks();
     this.filters = index.filters();
     long offset = 0;
     for (LogIndex.Block block : index.entries()) {
@@ -81,26 +79,31 @@ final class IndexedLog {
     return low;
   }
 
-  /** In order, every segment that has a key's or a line's hash, and a few that don't. */
-  List<Integer> candidates(long hash) throws IOException {
-    if (filters.isEmpty()) {
-      return IntStream.range(0, segments()).boxed().toList();
-    }
+  /** The segments, in order, whose filters may have a key's or a line's hash. */
+  List<Integer> filtered(long hash) throws IOException {
     var pages = ReadAhead.of(filters, PAGES_AT_ONCE, it -> SegmentFilter.lookUp(store, it, hash));
-    List<Integer> candidates = new ArrayList<>();
-    int segment = 0;
+    List<Integer> found = new ArrayList<>();
+    long filter = 0;
     while (pages.hasNext()) {
       for (boolean maybe : pages.next()) {
         if (maybe) {
-          candidates.add(segment);
+          found.add(segmentOf(filter, Mark::filters));
         }
-        segment++;
+        filter++;
       }
     }
-    if (segment != segments()) {
-      throw new Malformed("a log has " + segments() + " segments, but " + segment + " filters");
+    if (filter > 0 && filter != marks.getLast().filters()) {
+      throw new Malformed("a log has other filters than its marks count");
     }
-    return candidates;
+    return found;
+  }
+
+  /** The segments, in order, that may have anything. */
+  List<Integer> unfiltered() {
+    return IntStream.range(0, segments())
+        .filter(it -> filters.isEmpty() || marks.get(it).filters() == marks.get(it + 1).filters())
+        .boxed()
+        .toList();
   }
 
   /** Reads what comes before the first segment. */

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Picks events, with production's outputs for them, out of one task's epoch by ranged reads. */
@@ -61,9 +62,12 @@ public final class SliceReader {
     return Step.watermarks(mark.events(), mark.watermark(), mark.emittedWatermark());
   }
 
-  /** In order, every segment that has an event of the key, and a few that don't. */
+  /** In order, every segment that has an event of the key, and those that can't be ruled out. */
   public List<Integer> candidates(byte[] key) throws IOException {
-    return log.candidates(Keys.hash(key, 0, key.length));
+    return Stream.concat(
+            log.filtered(Keys.hash(key, 0, key.length)).stream(), log.unfiltered().stream())
+        .sorted()
+        .toList();
   }
 
   public Segment ofKey(int segment, byte[] key) throws IOException {
