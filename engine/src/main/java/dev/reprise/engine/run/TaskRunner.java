@@ -38,11 +38,12 @@ import org.slf4j.LoggerFactory;
  */
 abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private static final Logger LOG = LoggerFactory.getLogger(TaskRunner.class);
-  private static final long TURN_NANOS = 2_000_000;
+  private static final long TURN_NANOS = Long.getLong("reprise.turn", 2_000_000);
 
   final RunningTasks owner;
   final Plan.Task self;
   private final Thread thread;
+  private final CoreLoop onLoop;
   private volatile @Nullable Shipper granting;
   private volatile long events;
 
@@ -70,6 +71,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
         Thread.ofVirtual()
             .name(owner.assignment.submission().name() + "/" + self)
             .unstarted(this::run);
+    this.onLoop = new CoreLoop(self.index(), this::turn);
   }
 
   /** Builds the task from the last committed snapshot. */
@@ -110,6 +112,57 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       }
       release();
     }
+  }
+
+  /** The same life as {@link #run}, a turn at a time. */
+  private long turn() {
+    try {
+      if (granting == null) {
+        task = open(Dataflow.of(owner.code.get(), owner.assignment.submission().parameters()));
+        granting = shipper = new Shipper(this, task);
+        beginEpoch();
+      }
+      if (!owner.closed()) {
+        return steps();
+      }
+    } catch (EventFailed e) {
+      crashed(e);
+    } catch (Throwable e) {
+      failed(epoch, e);
+    }
+    if (log != null) {
+      log.discard();
+    }
+    if (granting != null) {
+      shipper.discard();
+    }
+    release();
+    return CoreLoop.ENDED;
+  }
+
+  private long steps() throws IOException {
+    long turnStart = System.nanoTime();
+    for (long now = turnStart; now - turnStart <= TURN_NANOS; ) {
+      if (shipper.overdrawn()) {
+        return Long.MAX_VALUE;
+      }
+      long sleep = step(now);
+      now = System.nanoTime();
+      if (!drained && task.emittedWatermark() == Long.MAX_VALUE) {
+        drained = true;
+        shipper.flush(now);
+        owner.epochs.drained();
+      }
+      if (sleep == 0) {
+        shipper.flushIfOverdue(now);
+        continue;
+      }
+      long linger = shipper.flushIfIdle(now);
+      if (linger > 0) {
+        return Math.min(sleep, linger);
+      }
+    }
+    return 0;
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // Virtual threads are never preempted.
@@ -329,18 +382,30 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   }
 
   final void start() {
-    thread.start();
+    if (CoreLoop.ENABLED) {
+      onLoop.start();
+    } else {
+      thread.start();
+    }
   }
 
   final void wake() {
-    LockSupport.unpark(thread);
+    if (CoreLoop.ENABLED) {
+      onLoop.wake();
+    } else {
+      LockSupport.unpark(thread);
+    }
   }
 
   final void interrupt() {
     thread.interrupt();
+    wake();
   }
 
   final void join() {
+    if (CoreLoop.ENABLED) {
+      onLoop.ended.join();
+    }
     try {
       thread.join();
     } catch (InterruptedException e) {
