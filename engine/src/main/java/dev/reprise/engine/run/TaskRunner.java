@@ -38,6 +38,7 @@ import org.slf4j.LoggerFactory;
  */
 abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private static final Logger LOG = LoggerFactory.getLogger(TaskRunner.class);
+  private static final String RECORD = System.getProperty("reprise.record", "");
   private static final long TURN_NANOS = Long.getLong("reprise.turn", 2_000_000);
 
   final RunningTasks owner;
@@ -218,7 +219,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   final void applied(LogEntry.Cause cause) {
     Outbox outbox = task.outbox();
     if (log != null) {
-      log.append(cause);
+      log.append(RECORD.isEmpty() ? cause : withoutPayload(cause));
       log.append(new LogEntry.Effects(task.emittedWatermark(), Bytes.of(outbox.trace())));
       outbox.trace().clear();
     }
@@ -226,6 +227,25 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       marker.logged(cause);
     }
     events = eventsBefore + outbox.events();
+  }
+
+  /** A length stands for bytes that re-execution, or the input itself, can give again. */
+  private static LogEntry.Cause withoutPayload(LogEntry.Cause cause) {
+    return switch (cause) {
+      case LogEntry.Input in ->
+          new LogEntry.Input(
+              in.channel(), in.channelWatermark(), in.watermark(), lengthOf(in.records()));
+      case LogEntry.Lines in when RECORD.equals("offsets") ->
+          new LogEntry.Lines(
+              in.partition(), in.offset(), in.firstLine(), in.last(), lengthOf(in.lines()));
+      default -> cause;
+    };
+  }
+
+  private static Bytes lengthOf(Bytes payload) {
+    var length = new ByteWriter(16);
+    length.writeVarint(payload.length());
+    return Bytes.of(length);
   }
 
   final void record(LogEntry entry) {
@@ -250,6 +270,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     task.outbox().beginEpoch(log != null);
     // Only a key or a sink's line is ever looked up in a log.
     if (log != null
+        && RECORD.isEmpty()
         && (operator.keySchema() != null || operator.ports().stream().anyMatch(Plan.Port::sink))) {
       marker =
           new LogMarker(
