@@ -3,7 +3,7 @@ package dev.reprise.engine.exchange;
 /** The terms of flow control, on which both ends of a channel must agree. */
 final class Credit {
   /** What may be in flight to one task, which bounds how long a barrier queues. */
-  private static final int TASK_BYTES = Integer.getInteger("reprise.credit", 1024) << 10;
+  private static final int TASK_BYTES = 1 << 20;
 
   private static final int LEAST_CHANNEL_BYTES = 8 << 10;
   private static final int BATCH_OVERHEAD_BYTES = 64;

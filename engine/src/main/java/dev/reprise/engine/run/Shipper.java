@@ -29,12 +29,11 @@ import org.jspecify.annotations.Nullable;
  * so that many small batches don't cost more than their records.
  */
 final class Shipper {
-  private static final int OUTBOX_BYTES = Integer.getInteger("reprise.outbox", 512) << 10;
-  private static final int BATCH_BYTES = Integer.getInteger("reprise.batch", 32) << 10;
+  private static final int OUTBOX_BYTES = 512 << 10;
   private static final long LINGER_NANOS_A_CHANNEL = 250_000;
 
   /** A task that still has input gains nothing from hurrying. */
-  private static final int LINGERS_WHEN_BUSY = Integer.getInteger("reprise.busy", 8);
+  private static final int LINGERS_WHEN_BUSY = 8;
 
   private final TaskRunner runner;
   private final Task task;
@@ -43,7 +42,6 @@ final class Shipper {
   private final List<Sink> sinks = new ArrayList<>();
   private final List<Exit> exits = new ArrayList<>();
   private final AtomicLong consumersWatermark = new AtomicLong(Long.MIN_VALUE);
-  private final List<Edge> overdrawn = new ArrayList<>();
   private final long lingerNanos;
   private long flushedAt = System.nanoTime();
   private long watermarksSentAt = flushedAt;
@@ -85,8 +83,7 @@ final class Shipper {
       }
     }
     this.lingerNanos = Math.clamp(edges.size() * LINGER_NANOS_A_CHANNEL, 1_000_000, 25_000_000);
-    outbox.whenFull(
-        Math.clamp(OUTBOX_BYTES / (exits.size() + 1), 2 << 10, BATCH_BYTES), this::empty);
+    outbox.whenFull(Math.clamp(OUTBOX_BYTES / (exits.size() + 1), 2 << 10, 32 << 10), this::empty);
   }
 
   private static List<String> describe(List<Plan.Route> routes) {
@@ -101,10 +98,7 @@ final class Shipper {
   }
 
   private void send(Edge edge, @Nullable Barrier barrier) {
-    if (CoreLoop.ENABLED && barrier == null && !edge.outlet.hasCredit()) {
-      overdrawn.add(edge);
-    }
-    while (!CoreLoop.ENABLED && barrier == null && !edge.outlet.hasCredit()) {
+    while (barrier == null && !edge.outlet.hasCredit()) {
       runner.park(Long.MAX_VALUE);
     }
     ByteWriter records = outbox.buffer(edge.route);
@@ -113,12 +107,6 @@ final class Shipper {
     }
     edge.outlet.send(new Batch(records.toArray(), task.emittedWatermark(), barrier));
     records.clear();
-  }
-
-  /** On a loop, a send can't wait for credit. It overdraws, and the next step waits instead. */
-  boolean overdrawn() {
-    overdrawn.removeIf(edge -> edge.outlet.hasCredit());
-    return !overdrawn.isEmpty();
   }
 
   private void stage(Sink sink) {

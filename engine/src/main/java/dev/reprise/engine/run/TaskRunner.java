@@ -38,13 +38,11 @@ import org.slf4j.LoggerFactory;
  */
 abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private static final Logger LOG = LoggerFactory.getLogger(TaskRunner.class);
-  private static final String RECORD = System.getProperty("reprise.record", "");
-  private static final long TURN_NANOS = Long.getLong("reprise.turn", 2_000_000);
+  private static final long TURN_NANOS = 2_000_000;
 
   final RunningTasks owner;
   final Plan.Task self;
   private final Thread thread;
-  private final CoreLoop onLoop;
   private volatile @Nullable Shipper granting;
   private volatile long events;
 
@@ -72,7 +70,6 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
         Thread.ofVirtual()
             .name(owner.assignment.submission().name() + "/" + self)
             .unstarted(this::run);
-    this.onLoop = new CoreLoop(self.index(), this::turn);
   }
 
   /** Builds the task from the last committed snapshot. */
@@ -113,57 +110,6 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       }
       release();
     }
-  }
-
-  /** The same life as {@link #run}, a turn at a time. */
-  private long turn() {
-    try {
-      if (granting == null) {
-        task = open(Dataflow.of(owner.code.get(), owner.assignment.submission().parameters()));
-        granting = shipper = new Shipper(this, task);
-        beginEpoch();
-      }
-      if (!owner.closed()) {
-        return steps();
-      }
-    } catch (EventFailed e) {
-      crashed(e);
-    } catch (Throwable e) {
-      failed(epoch, e);
-    }
-    if (log != null) {
-      log.discard();
-    }
-    if (granting != null) {
-      shipper.discard();
-    }
-    release();
-    return CoreLoop.ENDED;
-  }
-
-  private long steps() throws IOException {
-    long turnStart = System.nanoTime();
-    for (long now = turnStart; now - turnStart <= TURN_NANOS; ) {
-      if (shipper.overdrawn()) {
-        return Long.MAX_VALUE;
-      }
-      long sleep = step(now);
-      now = System.nanoTime();
-      if (!drained && task.emittedWatermark() == Long.MAX_VALUE) {
-        drained = true;
-        shipper.flush(now);
-        owner.epochs.drained();
-      }
-      if (sleep == 0) {
-        shipper.flushIfOverdue(now);
-        continue;
-      }
-      long linger = shipper.flushIfIdle(now);
-      if (linger > 0) {
-        return Math.min(sleep, linger);
-      }
-    }
-    return 0;
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // Virtual threads are never preempted.
@@ -219,7 +165,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   final void applied(LogEntry.Cause cause) {
     Outbox outbox = task.outbox();
     if (log != null) {
-      log.append(RECORD.isEmpty() ? cause : withoutPayload(cause));
+      log.append(cause);
       log.append(new LogEntry.Effects(task.emittedWatermark(), Bytes.of(outbox.trace())));
       outbox.trace().clear();
     }
@@ -227,25 +173,6 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       marker.logged(cause);
     }
     events = eventsBefore + outbox.events();
-  }
-
-  /** A length stands for bytes that re-execution, or the input itself, can give again. */
-  private static LogEntry.Cause withoutPayload(LogEntry.Cause cause) {
-    return switch (cause) {
-      case LogEntry.Input in ->
-          new LogEntry.Input(
-              in.channel(), in.channelWatermark(), in.watermark(), lengthOf(in.records()));
-      case LogEntry.Lines in when RECORD.equals("offsets") ->
-          new LogEntry.Lines(
-              in.partition(), in.offset(), in.firstLine(), in.last(), lengthOf(in.lines()));
-      default -> cause;
-    };
-  }
-
-  private static Bytes lengthOf(Bytes payload) {
-    var length = new ByteWriter(16);
-    length.writeVarint(payload.length());
-    return Bytes.of(length);
   }
 
   final void record(LogEntry entry) {
@@ -270,7 +197,6 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     task.outbox().beginEpoch(log != null);
     // Only a key or a sink's line is ever looked up in a log.
     if (log != null
-        && RECORD.isEmpty()
         && (operator.keySchema() != null || operator.ports().stream().anyMatch(Plan.Port::sink))) {
       marker =
           new LogMarker(
@@ -403,30 +329,18 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   }
 
   final void start() {
-    if (CoreLoop.ENABLED) {
-      onLoop.start();
-    } else {
-      thread.start();
-    }
+    thread.start();
   }
 
   final void wake() {
-    if (CoreLoop.ENABLED) {
-      onLoop.wake();
-    } else {
-      LockSupport.unpark(thread);
-    }
+    LockSupport.unpark(thread);
   }
 
   final void interrupt() {
     thread.interrupt();
-    wake();
   }
 
   final void join() {
-    if (CoreLoop.ENABLED) {
-      onLoop.ended.join();
-    }
     try {
       thread.join();
     } catch (InterruptedException e) {
