@@ -126,7 +126,7 @@
   </build>
 
   <profiles>
-    <!-- Error Prone on all code and NullAway on sources. -Dquick leaves them out. -->
+    <!-- Error Prone on all code and NullAway on sources, and any warning fails. -Dquick leaves them out. -->
     <profile>
       <id>checks</id>
       <activation>
@@ -155,6 +155,7 @@
               <compilerArgs>
                 <arg>-Xlint:all,-processing,-serial,-path,-options,-restricted,-try,-classfile</arg>
                 <arg>-XDignore.symbol.file</arg>
+                <arg>-Werror</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
                 <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</arg>

@@ -54,6 +54,7 @@ record EpochAudit(
    * @param trailer null unless all that the task could check alone matched
    * @param sent the hash of each route whose bytes are in a consumer's log
    */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Pass(
       LogEntry.@Nullable Trailer trailer, Map<Integer, Long> sent, List<Long> received) {}
 

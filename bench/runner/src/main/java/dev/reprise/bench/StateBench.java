@@ -279,7 +279,10 @@ public final class StateBench implements Callable<Integer> {
     }
 
     void await(ClusterClient client, Predicate<PipelineStatus> condition) throws Exception {
-      for (PipelineStatus status; !condition.test(status = client.status(NAME)); Thread.sleep(20)) {
+      for (var status = client.status(NAME);
+          !condition.test(status);
+          status = client.status(NAME)) {
+        Thread.sleep(20);
         if (status.crash() != null) {
           throw new IOException("a task failed: " + status.crash());
         }

@@ -49,7 +49,7 @@ public final class SegmentFilter {
 
   // The top bits of a key's hash choose its task, so they are much the same within one log.
   private static int word(long hash) {
-    return (int) (((hash >>> 30) & 0xFFFF) * WORDS >>> 16);
+    return (int) ((((hash >>> 30) & 0xFFFF) * WORDS) >>> 16);
   }
 
   private static long bits(long hash) {

@@ -34,7 +34,7 @@ public final class Hoard extends Bank {
     payments
         .keyBy(Payment::branch)
         .keeping(RECENT)
-        .expireAfter(Duration.ofMillis(3000))
+        .expireAfter(Duration.ofSeconds(3))
         .process(
             "branches",
             Long.class,
@@ -48,7 +48,7 @@ public final class Hoard extends Bank {
         .writeTo("running");
     payments
         .keyBy(Payment::branch)
-        .window(Windows.sliding(Duration.ofMillis(3000), Duration.ofMillis(5)))
+        .window(Windows.sliding(Duration.ofSeconds(3), Duration.ofMillis(5)))
         .aggregate(
             "turnover",
             Turnover.class,

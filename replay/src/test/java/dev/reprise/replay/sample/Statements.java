@@ -24,7 +24,7 @@ public class Statements extends Bank {
     payments.filter(payment -> payment.amount() > 95).writeTo("large");
     more(payments.keyBy(Payment::account))
         .keeping(HISTORY, AMOUNTS)
-        .expireAfter(Duration.ofMillis(2000))
+        .expireAfter(Duration.ofSeconds(2))
         .process("ledger", Long.class, Running.class, this::file)
         .writeTo("posted");
     payments
@@ -33,7 +33,7 @@ public class Statements extends Bank {
         .writeTo("running");
     payments
         .keyBy(Payment::branch)
-        .window(Windows.sliding(Duration.ofMillis(2000), Duration.ofMillis(10)))
+        .window(Windows.sliding(Duration.ofSeconds(2), Duration.ofMillis(10)))
         .aggregate(
             "turnover",
             Turnover.class,
