@@ -19,6 +19,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /** A ledger pipeline that is fed steadily, and watched from its submission to its end. */
 public final class LedgerJob implements AutoCloseable {
@@ -30,6 +32,9 @@ public final class LedgerJob implements AutoCloseable {
   private final Feed feed;
   private final LedgerCheck check;
   private final PipelineWatch watch;
+
+  /** Apart from the watch, which must see a gap's staged output before it is collected. */
+  private final ExecutorService checking = Executors.newSingleThreadExecutor();
 
   /** Submits the pipeline with these further options, and starts to feed it. */
   public LedgerJob(
@@ -46,7 +51,13 @@ public final class LedgerJob implements AutoCloseable {
         new LedgerCheck(
             traffic, wrong -> findings.broke(Promise.EXACTLY_ONCE, name + ": " + wrong));
     watch =
-        new PipelineWatch(cluster.store(), name, out, LedgerCheck.OUTPUTS, check::accept, findings);
+        new PipelineWatch(
+            cluster.store(),
+            name,
+            out,
+            LedgerCheck.OUTPUTS,
+            (output, lines) -> checking.execute(() -> check.accept(output, lines)),
+            findings);
     watch.start();
     submit(cluster.cli(), name, in + "?follow=true", out, options).orThrow();
     feed.start();
@@ -110,6 +121,7 @@ public final class LedgerJob implements AutoCloseable {
                 && history().pending().isEmpty()
                 && history().published() == history().lastEpoch());
     watch.finish();
+    checking.close();
     check.finish(feed.fed());
   }
 
@@ -127,5 +139,6 @@ public final class LedgerJob implements AutoCloseable {
   public void close() throws IOException {
     feed.close();
     watch.close();
+    checking.shutdownNow();
   }
 }
