@@ -69,7 +69,8 @@ final class Rehearsal {
   private static void readFromS3() throws IOException {
     String listing =
         "<ListBucketResult><Contents><Key>a</Key><Size>1</Size></Contents></ListBucketResult>";
-    var server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+    var server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getAllByName("127.0.0.1")[0], 0), 0);
     server.createContext("/", HttpHandlers.of(200, new Headers(), listing));
     server.start();
     System.setProperty("aws.accessKeyId", "rehearsal");
