@@ -44,6 +44,9 @@ class StateFaultsTest {
   private final MemoryStore objects = new MemoryStore();
   private final AtomicInteger failingReads = new AtomicInteger();
   private final AtomicLong bytesRead = new AtomicLong();
+  private final AtomicInteger reading = new AtomicInteger();
+  private final AtomicInteger mostAtOnce = new AtomicInteger();
+  private volatile long latencyMillis;
   private final Store store =
       (Store)
           Proxy.newProxyInstance(
@@ -54,6 +57,9 @@ class StateFaultsTest {
                   if (failingReads.getAndDecrement() > 0) {
                     throw new IOException("the store is down");
                   }
+                  mostAtOnce.accumulateAndGet(reading.incrementAndGet(), Math::max);
+                  Thread.sleep(latencyMillis);
+                  reading.decrementAndGet();
                   bytesRead.addAndGet(((ByteBuffer) arguments[2]).remaining());
                 }
                 try {
@@ -217,6 +223,21 @@ class StateFaultsTest {
     }
     assertEquals(cell(5), new SnapshotReader(store, KEY_GROUPS, runs).get(cell(5).key()));
     assertThat(bytesRead.get()).isLessThan(64 * 1024);
+  }
+
+  @Test
+  void aBatchsMissesAreFetchedTogetherFromASlowStore() {
+    List<Run> runs = written();
+    latencyMillis = 10;
+    try (var engine = new StateEngine(store, null, MIB / 2, 0);
+        var state = StateRig.open(engine, runs)) {
+      List<Cell> batch = IntStream.range(0, 200).mapToObj(i -> cell(i * 199)).toList();
+      StateRig.prefetch(state, batch.stream().map(Cell::key).toList());
+      assertThat(mostAtOnce.get()).isGreaterThan(16);
+      bytesRead.set(0);
+      batch.forEach(cell -> assertEquals(cell, StateRig.get(state, cell.key())));
+      assertThat(bytesRead.get()).isZero();
+    }
   }
 
   @Test

@@ -186,15 +186,7 @@ class StateModelTest {
               .filter(key -> task(key) == task)
               .toList();
       if (random.nextInt(4) > 0) {
-        var bytes = new ByteWriter();
-        int[] offsets = new int[batch.size()];
-        for (int i = 0; i < offsets.length; i++) {
-          offsets[i] = bytes.size();
-          bytes.write(batch.get(i));
-        }
-        int[] lengths = batch.stream().mapToInt(key -> key.length).toArray();
-        long[] hashes = batch.stream().mapToLong(Runs::hash).toArray();
-        tasks.get(task).prefetch(bytes.array(), offsets, lengths, hashes, offsets.length);
+        StateRig.prefetch(tasks.get(task), batch);
       }
       batch.forEach(this::change);
     }

@@ -1,6 +1,7 @@
 package dev.reprise.engine.state;
 
 import dev.reprise.engine.bytes.ByteReader;
+import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.upload.Uploads;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
@@ -41,6 +42,18 @@ final class StateRig {
 
   static KeyedState open(StateEngine engine, List<Run> runs) {
     return engine.open(spec(uploadsTo(engine.store), 0, KEY_GROUPS - 1, runs));
+  }
+
+  static void prefetch(KeyedState state, List<byte[]> keys) {
+    var bytes = new ByteWriter();
+    int[] offsets = new int[keys.size()];
+    for (int i = 0; i < offsets.length; i++) {
+      offsets[i] = bytes.size();
+      bytes.write(keys.get(i));
+    }
+    int[] lengths = keys.stream().mapToInt(key -> key.length).toArray();
+    long[] hashes = keys.stream().mapToLong(Runs::hash).toArray();
+    state.prefetch(bytes.array(), offsets, lengths, hashes, offsets.length);
   }
 
   static void select(KeyedState state, byte[] key) {
