@@ -38,6 +38,9 @@
           <systemPropertyVariables>
             <reprise.home>${project.basedir}/..</reprise.home>
           </systemPropertyVariables>
+          <environmentVariables>
+            <REPRISE_JAVA_OPTS>-Xmx256m -XX:+UseSerialGC -XX:TieredStopAtLevel=1</REPRISE_JAVA_OPTS>
+          </environmentVariables>
         </configuration>
         <executions>
           <execution>

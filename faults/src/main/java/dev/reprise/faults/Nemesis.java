@@ -85,6 +85,7 @@ final class Nemesis {
       homes.put(job, home);
     }
     long attempt = ledger.history().attempt();
+    List<Integer> placed = ledger.nodes();
     round.log(
         "%s: epoch %d, attempt %d on %s, leader %d, controller %s, bystander on %s"
             .formatted(
@@ -108,7 +109,7 @@ final class Nemesis {
       gaps = Math.max(gaps, judge(fault, job, spared, requireNonNull(attempts.get(job))));
     }
     Optional<Recovery> recovery =
-        stage.outlasted()
+        stage.outlasted() && !Collections.disjoint(stage.hit(), placed)
             ? Recovery.measure(cluster, ledger, stage.struckMillis())
             : Optional.empty();
     round.log("  cost " + gaps + " gaps " + recovery.map(Recovery::toString).orElse(""));

@@ -61,8 +61,7 @@ final class Tally {
     return List.copyOf(broken);
   }
 
-  @Override
-  public synchronized String toString() {
+  private String table() {
     var text = new StringBuilder();
     String row = "%-32s %5s %5s %5s %6s %12s %12s %12s%n";
     text.append(
@@ -80,6 +79,12 @@ final class Tally {
                 seconds(kind.recoveries, Recovery::committed),
                 seconds(kind.recoveries, Recovery::caughtUp))));
     text.append("Times are the median and the longest, in seconds from the fault.\n\n");
+    return text.toString();
+  }
+
+  @Override
+  public synchronized String toString() {
+    var text = new StringBuilder(kinds.isEmpty() ? "" : table());
     counts.forEach((what, count) -> text.append("%,14d %s%n".formatted(count, what)));
     text.append(
         "%,14d epochs, of which %,d (%.2f%%) were listed in full%n%n"

@@ -77,12 +77,16 @@ public final class ReplayCheck {
                     events,
                     own.size(),
                     replayed,
-                    failed.isEmpty() ? audit.err() : failed.getFirst()));
+                    failed.isEmpty() ? summary(audit) : failed.getFirst()));
       }
     }
     if (audit.exit() != 0 && !before.isEmpty() && after.containsAll(before)) {
-      findings.broke(Promise.REPLAYS, "audit exited with " + audit.exit() + ": " + audit.err());
+      findings.broke(Promise.REPLAYS, "audit exited with " + audit.exit() + ": " + summary(audit));
     }
+  }
+
+  private static String summary(Cli.Result audit) {
+    return audit.err().lines().reduce("", (_, last) -> last);
   }
 
   private static boolean is(JsonNode verdict, String outcome) {

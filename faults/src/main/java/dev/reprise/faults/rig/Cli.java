@@ -60,8 +60,8 @@ public record Cli(Map<String, String> environment, Path scratch) {
   public Result run(Object... arguments) throws IOException, InterruptedException {
     Path out = Files.createTempFile(scratch, "command", ".out");
     Path err = Files.createTempFile(scratch, "command", ".err");
-    // Audits can use every core, and must not be what slows the nodes down.
-    ProcessBuilder builder = command(List.of("nice"), List.of(arguments));
+    ProcessBuilder builder = command(List.of(), List.of(arguments));
+    // An audit would use every core, and must not be what slows the nodes down.
     builder
         .environment()
         .put("JDK_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2");
