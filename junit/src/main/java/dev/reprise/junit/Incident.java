@@ -16,6 +16,11 @@ import java.nio.file.Path;
  * }
  */
 public final class Incident {
+  static {
+    // Replay's libraries log through SLF4J, which would warn a project that has no logger.
+    System.getProperties().putIfAbsent("slf4j.internal.verbosity", "ERROR");
+  }
+
   private final Path bundle;
 
   private Incident(Path bundle) {

@@ -1,6 +1,7 @@
 package dev.reprise.replay;
 
 import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.replay.bundle.Counts;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.store.Ahead;
@@ -12,7 +13,6 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ExecutorService;
@@ -50,20 +50,20 @@ public final class Auditor {
       String audited =
           epochs == 0
               ? "%s: %s has no listed capture to audit".formatted(verdict, pipeline)
-              : String.format(
-                  Locale.ROOT,
-                  "%s: %s, %,d listed epochs: %,d tasks identical (%,d events), %,d diverged, %,d"
-                      + " could not be verified",
-                  verdict,
-                  pipeline,
-                  epochs,
-                  identical,
-                  events,
-                  diverged,
-                  unverified);
+              : "%s: %s, %s: %s identical (%s), %s diverged, %s could not be verified"
+                  .formatted(
+                      verdict,
+                      pipeline,
+                      Counts.of(epochs, "listed epoch"),
+                      Counts.of(identical, "task"),
+                      Counts.of(events, "event"),
+                      diverged,
+                      unverified);
       return gaps + pending == 0
           ? audited
-          : audited + "; not audited: %s epochs' gaps, %s pending".formatted(gaps, pending);
+          : audited
+              + "; not audited: gaps in %s, and %s pending"
+                  .formatted(Counts.of(gaps, "epoch"), pending);
     }
   }
 

@@ -7,6 +7,7 @@ import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.state.Cell;
 import dev.reprise.replay.bundle.BundleWriter;
 import dev.reprise.replay.bundle.Contents;
+import dev.reprise.replay.bundle.Counts;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.stored.Archive;
@@ -26,7 +27,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import org.apache.avro.Schema;
 
@@ -40,8 +40,8 @@ public final class Fetcher {
 
     @Override
     public String toString() {
-      return String.format(
-          Locale.ROOT, "%s: %s (%,d events, %,d bytes)", file, scope, events, bytes);
+      return "%s: %s (%s, %s)"
+          .formatted(file, scope, Counts.of(events, "event"), Counts.of(bytes, "byte"));
     }
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.record.Bytes;
+import dev.reprise.replay.bundle.Counts;
 import dev.reprise.replay.bundle.Items;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.CommittedOutput;
@@ -18,7 +19,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -79,15 +79,8 @@ public final class Finder {
   public record Summary(long matches, int epochs, boolean limited, List<String> notes) {
     @Override
     public String toString() {
-      return String.format(
-              Locale.ROOT,
-              "%,d %s in %,d %s%s%n%s",
-              matches,
-              matches == 1 ? "line" : "lines",
-              epochs,
-              epochs == 1 ? "epoch" : "epochs",
-              limited ? "; stopped at the limit" : "",
-              String.join("\n", notes))
+      String counts = Counts.of(matches, "line") + " in " + Counts.of(epochs, "epoch");
+      return (counts + (limited ? "; stopped at the limit" : "") + "\n" + String.join("\n", notes))
           .strip();
     }
   }

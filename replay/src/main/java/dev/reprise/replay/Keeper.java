@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Contents;
+import dev.reprise.replay.bundle.Counts;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Tape;
 import java.io.IOException;
@@ -146,13 +147,18 @@ public final class Keeper {
         var task = new Describer(opening.plan(), opening.task());
         String fields = fields(task.schema(task.operator().inputSchema()));
         if (contents.key() == null) {
-          data.add(contents.events() + " whole lines of input, with " + fields + " and any others");
+          data.add(
+              Counts.of(contents.events(), "whole line")
+                  + " of input, with "
+                  + fields
+                  + " and any others");
         } else {
           data.add(
-              "%s events of key %s, with %s".formatted(contents.events(), contents.key(), fields));
+              "%s of key %s, with %s"
+                  .formatted(Counts.of(contents.events(), "event"), contents.key(), fields));
           data.add("that key's state, with " + fields(task.schema(task.operator().stateSchema())));
         }
-        data.add("their outputs in production, and " + approvedLines + " approved lines");
+        data.add("their outputs in production, and " + Counts.of(approvedLines, "approved line"));
         var parameters = new TreeSet<>(opening.header().parameters().keySet());
         if (!parameters.isEmpty()) {
           data.add("the values of the parameters " + String.join(", ", parameters));

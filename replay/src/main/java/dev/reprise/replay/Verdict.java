@@ -2,6 +2,7 @@ package dev.reprise.replay;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.reprise.replay.bundle.Counts;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +58,7 @@ public record Verdict(
   public String toString() {
     var text = new StringBuilder(verdict + ": " + scope);
     if (verdict == Outcome.IDENTICAL) {
-      text.append(String.format(Locale.ROOT, " (%,d events, %,d outputs)", events, outputs));
+      text.append(" (%s, %s)".formatted(Counts.of(events, "event"), Counts.of(outputs, "output")));
     }
     if (divergence != null) {
       text.append("\n  ").append(divergence.toString().replace("\n", "\n  "));

@@ -57,19 +57,7 @@ public final class Bundle implements Closeable {
 
   /** Starts at the first frame. */
   public Tape tape() throws IOException {
-    var frames = file.read(Section.STEPS);
-    return new Tape() {
-      @Override
-      public @Nullable Frame next() throws IOException {
-        byte[] frame = frames.next();
-        return frame == null ? null : FrameCodec.readFrame(frame);
-      }
-
-      @Override
-      public void close() throws IOException {
-        frames.close();
-      }
-    };
+    return new BundleTape(file.read(Section.STEPS));
   }
 
   /** Writes the same bundle with other code, or none. */

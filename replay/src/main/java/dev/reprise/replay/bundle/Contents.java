@@ -1,7 +1,6 @@
 package dev.reprise.replay.bundle;
 
 import dev.reprise.store.manifest.Plan;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,9 +90,6 @@ public record Contents(
     if (crash != null) {
       return "the crash of " + scope + ", which never committed";
     }
-    return cut == Cut.WHOLE_EPOCHS
-        ? scope
-        : String.format(
-            Locale.ROOT, "%,d %s of %s", events, events == 1 ? "event" : "events", scope);
+    return cut == Cut.WHOLE_EPOCHS ? scope : Counts.of(events, "event") + " of " + scope;
   }
 }
