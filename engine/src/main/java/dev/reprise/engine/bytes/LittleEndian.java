@@ -3,6 +3,7 @@ package dev.reprise.engine.bytes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /** Fixed-width numbers at any offset of an array. */
 public final class LittleEndian {
@@ -37,6 +38,13 @@ public final class LittleEndian {
 
   public static long getLong(byte[] array, int offset) {
     return (long) LONG.get(array, offset);
+  }
+
+  /** Up to eight bytes, as a word whose other bytes are zero. */
+  public static long getPartialLong(byte[] array, int offset, int count) {
+    return offset <= array.length - 8
+        ? lowBytes(getLong(array, offset), count)
+        : lowBytes(getLong(Arrays.copyOfRange(array, offset, offset + 8), 0), count);
   }
 
   public static void putInt(byte[] array, int offset, int value) {

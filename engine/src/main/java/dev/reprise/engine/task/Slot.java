@@ -3,7 +3,7 @@ package dev.reprise.engine.task;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.log.SegmentNotes;
-import dev.reprise.engine.record.Keys;
+import dev.reprise.engine.bytes.LittleEndian;
 import dev.reprise.engine.state.Cell;
 import dev.reprise.engine.state.KeyedState;
 import org.jspecify.annotations.Nullable;
@@ -105,15 +105,25 @@ final class Slot {
     if (!present) {
       value = 0;
     } else if (changed) {
-      value = Keys.hash(written.array(), 0, written.size());
+      value = fold(written.array(), 0, written.size());
     } else {
-      value = Keys.hash(stored.array(), storedOffset, stored.limit() - storedOffset);
+      value = fold(stored.array(), storedOffset, stored.limit());
     }
     if (parts != null) {
       value += parts.hash();
     }
     long mixed = (value ^ keyHash) * 0xBF58476D1CE4E5B9L + wake;
     return (mixed ^ (mixed >>> 31)) * 0x94D049BB133111EBL;
+  }
+
+  /** Cheaper than a key's hash: it need only tell values apart, not spread them evenly. */
+  private static long fold(byte[] array, int from, int to) {
+    long sum = to - from + 1L;
+    int at = from;
+    for (; to - at > 8; at += 8) {
+      sum = Long.rotateLeft((sum ^ LittleEndian.getLong(array, at)) * 0x9E3779B97F4A7C15L, 29);
+    }
+    return (sum ^ LittleEndian.getPartialLong(array, at, to - at)) * 0x9E3779B97F4A7C15L;
   }
 
   /** Call it before {@link #commit}. A value is not all of the state once parts are in use. */
