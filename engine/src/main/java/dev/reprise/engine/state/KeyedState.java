@@ -48,6 +48,12 @@ public interface KeyedState extends AutoCloseable {
 
   void wake(long time);
 
+  /** Sets the current key's value and wake time together, which is cheaper than one by one. */
+  default void update(byte[] value, int length, long wake) {
+    write(value, 0, length);
+    wake(wake);
+  }
+
   /** A copy of one of the current key's parts, or null. A key with no value must have none. */
   byte @Nullable [] readPart(long id);
 

@@ -111,6 +111,13 @@ final class TaskState implements KeyedState {
     entry = table.write(entry, value, offset, length);
   }
 
+  @Override
+  public void update(byte[] value, int length, long wake) {
+    if (entry == Table.NONE || !table.overwrite(entry, value, length, wake)) {
+      KeyedState.super.update(value, length, wake);
+    }
+  }
+
   /** The run that covers a clean entry's wake time can't be relied on once the entry changes. */
   private void coverWake() {
     if (residency.isSpilled() && !table.isDirty(entry) && table.wake(entry) != NO_WAKE) {

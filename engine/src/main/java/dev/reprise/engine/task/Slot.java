@@ -138,8 +138,10 @@ final class Slot {
       parts.commit();
     }
     if (changed && present) {
-      state.write(written.array(), 0, written.size());
-    } else if (changed && wasPresent) {
+      state.update(written.array(), written.size(), wake);
+      return;
+    }
+    if (changed && wasPresent) {
       state.remove();
     }
     if (wake != storedWake) {

@@ -14,7 +14,6 @@ import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BinaryOperator;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +28,7 @@ final class WindowLogic<K, T, R> implements KeyedLogic {
   private final long size;
   private final long slide;
   private final long paneSize;
-  private final Function<T, Object>[] ofOne;
+  private final TotalBytes<T>[] totalBytes;
   private final BinaryOperator<Object>[] merge;
   private final Codec<Object>[] totalCodecs;
   private final WindowedFlow.Result<K, List<Object>, R> result;
@@ -58,11 +57,11 @@ final class WindowLogic<K, T, R> implements KeyedLogic {
     this.slide = windowed.windows().slideMillis();
     this.paneSize = BigInteger.valueOf(size).gcd(BigInteger.valueOf(slide)).longValue();
     int count = windowed.aggregates().size();
-    this.ofOne = new Function[count];
+    this.totalBytes = new TotalBytes[count];
     this.merge = new BinaryOperator[count];
     this.totalCodecs = new Codec[count];
     for (int i = 0; i < count; i++) {
-      ofOne[i] = (Function) windowed.aggregates().get(i).ofOne();
+      totalBytes[i] = TotalBytes.of(windowed.aggregates().get(i));
       merge[i] = (BinaryOperator) windowed.aggregates().get(i).merge();
       totalCodecs[i] = (Codec) Codecs.of(windowed.aggregates().get(i).type());
     }
@@ -163,16 +162,14 @@ final class WindowLogic<K, T, R> implements KeyedLogic {
 
   private void writePane(T record, @Nullable ByteReader totals, ByteWriter to) {
     to.writeZigzag(paneStart);
-    for (int i = 0; i < ofOne.length; i++) {
-      Object one = ofOne[i].apply(record);
-      totalCodecs[i].write(
-          totals == null ? one : merge[i].apply(totalCodecs[i].read(totals), one), to);
+    for (TotalBytes<T> total : totalBytes) {
+      total.add(record, totals, to);
     }
   }
 
   private void skipTotals(ByteReader panes) {
-    for (Codec<Object> codec : totalCodecs) {
-      codec.read(panes);
+    for (TotalBytes<T> total : totalBytes) {
+      total.skip(panes);
     }
   }
 
@@ -188,7 +185,7 @@ final class WindowLogic<K, T, R> implements KeyedLogic {
       return fire(end, tree(count, panes));
     }
     int first = panes.position();
-    Object[] totals = new Object[ofOne.length];
+    Object[] totals = new Object[totalBytes.length];
     int keptEnd = first;
     long kept = 0;
     long oldestKept = 0;

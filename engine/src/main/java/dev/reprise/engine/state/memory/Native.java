@@ -87,11 +87,36 @@ final class Native {
   }
 
   static void read(long address, byte[] to, int offset, int length) {
-    MemorySegment.copy(ALL, JAVA_BYTE, address, to, offset, length);
+    if (!isFewWords(length)) {
+      MemorySegment.copy(ALL, JAVA_BYTE, address, to, offset, length);
+      return;
+    }
+    int last = length - 8;
+    int second = Math.min(8, last);
+    int third = Math.min(16, last);
+    LittleEndian.putLong(to, offset, getLong(address));
+    LittleEndian.putLong(to, offset + second, getLong(address + second));
+    LittleEndian.putLong(to, offset + third, getLong(address + third));
+    LittleEndian.putLong(to, offset + last, getLong(address + last));
   }
 
   static void write(long address, byte[] from, int offset, int length) {
-    MemorySegment.copy(from, offset, ALL, JAVA_BYTE, address, length);
+    if (!isFewWords(length)) {
+      MemorySegment.copy(from, offset, ALL, JAVA_BYTE, address, length);
+      return;
+    }
+    int last = length - 8;
+    int second = Math.min(8, last);
+    int third = Math.min(16, last);
+    putLong(address, LittleEndian.getLong(from, offset));
+    putLong(address + second, LittleEndian.getLong(from, offset + second));
+    putLong(address + third, LittleEndian.getLong(from, offset + third));
+    putLong(address + last, LittleEndian.getLong(from, offset + last));
+  }
+
+  /** Four words that may overlap copy most keys and values, with no call and no branch on size. */
+  private static boolean isFewWords(int length) {
+    return length >= 8 && length <= 32;
   }
 
   static void copy(long from, long to, int length) {

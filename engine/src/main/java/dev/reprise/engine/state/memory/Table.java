@@ -244,6 +244,24 @@ public final class Table {
     return current;
   }
 
+  /**
+   * Sets value and wake time if that takes neither a new entry nor a new timer, as most changes
+   * don't, and returns whether it did.
+   */
+  public boolean overwrite(int reference, byte[] value, int length, long wake) {
+    long entry = log.address(reference);
+    long layout = Entry.layout(entry);
+    int spare = Entry.capacity(layout) - length;
+    if (!log.isDirty(reference) || (spare & ~Entry.MAX_SPARE) != 0 || wake < Entry.wake(entry)) {
+      return false;
+    }
+    int keyLength = Entry.keyLength(layout);
+    Entry.wake(entry, wake);
+    Entry.layout(entry, Entry.layout(keyLength, length, spare, Entry.flags(layout)));
+    Native.write(entry + Entry.HEADER_BYTES + keyLength, value, 0, length);
+    return true;
+  }
+
   /** Sets the wake time. Returns the entry's new reference. */
   public int wake(int reference, long time) {
     int current = reference;
