@@ -69,19 +69,19 @@ class IncidentTest {
     Replayed replayed = Incident.resource(BUNDLE).replay(BUGGY).assertMatchesProduction();
     assertFails(
         () -> replayed.assertMatchesApproved(APPROVED),
-        "line 7",
+        "line 9",
         "record.eta",
         "-Dreprise.approve=true");
-    assertFails(() -> replayed.assertFirstDivergenceAt(64), "identical");
+    assertFails(() -> replayed.assertFirstDivergenceAt(138), "identical");
   }
 
   @Test
   void theFixDivergesAndIsApproved() {
     Replayed replayed = Incident.resource(BUNDLE).replay(FIXED);
-    replayed.assertFirstDivergenceAt(64).assertMatchesApproved(APPROVED);
-    assertThat(replayed.single("estimates", Eta.class, eta -> eta.scanId == 5587).eta)
-        .isEqualTo(1_798_762_859_739L);
-    assertFails(replayed::assertMatchesProduction, "event 64", "eta: production");
+    replayed.assertFirstDivergenceAt(138).assertMatchesApproved(APPROVED);
+    assertThat(replayed.single("estimates", Eta.class, eta -> eta.scanId == 2110).eta)
+        .isEqualTo(1_798_762_003_894L);
+    assertFails(replayed::assertMatchesProduction, "event 138", "eta: production");
     assertFails(() -> replayed.single("estimates", Eta.class, eta -> eta.n == 1), "expected one");
   }
 
@@ -99,7 +99,7 @@ class IncidentTest {
       System.clearProperty("reprise.approve");
     }
     buggy.assertMatchesApprovedWithState(file);
-    assertThat(Path.of(file)).content().hasLineCount(8).contains("\"pace_ms\"");
+    assertThat(Path.of(file)).content().hasLineCount(10).contains("\"pace_ms\"");
   }
 
   @Test

@@ -2,8 +2,8 @@ package dev.reprise.engine.task;
 
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.log.SegmentNotes;
 import dev.reprise.engine.bytes.LittleEndian;
+import dev.reprise.engine.log.SegmentNotes;
 import dev.reprise.engine.state.Cell;
 import dev.reprise.engine.state.KeyedState;
 import org.jspecify.annotations.Nullable;
