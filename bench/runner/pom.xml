@@ -31,5 +31,11 @@
       <artifactId>reprise-fixtures</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.reprise</groupId>
+      <artifactId>parcel-eta</artifactId>
+      <version>${project.version}</version>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 </project>

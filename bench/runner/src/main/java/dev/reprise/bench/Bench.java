@@ -270,9 +270,10 @@ public final class Bench implements Callable<Integer> {
    * Fails unless the output is right. Returns the share of due timers that fired before their
    * parcel's next scan.
    */
-  private static String check(Path in, Path out, long events)
+  static String check(Path in, Path out, long events, String... options)
       throws IOException, InterruptedException {
     var command = Programs.command("bench/yardstick", "check", "--in", in, "--out", out);
+    command.addAll(List.of(options));
     Matcher timers =
         TIMERS.matcher(Programs.run(withHeap((1L << 30) + events * CHECKER_BYTES_A_SCAN, command)));
     return timers.find() && !timers.group(2).equals("0")

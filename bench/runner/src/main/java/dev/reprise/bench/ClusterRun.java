@@ -138,7 +138,7 @@ final class ClusterRun {
       if (endsWithin(end, options.killAfter.minusNanos(System.nanoTime() - start))) {
         throw new IOException("the run ended before a node was killed; lower --kill-after");
       }
-      kill(client.status(NAME));
+      kill(usages, client.status(NAME));
     }
     while (!endsWithin(end, Duration.ofSeconds(3))) {
       PipelineStatus status = client.status(NAME);
@@ -167,7 +167,8 @@ final class ClusterRun {
     }
   }
 
-  private void kill(PipelineStatus status) throws IOException {
+  /** Kills the first node that has tasks. */
+  static void kill(List<Usage> usages, PipelineStatus status) throws IOException {
     for (Usage usage : usages) {
       if (status.nodes().contains(usage.node().address())) {
         usage.kill();
