@@ -140,7 +140,8 @@ public final class LatencyBench implements Callable<Integer> {
 
     Programs.run(
         cores.pin(
-            Programs.command("reprise", "cluster", "up", "--dir", work.cluster(), "--nodes", nodes)));
+            Programs.command(
+                "reprise", "cluster", "up", "--dir", work.cluster(), "--nodes", nodes)));
     String self = Long.toString(ProcessHandle.current().pid());
     new ProcessBuilder("taskset", "-a", "-p", "-c", cores.others().toString(), self)
         .redirectOutput(ProcessBuilder.Redirect.DISCARD)
@@ -268,7 +269,8 @@ public final class LatencyBench implements Callable<Integer> {
         history.attempt(),
         epochs.size(),
         epochs.stream()
-            .filter(it -> it.status() != Epoch.Status.PENDING && !it.operators().containsAll(wanted))
+            .filter(
+                it -> it.status() != Epoch.Status.PENDING && !it.operators().containsAll(wanted))
             .count());
   }
 

@@ -1,5 +1,6 @@
 package dev.reprise.engine.recorder;
 
+import dev.reprise.engine.Background;
 import dev.reprise.engine.buffer.ChunkPool;
 import dev.reprise.engine.log.LogIndex;
 import dev.reprise.engine.upload.Uploads;
@@ -143,7 +144,7 @@ public final class Recording {
     String name = names.get();
     // Memory that waits for the store is no reason to stop: a slow store needs fewer bytes.
     long backlog = recorder.backlog.addAndGet(-blocks.size());
-    boolean compress = !behind.getAsBoolean() && recorder.chunks.share(backlog) < SPARE_MEMORY;
+    boolean keepingUp = recorder.chunks.share(backlog) < SPARE_MEMORY;
     // Whole chunks go first, so that they stay aligned for direct writes. A log's stand together,
     // so that one read gets them all.
     blocks.sort(
@@ -156,7 +157,7 @@ public final class Recording {
     int crc = 0;
     for (Sealed block : blocks) {
       if (!abandoned.containsKey(block.log.operator)) {
-        Extent extent = place(block, name, offset, compress);
+        Extent extent = place(block, name, offset, keepingUp && !behind.getAsBoolean());
         crc = Checked.concatenate(crc, extent.crc32c(), extent.length());
         content.add(block.chunk);
         offset += block.chunk.remaining();
@@ -198,6 +199,9 @@ public final class Recording {
     int rawLength = block.chunk.remaining();
     boolean compressed =
         compress && block.kind == LogIndex.Kind.PLAIN && recorder.compressor.compress(block.chunk);
+    if (compressed) {
+      Background.giveWay();
+    }
     int crc = compressed ? Checked.crc32c(block.chunk) : block.crc32c;
     while (block.log.stored.size() <= block.number) {
       block.log.stored.add(null);

@@ -41,7 +41,7 @@ final class EpochReports {
             (int) logs,
             owner.uploads,
             () -> owner.objectName(epoch, Layout.Kind.LOG),
-            owner::behind);
+            owner::busy);
     var _ =
         recording
             .result()

@@ -123,6 +123,11 @@ final class RunningTasks implements Deployment {
     return sources.stream().anyMatch(SourceRunner::behind);
   }
 
+  /** Whether records here are waiting for a core, if only for the moment. */
+  boolean busy() {
+    return behind() || runners.stream().anyMatch(TaskRunner::busy);
+  }
+
   void report(Report report) {
     if (!closed) {
       reports.accept(report);

@@ -7,6 +7,7 @@ import dev.reprise.engine.source.FolderReader;
 import dev.reprise.engine.source.InputUrl;
 import dev.reprise.engine.source.Lead;
 import dev.reprise.engine.source.RateLimit;
+import dev.reprise.engine.source.Sweeps;
 import dev.reprise.engine.task.SourceTask;
 import dev.reprise.engine.task.Task;
 import dev.reprise.store.Store;
@@ -33,6 +34,7 @@ final class SourceRunner extends TaskRunner {
   private final Queue<Barrier> barriers = new ConcurrentLinkedQueue<>();
   private final InputUrl input;
   private final Lead lead;
+  private final Sweeps sweeps = new Sweeps(System.nanoTime());
   private @Nullable Store folder;
   private long pollNanos = SHORTEST_POLL_NANOS;
   private long nextPollAt = System.nanoTime();
@@ -97,27 +99,32 @@ final class SourceRunner extends TaskRunner {
       return nextPollAt - now;
     }
     int allowed = rate.allowed(now);
-    if (allowed == 0 || (input.follow() && now - nextPollAt < 0)) {
-      caughtUpAt = now;
-      return Math.max(1, allowed == 0 ? rate.waitNanos(now) : nextPollAt - now);
+    long wait = allowed == 0 ? Math.max(1, rate.waitNanos(now)) : sweeps.waitNanos(now);
+    if (wait == 0 && read(allowed)) {
+      return 0;
     }
-    if (!read(allowed)) {
-      backOff(now);
-    }
-    return 0;
+    caughtUpAt = now;
+    return wait == 0 ? sweeps.end(now) : wait;
   }
 
+  /** Returns false if no file has more, which only followed files can do. */
   private boolean read(int maxLines) throws IOException {
     for (Position position : task.unfinished()) {
+      if (sweeps.isDone(position.partition())) {
+        continue;
+      }
       LogEntry.Lines lines = reader.read(position, maxLines);
       if (lines != null) {
         long before = task.outbox().events();
         apply(lines);
-        rate.spend(task.outbox().events() - before);
+        long count = task.outbox().events() - before;
+        rate.spend(count);
+        sweeps.read(position.partition(), count, reader.caughtUp());
         lead.read(lines.lines().length(), task.watermark());
         pollNanos = SHORTEST_POLL_NANOS;
         return true;
       }
+      sweeps.read(position.partition(), 0, true);
     }
     return false;
   }

@@ -39,12 +39,17 @@ import org.slf4j.LoggerFactory;
 abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private static final Logger LOG = LoggerFactory.getLogger(TaskRunner.class);
   private static final long TURN_NANOS = 2_000_000;
+  private static final long BUSY_AFTER_NANOS = 20_000_000;
+  private static final long IDLE = Long.MIN_VALUE;
 
   final RunningTasks owner;
   final Plan.Task self;
   private final Thread thread;
   private volatile @Nullable Shipper granting;
   private volatile long events;
+
+  /** When the task last ran out of work and then found more, or {@link #IDLE}. */
+  private volatile long busySince = IDLE;
 
   @SuppressWarnings("NullAway.Init") // The task's own thread sets it first.
   Shipper shipper;
@@ -117,6 +122,9 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     long turnStart = System.nanoTime();
     long now = turnStart;
     while (!owner.closed()) {
+      if (busySince == IDLE) {
+        busySince = now;
+      }
       long sleep = step(now);
       now = System.nanoTime();
       if (!drained && task.emittedWatermark() == Long.MAX_VALUE) {
@@ -128,6 +136,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
         // Waiting for credit uses up wake-ups, so work is looked for again after any sending.
         long linger = shipper.flushIfIdle(now);
         if (linger > 0) {
+          busySince = IDLE;
           park(Math.min(sleep, linger));
           turnStart = now = System.nanoTime();
         }
@@ -322,6 +331,12 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     if (target != null && target.granted(route, bytes, consumerWatermark)) {
       wake();
     }
+  }
+
+  /** Whether it has been a while since the task ran out of work. */
+  final boolean busy() {
+    long since = busySince;
+    return since != IDLE && System.nanoTime() - since >= BUSY_AFTER_NANOS;
   }
 
   final long events() {

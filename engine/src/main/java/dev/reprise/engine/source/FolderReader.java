@@ -11,7 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads whole lines from the files of a folder. It keeps nothing between calls but one buffer. */
+/** Reads whole lines from the files of a folder. It keeps no file open between calls. */
 public final class FolderReader {
   /** Small enough to stay in cache, and to keep a task's partitions close in event time. */
   private static final int READ_BYTES = 64 << 10;
@@ -22,6 +22,7 @@ public final class FolderReader {
   private final List<Plan.Partition> partitions;
   private final boolean follow;
   private byte[] buffer = new byte[0];
+  private boolean caughtUp;
 
   public FolderReader(Store folder, List<Plan.Partition> partitions, boolean follow) {
     this.folder = folder;
@@ -46,6 +47,7 @@ public final class FolderReader {
         end = got == left ? got : endOfLastLine(got);
       }
       if (end > 0 || left == 0) {
+        caughtUp = got < wanted && end == got;
         return new LogEntry.Lines(
             from.partition(),
             from.offset(),
@@ -63,6 +65,11 @@ public final class FolderReader {
       }
       ask = Math.min(ask * 4, Records.MAX_BYTES);
     }
+  }
+
+  /** Whether the lines last read were all that a followed file had. */
+  public boolean caughtUp() {
+    return caughtUp;
   }
 
   private int fill(Plan.Partition file, long offset, int wanted) throws IOException {

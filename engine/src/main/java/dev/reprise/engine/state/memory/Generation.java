@@ -1,5 +1,6 @@
 package dev.reprise.engine.state.memory;
 
+import dev.reprise.engine.Background;
 import dev.reprise.engine.state.run.CellCursor;
 import dev.reprise.engine.state.run.RadixSort;
 import java.util.Arrays;
@@ -43,6 +44,7 @@ public final class Generation {
     Sorted() {
       for (int i = 0; i < bases.length; i++) {
         collect(i, pages.get(i).used);
+        Background.giveWay();
       }
       order = RadixSort.sort(order, count, 32);
       for (int from = 0, to; from < count; from = to) {
@@ -59,7 +61,9 @@ public final class Generation {
     private void collect(int page, int used) {
       if (order.length - count < used / 32) {
         long expected = (count + used / 32L) * bases.length / (page + 1);
-        order = Arrays.copyOf(order, (int) Math.min(expected, 8L * (count + used / 32)));
+        long[] larger = RadixSort.take((int) Math.min(expected, 8L * (count + used / 32)));
+        System.arraycopy(order, 0, larger, 0, count);
+        order = larger;
       }
       for (int offset = 0; offset < used; ) {
         long entry = bases[page] + offset;
@@ -90,6 +94,8 @@ public final class Generation {
     @Override
     public boolean next() {
       if (next == count) {
+        RadixSort.give(order);
+        order = new long[0];
         return false;
       }
       if (next % TOUCH_AHEAD == 0) {

@@ -1,15 +1,34 @@
 package dev.reprise.engine.state.run;
 
+import dev.reprise.engine.Background;
+
 /** A stable sort of numbers by their high bits, which carry a payload in their low ones. */
 public final class RadixSort {
   private static final int MAX_DIGIT_BITS = 11;
 
+  private static final int LEAST_SPARE_ITEMS = 16 << 10;
+  private static final Spares<long[]> ARRAYS = new Spares<>();
+
   private RadixSort() {}
+
+  /** An array for at least so many items, with any content. */
+  public static long[] take(int count) {
+    return count < LEAST_SPARE_ITEMS
+        ? new long[count]
+        : ARRAYS.take(array -> array.length >= count, () -> new long[count + count / 4]);
+  }
+
+  /** Takes back an array that its holder will not touch again. */
+  public static void give(long[] array) {
+    if (array.length >= LEAST_SPARE_ITEMS) {
+      ARRAYS.give(array);
+    }
+  }
 
   /**
    * Sorts the first {@code count} items by their bits from {@code lowestBit} up, unsigned.
    *
-   * @return the sorted items, in the same array or another
+   * @return the sorted items, in the same array, or in another that takes its place
    */
   public static long[] sort(long[] items, int count, int lowestBit) {
     long varying = 0;
@@ -22,13 +41,15 @@ public final class RadixSort {
     }
     int digitBits = Math.ceilDiv(bits, Math.ceilDiv(bits, MAX_DIGIT_BITS));
     long[] from = items;
-    long[] to = new long[count];
+    long[] to = take(count);
     for (int shift = lowestBit; shift < lowestBit + bits; shift += digitBits) {
       scatter(from, to, count, shift, (1 << digitBits) - 1);
+      Background.giveWay();
       long[] filled = to;
       to = from;
       from = filled;
     }
+    give(to);
     return from;
   }
 
@@ -37,6 +58,7 @@ public final class RadixSort {
     for (int i = 0; i < count; i++) {
       starts[((int) (from[i] >>> shift) & mask) + 1]++;
     }
+    Background.giveWay();
     for (int digit = 1; digit <= mask; digit++) {
       starts[digit] += starts[digit - 1];
     }

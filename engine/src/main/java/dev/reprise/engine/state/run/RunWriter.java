@@ -2,6 +2,7 @@ package dev.reprise.engine.state.run;
 
 import static dev.reprise.engine.state.KeyedState.NO_WAKE;
 
+import dev.reprise.engine.Background;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.bytes.LittleEndian;
 import dev.reprise.engine.record.Keys;
@@ -14,6 +15,7 @@ public final class RunWriter {
   private static final int BLOCK_BYTES = 1536;
   private static final int PARTITION_BYTES = 64 * 1024;
   private static final int TIMER_BLOCK_BYTES = 8 * 1024;
+  private static final Spares<ByteWriter> TIMER_BUFFERS = new Spares<>();
 
   private final OutputStream out;
   private final int keyGroups;
@@ -34,7 +36,7 @@ public final class RunWriter {
   private final ByteWriter blocks = new ByteWriter();
 
   /** For each timer: its time, its key's length as an i32, and its key. */
-  private final ByteWriter timers = new ByteWriter();
+  private final ByteWriter timers = TIMER_BUFFERS.take(_ -> true, ByteWriter::new);
 
   private int timerCount;
   private long firstWake = NO_WAKE;
@@ -136,8 +138,10 @@ public final class RunWriter {
     flushed += buffer.size();
     buffer.clear();
     blockStart = 0;
+    Background.giveWay();
   }
 
+  /** Ends the run. Only {@link #lastHash} and {@link #firstWake} may be called afterwards. */
   public void finish() throws IOException {
     if (cells > 0) {
       endBlock();
@@ -148,6 +152,9 @@ public final class RunWriter {
     for (int next = 0; next < timerCount; timerBlocks++) {
       next = writeTimerBlock(order, next);
     }
+    RadixSort.give(order);
+    timers.clear();
+    TIMER_BUFFERS.give(timers);
     long directoryStart = flushed;
     buffer.write(directory.array(), 0, directory.size());
     endBlock();
@@ -167,7 +174,7 @@ public final class RunWriter {
    */
   private long[] timersInOrder() {
     byte[] bytes = timers.array();
-    long[] order = new long[timerCount];
+    long[] order = RadixSort.take(timerCount);
     for (int i = 0, at = 0; i < timerCount; i++, at += 12 + LittleEndian.getInt(bytes, at + 8)) {
       order[i] = (LittleEndian.getLong(bytes, at) - firstWake) << 32 | at;
     }
