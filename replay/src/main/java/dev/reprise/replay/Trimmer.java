@@ -131,7 +131,7 @@ final class Trimmer {
     } else {
       Frame.Opening epoch = Objects.requireNonNull(opening);
       List<Event> events = step.split(epoch.plan().routes(epoch.task()));
-      if (from > 0) {
+      if (from > 0 && step.kind() == Event.Kind.RECORD) { // Lines leave no state.
         verifier.accept(
             step.only(events.subList(0, from)).ending(inputWatermark, emittedWatermark));
       }

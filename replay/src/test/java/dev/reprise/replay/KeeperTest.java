@@ -85,6 +85,17 @@ class KeeperTest {
   }
 
   @Test
+  void aFixOfASourceOrOfATimerIsKept() throws Exception {
+    Path stricter = Recording.jar(dir, Bank.Stricter.class);
+    Keeper.Kept source =
+        Keeper.keep(run.fetch(new Selection.Task("in", 1, 1, 0)), stricter, project, "source");
+    assertTellsApart(source, new Bank.Stricter(), false);
+    assertThat(source.scope()).startsWith("1 event of in[0]");
+    Path ledger = run.fetch(new Selection.Task("ledger", 1, 1, 0));
+    assertTellsApart(Keeper.keep(ledger, stricter, project, "timer"), new Bank.Stricter(), false);
+  }
+
+  @Test
   void aFixOfStateAloneIsKeptWithTheState() throws Exception {
     int index = OutputId.parse(run.find("{\"id\":500,\"account\"").getFirst().id()).task();
     Path task = run.fetch(new Selection.Task("ledger", 1, 1, index));

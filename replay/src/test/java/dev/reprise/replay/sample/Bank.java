@@ -48,7 +48,7 @@ public class Bank implements PipelineDefinition {
   @Override
   public void define(Pipeline pipeline) {
     var payments = pipeline.read("in", Payment.class).eventTime(Payment::ts, Duration.ofMillis(50));
-    payments.filter(payment -> payment.amount() > 95).writeTo("large");
+    payments.filter(payment -> payment.amount() > largeAmount(payment)).writeTo("large");
     var posted =
         payments
             .keyBy(Payment::account)
@@ -100,6 +100,10 @@ public class Bank implements PipelineDefinition {
     }
   }
 
+  protected int largeAmount(Payment payment) {
+    return 95;
+  }
+
   protected boolean acceptsPoison() {
     return false;
   }
@@ -126,6 +130,19 @@ public class Bank implements PipelineDefinition {
     @Override
     protected boolean acceptsPoison() {
       return true;
+    }
+  }
+
+  /** Changes the source from the middle of its input on, and closes accounts sooner. */
+  public static final class Stricter extends Bank {
+    @Override
+    protected int largeAmount(Payment payment) {
+      return payment.id() < 2000 ? 95 : 90;
+    }
+
+    @Override
+    protected long quietMillis() {
+      return 100;
     }
   }
 
