@@ -32,7 +32,7 @@ final class Round {
    * @param retention whether the ledger's captures expire, and are collected, during the round
    * @param parcels whether short runs of the reference pipeline go on beside the ledgers
    * @param lasting whether each fault stands until the ledger has got round it
-   * @param bundles how many to replay once the store is gone
+   * @param bundles for how many epochs to replay bundles once the store is gone
    */
   record Load(
       int rate,
@@ -143,7 +143,7 @@ final class Round {
       for (Thread thread : Stream.concat(chores.stream(), ends.stream()).toList()) {
         thread.join();
       }
-      replays.fetch(ledger.watch(), "chain", load.bundles(), random);
+      replays.fetch(ledger.watch(), load.bundles(), random);
       cluster.killNodes();
       if (Machine.tree(traces()).size() > 1) {
         new PowerLossModel(
@@ -160,7 +160,7 @@ final class Round {
     synchronized (replays) {
       replays.audit(ledger.manifest());
       if (turn % 4 == 1) {
-        replays.fetch(ledger.watch(), "chain", 1, new Random(seed + turn));
+        replays.fetch(ledger.watch(), 1, new Random(seed + turn));
       }
     }
     Wait.until(Duration.ofMillis(next - System.currentTimeMillis()), () -> ending);

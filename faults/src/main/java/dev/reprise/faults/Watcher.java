@@ -102,7 +102,7 @@ public final class Watcher implements Callable<Integer> {
       check.finish(moves());
       checkGaps(manifest);
       replays.audit(manifest);
-      replays.fetch(watch, "chain", 4, new Random(1));
+      replays.fetch(watch, 4, new Random(1));
       tally.pipeline(manifest, replays);
     }
     tally.count("bundles replayed", replays.replayBundles());

@@ -31,6 +31,6 @@ class ShortCampaignIT {
 
     assertThat(tally.broken()).as("the logs are in %s", folder).isEmpty();
     assertThat(tally.count("faults on a directory")).isEqualTo(3);
-    assertThat(tally.count("bundles replayed with the store gone")).isEqualTo(1);
+    assertThat(tally.count("bundles replayed with the store gone")).isEqualTo(2);
   }
 }

@@ -1,12 +1,13 @@
 package dev.reprise.faults.check;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.reprise.faults.ledger.Traffic;
 import dev.reprise.faults.rig.Cli;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.TaskSnapshot;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,17 +20,20 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Replays captures through the command line, in the store and from bundles. */
 public final class ReplayCheck {
-  /** A bundle of one task's epoch, and the bytes that were published for it. */
+  /** A bundle, and the bytes that were published for it. */
   private record Sample(Path bundle, Path published) {}
 
   private record Capture(String pipeline, long epoch) {}
 
+  private static final String CHAIN = "chain";
   private static final Pattern EPOCH = Pattern.compile("epoch (\\d+)");
 
   private final Cli cli;
@@ -99,47 +103,75 @@ public final class ReplayCheck {
   }
 
   /**
-   * Fetches up to {@code count} bundles of an operator that has one output and no consumer. The
-   * first epochs of attempts come first, since they start from restored state.
+   * Fetches the ledger's last operator for up to {@code count} epochs: one task, and one key from
+   * the epoch before on. The first epochs of attempts come first, so that the task starts from
+   * restored state and the key crosses a failure or a rescale.
    */
-  public void fetch(PipelineWatch watch, String operator, int count, Random random)
+  public void fetch(PipelineWatch watch, int count, Random random)
       throws IOException, InterruptedException {
     ManifestWatch manifest = watch.manifest();
     List<Epoch> listed = listed(manifest);
-    listed.removeIf(epoch -> !epoch.operators().contains(operator));
+    listed.removeIf(epoch -> !epoch.operators().contains(CHAIN));
     Collections.shuffle(listed, random);
     listed.sort(Comparator.comparing(epoch -> !beginsAnAttempt(manifest, epoch)));
     for (Epoch epoch : listed.subList(0, Math.min(count, listed.size()))) {
-      List<TaskSnapshot> tasks =
-          tasks(manifest, epoch).stream().filter(task -> task.operator().equals(operator)).toList();
-      TaskSnapshot task = tasks.get(random.nextInt(tasks.size()));
-      var published = new ByteArrayOutputStream();
-      for (Commit.File file : requireNonNull(manifest.commits().get(epoch.number())).files()) {
-        if (file.task().equals(task)) {
-          published.write(watch.read(file));
-        }
+      long tasks =
+          tasks(manifest, epoch).stream().filter(task -> task.operator().equals(CHAIN)).count();
+      int task = random.nextInt((int) tasks);
+      fetch(
+          manifest, List.of(epoch), "--task", task, entries(watch, epoch, index -> index == task));
+
+      List<Epoch> span =
+          Stream.concat(
+                  listed.stream().filter(e -> e.number() == epoch.number() - 1), Stream.of(epoch))
+              .toList();
+      int branch = random.nextInt(Traffic.BRANCHES);
+      List<String> ofBranch = new ArrayList<>();
+      for (Epoch each : span) {
+        ofBranch.addAll(entries(watch, each, _ -> true));
       }
-      Path bundle = Files.createTempFile(bundles, manifest.pipeline() + epoch.number() + "-", "");
-      Files.delete(bundle);
-      Cli.Result fetch =
-          cli.run(
-              "fetch",
-              manifest.pipeline(),
-              "--operator",
-              operator,
-              "--epoch",
-              epoch.number(),
-              "--task",
-              task.index(),
-              "-o",
-              bundle);
-      if (fetch.exit() == 0) {
-        Path lines = Files.write(Path.of(bundle + ".jsonl"), published.toByteArray());
-        samples.add(new Sample(bundle, lines));
-      } else if (listed(manifest).contains(epoch)) {
-        findings.broke(Promise.REPLAYS, fetch.toString());
+      ofBranch.removeIf(line -> !line.contains("\"branch\":" + branch + ","));
+      if (!ofBranch.isEmpty()) {
+        fetch(manifest, span, "--key", branch, ofBranch);
       }
     }
+  }
+
+  private void fetch(
+      ManifestWatch manifest, List<Epoch> epochs, String option, int value, List<String> published)
+      throws IOException, InterruptedException {
+    String range = epochs.getFirst().number() + ".." + epochs.getLast().number();
+    Path bundle = bundles.resolve(range + option + value + ".bundle");
+    Cli.Result fetch =
+        cli.run(
+            "fetch",
+            manifest.pipeline(),
+            "--operator",
+            CHAIN,
+            "--epoch",
+            range,
+            option,
+            value,
+            "-o",
+            bundle);
+    if (fetch.exit() == 0) {
+      samples.add(new Sample(bundle, Files.write(Path.of(bundle + ".jsonl"), published)));
+    } else if (listed(manifest).containsAll(epochs)) {
+      findings.broke(Promise.REPLAYS, fetch.toString());
+    }
+  }
+
+  /** The lines that were published for some tasks of the last operator. */
+  private static List<String> entries(PipelineWatch watch, Epoch epoch, IntPredicate tasks)
+      throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (Commit.File file :
+        requireNonNull(watch.manifest().commits().get(epoch.number())).files()) {
+      if (file.task().operator().equals(CHAIN) && tasks.test(file.task().index())) {
+        new String(watch.read(file), UTF_8).lines().forEach(lines::add);
+      }
+    }
+    return lines;
   }
 
   /** Replays what was fetched, and returns how many bundles that is. */

@@ -9,7 +9,7 @@ import dev.reprise.faults.ledger.Ledger.Move;
 public record Traffic(long seed) {
   public static final int PARTITIONS = 8;
 
-  private static final int BRANCHES = 97;
+  public static final int BRANCHES = 97;
   private static final int LASTING_ACCOUNTS = 200_000;
   private static final int BRIEF_ACCOUNTS = 512;
   private static final long BRIEF_LIFE_MILLIS = 4_096;
