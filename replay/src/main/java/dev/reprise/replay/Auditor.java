@@ -24,6 +24,9 @@ public final class Auditor {
   /** Later epochs keep the cores busy while an earlier one's slowest task finishes. */
   private static final int EPOCHS_AT_ONCE = 4;
 
+  /** One runs while the other waits for the store. */
+  private static final int TASKS_A_CORE = 2;
+
   /**
    * The sum of an audit, whose verdict is the worst of its tasks'.
    *
@@ -86,7 +89,9 @@ public final class Auditor {
   public static Summary audit(Store store, String pipeline, Consumer<Verdict> each)
       throws CannotVerify {
     try (var scratch = new Scratch(store);
-        var cores = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+        var cores =
+            Executors.newFixedThreadPool(
+                TASKS_A_CORE * Runtime.getRuntime().availableProcessors())) {
       return new Auditor(Archive.open(store, pipeline), scratch, cores).audit(each);
     } catch (IOException e) {
       throw new CannotVerify(e);

@@ -3,6 +3,7 @@ package dev.reprise.replay;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.replay.bundle.Counts;
@@ -19,6 +20,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +32,10 @@ public final class Finder {
   private static final Duration AROUND = Duration.ofMinutes(5);
 
   private static final int PARTS_AT_ONCE = 8;
+  private static final int PIECE_BYTES = 16 << 10;
+
+  /** Small, since the match after another is often near it. */
+  private static final int FIRST_PIECE_BYTES = 512;
 
   /** In more output than this, a whole line is looked up before anything is read through. */
   private static final long BYTES_TO_READ_THROUGH = 16 << 20;
@@ -89,12 +97,15 @@ public final class Finder {
   private final Query query;
   private final Consumer<Match> found;
   private final List<String> notes = new ArrayList<>();
+  private final Queue<ByteWriter> buffers = new ConcurrentLinkedQueue<>();
+  private final String needle;
   private long matches;
 
   private Finder(Archive archive, Query query, Consumer<Match> found) {
     this.archive = archive;
     this.query = query;
     this.found = found;
+    this.needle = new String(query.text.getBytes(UTF_8), ISO_8859_1);
   }
 
   /** Passes on each match as it is found, on the calling thread. */
@@ -216,24 +227,50 @@ public final class Finder {
     }
   }
 
-  /** Latin-1 makes each byte a character, which lets the JDK's vectorised search do the work. */
   private List<Match> scan(Epoch epoch, CommittedOutput.Lines part, int wanted) throws IOException {
-    byte[] bytes = part.bytes().read();
-    String text = new String(bytes, ISO_8859_1);
-    String needle = new String(query.text.getBytes(UTF_8), ISO_8859_1);
+    ByteWriter buffer = Objects.requireNonNullElseGet(buffers.poll(), ByteWriter::new);
+    Bytes bytes = part.bytes().read(buffer);
+    byte[] array = bytes.array();
     List<Match> hits = new ArrayList<>();
     long line = part.firstLine();
-    int counted = 0;
-    for (int from = 0, at;
-        hits.size() < wanted && from < bytes.length && (at = text.indexOf(needle, from)) >= 0; ) {
-      int start = text.lastIndexOf('\n', at - 1) + 1;
-      int end = text.indexOf('\n', at);
-      line += new Items(new Bytes(bytes, counted, start), true).skip(Long.MAX_VALUE);
-      hits.add(match(epoch, part, line, new String(bytes, start, end - start, UTF_8)));
+    int counted = bytes.from();
+    int at = indexOf(array, counted, bytes.to());
+    while (at >= 0 && hits.size() < wanted) {
+      int start = at;
+      while (start > counted && array[start - 1] != '\n') {
+        start--;
+      }
+      int end = endOfLine(array, at, bytes.to());
+      line += new Items(new Bytes(array, counted, start), true).skip(Long.MAX_VALUE);
+      hits.add(match(epoch, part, line, new String(array, start, end - 1 - start, UTF_8)));
       counted = start;
-      from = end + 1;
+      at = indexOf(array, end, bytes.to());
     }
+    buffers.add(buffer);
     return hits;
+  }
+
+  /**
+   * Where the text next is in whole lines, or -1. Latin-1 makes each byte a character, which lets
+   * the JDK's vectorised search do the work, on pieces that stay in the cache.
+   */
+  private int indexOf(byte[] array, int from, int to) {
+    for (int start = from, size = FIRST_PIECE_BYTES; start < to; size = PIECE_BYTES) {
+      int end = endOfLine(array, start + Math.min(size, to - start - 1), to);
+      int at = new String(array, start, end - start, ISO_8859_1).indexOf(needle);
+      if (at >= 0) {
+        return start + at;
+      }
+      start = end;
+    }
+    return -1;
+  }
+
+  /** The place after the line feed that ends the line at {@code at}. */
+  private static int endOfLine(byte[] array, int at, int to) {
+    var lines = new Items(new Bytes(array, at, to), true);
+    lines.skip(1);
+    return lines.position();
   }
 
   private static Match match(Epoch epoch, CommittedOutput.Lines part, long line, String text) {

@@ -2,10 +2,12 @@ package dev.reprise.replay.stored;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.log.Mark;
+import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.Keys;
-import dev.reprise.store.Ahead;
 import dev.reprise.store.Checked;
+import dev.reprise.store.Damaged;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
@@ -16,6 +18,7 @@ import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,17 +35,20 @@ public final class CommittedOutput implements AutoCloseable {
    * Whole lines that one task wrote to one route.
    *
    * @param firstLine how many it had written there before, in the epoch
-   * @param bytes reads and checks them, on any thread
    */
   public record Lines(
-      String operator,
-      int task,
-      int route,
-      String output,
-      long firstLine,
-      Ahead.Read<byte[]> bytes) {}
+      String operator, int task, int route, String output, long firstLine, Source bytes) {}
+
+  /** Reads and checks lines, on any thread. */
+  @FunctionalInterface
+  public interface Source {
+    /** The result may lie in {@code buffer}, which spares the heap an array for each large part. */
+    Bytes read(ByteWriter buffer) throws IOException;
+  }
 
   private static final int FEW_SEGMENTS = 4;
+  private static final int MEGABYTE = 1 << 20;
+  private static final int MAX_PART_BYTES = 1 << 30;
 
   private final Archive archive;
   private final Map<String, Store> folders = new HashMap<>();
@@ -67,7 +73,7 @@ public final class CommittedOutput implements AutoCloseable {
                 part.route(),
                 part.output(),
                 firstLine,
-                () -> read(epoch, task, place)));
+                buffer -> read(epoch, task, place, buffer)));
       }
     }
     return all;
@@ -115,25 +121,41 @@ public final class CommittedOutput implements AutoCloseable {
                   route,
                   routes.get(route).target(),
                   from.records(),
-                  () -> StagedPieces.read(capture.store(), parts, from, to)));
+                  _ -> Bytes.of(StagedPieces.read(capture.store(), parts, from, to))));
         }
       }
     }
     return found;
   }
 
-  private byte[] read(Epoch epoch, TaskSnapshot task, int place) throws IOException {
+  private Bytes read(Epoch epoch, TaskSnapshot task, int place, ByteWriter buffer)
+      throws IOException {
     StagedPart part = task.staged().get(place);
     StoredObject object = part.object();
     try {
-      return Checked.read(archive.store(), object);
+      return read(archive.store(), object, buffer);
     } catch (NoSuchFileException e) {
       var outputs = archive.history().version(epoch.attempt()).submission().outputs();
       String name = Layout.published(archive.pipeline(), epoch, task, place);
-      return Checked.read(
+      return read(
           folder(Objects.requireNonNull(outputs.get(part.output()))),
-          new StoredObject(name, object.length(), object.crc32c()));
+          new StoredObject(name, object.length(), object.crc32c()),
+          buffer);
     }
+  }
+
+  private static Bytes read(Store store, StoredObject object, ByteWriter buffer)
+      throws IOException {
+    if (object.length() < 0 || object.length() > MAX_PART_BYTES) {
+      throw new Damaged(object.name() + " can't be " + object.length() + " bytes long");
+    }
+    int length = (int) object.length();
+    byte[] array = buffer.reserve(Math.ceilDiv(length, MEGABYTE) * MEGABYTE);
+    Checked.checkLength(object, store.read(object.name(), 0, ByteBuffer.wrap(array, 0, length)));
+    if (Checked.crc32c(array, 0, length) != object.crc32c()) {
+      throw StagedPieces.damaged(object);
+    }
+    return new Bytes(array, 0, length);
   }
 
   private synchronized Store folder(String url) throws IOException {

@@ -71,7 +71,7 @@ final class StagedPieces implements RouteReader.Pieces {
     return lines.toArray();
   }
 
-  private static Damaged damaged(StoredObject object) {
+  static Damaged damaged(StoredObject object) {
     return new Damaged(object.name() + " is damaged: its checksum is wrong");
   }
 
