@@ -1,5 +1,6 @@
 package dev.reprise.engine.source;
 
+import dev.reprise.store.Checked;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.Records;
@@ -18,10 +19,15 @@ public final class FolderReader {
 
   private static final int USUAL_LINE_BYTES = 512;
 
+  private static final int START = Position.MAX_TAIL_BYTES;
+
   private final Store folder;
   private final List<Plan.Partition> partitions;
   private final boolean follow;
+
+  /** The position's tail ends at {@link #START}, and the bytes after the position follow it. */
   private byte[] buffer = new byte[0];
+
   private boolean caughtUp;
 
   public FolderReader(Store folder, List<Plan.Partition> partitions, boolean follow) {
@@ -41,7 +47,7 @@ public final class FolderReader {
     int ask = (int) Math.min(READ_BYTES, (long) maxLines * USUAL_LINE_BYTES);
     while (true) {
       int wanted = (int) Math.min(ask, left);
-      int got = fill(file, from.offset(), wanted);
+      int got = fill(file, from, wanted);
       int end = maxLines < got ? endOfLines(got, maxLines) : 0;
       if (end == 0) {
         end = got == left ? got : endOfLastLine(got);
@@ -53,7 +59,7 @@ public final class FolderReader {
             from.offset(),
             from.lines() + 1,
             end == left,
-            new Bytes(buffer, 0, end));
+            new Bytes(buffer, START, START + end));
       }
       if (got < wanted) {
         return null;
@@ -72,12 +78,21 @@ public final class FolderReader {
     return caughtUp;
   }
 
-  private int fill(Plan.Partition file, long offset, int wanted) throws IOException {
-    if (buffer.length < wanted) {
-      buffer = new byte[wanted];
+  private int fill(Plan.Partition file, Position from, int wanted) throws IOException {
+    if (buffer.length < START + wanted) {
+      buffer = new byte[START + wanted];
     }
-    int got =
-        wanted == 0 ? 0 : folder.read(file.name(), offset, ByteBuffer.wrap(buffer, 0, wanted));
+    if (wanted == 0) {
+      return 0;
+    }
+    int tail = from.tailBytes();
+    var into = ByteBuffer.wrap(buffer, START - tail, tail + wanted);
+    int got = folder.read(file.name(), from.offset() - tail, into) - tail;
+    if (got < 0 || Checked.crc32c(buffer, START - tail, tail) != from.tailCrc32c()) {
+      throw new IOException(
+          "%s in %s has changed at or before line %d, which was already read. An input file may only grow: put it back, or cancel the pipeline"
+              .formatted(file.name(), folder.url(), from.lines()));
+    }
     if (got < wanted && !follow) {
       throw new IOException(
           "%s in %s is shorter than the %d bytes that it had when the pipeline was submitted"
@@ -89,7 +104,7 @@ public final class FolderReader {
   /** Where the first {@code count} lines end, or 0 if there are fewer. */
   private int endOfLines(int length, int count) {
     for (int i = 0; i < length; i++) {
-      if (buffer[i] == '\n' && --count == 0) {
+      if (buffer[START + i] == '\n' && --count == 0) {
         return i + 1;
       }
     }
@@ -97,7 +112,7 @@ public final class FolderReader {
   }
 
   private int endOfLastLine(int length) {
-    while (length > 0 && buffer[length - 1] != '\n') {
+    while (length > 0 && buffer[START + length - 1] != '\n') {
       length--;
     }
     return length;

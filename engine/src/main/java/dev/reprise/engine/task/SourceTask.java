@@ -2,6 +2,7 @@ package dev.reprise.engine.task;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.store.Checked;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.graph.Dataflow;
@@ -68,17 +69,18 @@ public final class SourceTask implements Task {
       int start = in.position();
       try {
         watermark = Math.max(watermark, handler.handle(in));
-      } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
+      } catch (Throwable e) {
         throw failed(chunk, start, line, e);
       }
       outbox.endEvent(0);
     }
+    int tailBytes = Math.min(bytes.length(), Position.MAX_TAIL_BYTES);
     moveTo(
         new Position(
             chunk.partition(),
             chunk.offset() + bytes.length(),
             line - 1,
-            chunk.last() ? Long.MAX_VALUE : watermark));
+            chunk.last() ? Long.MAX_VALUE : watermark, tailBytes, Checked.crc32c(bytes.array(), bytes.to() - tailBytes, tailBytes)));
   }
 
   private void moveTo(Position position) {

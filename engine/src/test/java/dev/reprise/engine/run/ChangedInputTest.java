@@ -1,0 +1,76 @@
+package dev.reprise.engine.run;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.api.PipelineDefinition;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A position in a file means nothing once the file has been rewritten. */
+class ChangedInputTest {
+  record Line(int n) {}
+
+  private static final PipelineDefinition COPY =
+      pipeline -> pipeline.read("in", Line.class).untimed().writeTo("out");
+
+  @TempDir Path in;
+
+  /** Lines of one length, so that any position is the start of one. */
+  private static List<String> lines(int first, int count) {
+    return IntStream.range(first, first + count).mapToObj("{\"n\":%d}"::formatted).toList();
+  }
+
+  private static void commitAtLeast(int lines, LocalPipeline run) throws Exception {
+    while (run.committed.getOrDefault("out", List.of()).size() < lines) {
+      Thread.sleep(5);
+      run.commit();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 10, 15})
+  void aFollowedFileThatIsRotatedStopsItsTaskInEachAttempt(int newLines) throws Exception {
+    Path file = Files.write(in.resolve("log"), lines(100, 10));
+    try (var run = new LocalPipeline(COPY, in + "?follow=true").start(1)) {
+      commitAtLeast(10, run);
+      Files.write(file, lines(200, newLines));
+
+      assertThat(run.await(Report.Failed.class).exception())
+          .contains("log in " + in + " has changed at or before line 10");
+      assertThat(run.start(2).await(Report.Failed.class).exception()).contains("has changed");
+
+      Files.write(file, lines(100, 12));
+      commitAtLeast(12, run.start(1));
+      assertThat(run.committed.get("out")).isEqualTo(lines(100, 12));
+    }
+  }
+
+  @Test
+  void aBoundedFileThatIsReplacedIsNotResumedInTheMiddle() throws Exception {
+    Path file = Files.write(in.resolve("day"), lines(10_000, 10_000));
+    try (var run = new LocalPipeline(COPY, in + "?rate=100").start(1)) {
+      commitAtLeast(1, run);
+      Files.write(file, lines(30_000, 10_000));
+
+      assertThat(run.start(1).await(Report.Failed.class).exception()).contains("has changed");
+    }
+  }
+
+  @Test
+  void aFollowedLineIsReadOnceItIsWhole() throws Exception {
+    Path file = Files.writeString(in.resolve("log"), "{\"n\":100}\n{\"n\":1");
+    try (var run = new LocalPipeline(COPY, in + "?follow=true").start(1)) {
+      commitAtLeast(1, run);
+      Files.writeString(file, "01}\n", APPEND);
+      commitAtLeast(2, run.start(1));
+      assertThat(run.committed.get("out")).isEqualTo(lines(100, 2));
+    }
+  }
+}
