@@ -110,6 +110,7 @@ final class Shipper {
   }
 
   private void stage(Sink sink) {
+    runner.stopIfClosed();
     SegmentNotes notes = outbox.notes();
     if (notes != null) {
       notes.sawLines(sink.route, outbox.buffer(sink.route).array());

@@ -157,11 +157,15 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     } else {
       LockSupport.parkNanos(nanos);
     }
+    stopIfClosed();
+  }
+
+  /** Only closing may interrupt a task, so this clears a flag that the pipeline's code has left. */
+  final void stopIfClosed() {
+    Thread.interrupted();
     if (owner.closed()) {
       throw new Stopped();
     }
-    // Only closing may interrupt a task. A flag left by the pipeline's code would make it spin.
-    Thread.interrupted();
   }
 
   /** Applies a cause, and records it. */
@@ -172,6 +176,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   /** Records a cause that the task has just handled. */
   final void applied(LogEntry.Cause cause) {
+    stopIfClosed();
     Outbox outbox = task.outbox();
     if (log != null) {
       log.append(cause);

@@ -16,6 +16,9 @@ public final class EventFailed extends RuntimeException {
 
   EventFailed(String event, LogEntry.Cause alone, @Nullable Cell before, Throwable thrown) {
     super(thrown);
+    if (thrown instanceof OutOfMemoryError error) {
+      throw error; // The event is not to blame, and a replay that ran out has not diverged.
+    }
     this.event = event.length() > MAX_TEXT ? event.substring(0, MAX_TEXT) + "..." : event;
     this.alone = alone;
     this.before = before;

@@ -131,7 +131,7 @@ public final class KeyedTask implements Task {
     try {
       logic.onRecord(value.reset(array, valueOffsets[i], ends[i]));
       slot.checkSize();
-    } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
+    } catch (Throwable e) {
       throw recordFailed(input, i, e);
     }
     endEvent();
@@ -199,7 +199,7 @@ public final class KeyedTask implements Task {
     try {
       logic.onTimer();
       slot.checkSize();
-    } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
+    } catch (Throwable e) {
       throw timerFailed(time, e);
     }
     endEvent();
