@@ -7,11 +7,14 @@ import dev.reprise.engine.task.EventFailed;
 import dev.reprise.replay.Divergence.Kind;
 import dev.reprise.replay.Divergence.Side;
 import dev.reprise.replay.bundle.Contents;
+import dev.reprise.replay.bundle.Counts;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Items;
 import dev.reprise.replay.bundle.Step;
+import dev.reprise.store.manifest.Plan;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,7 @@ final class Comparison {
   private final Player player;
   private final boolean comparesState;
   private final boolean sameRoutes;
+  private final boolean sameTypes;
 
   // What the last comparison of a step found to match before any difference.
   private int events;
@@ -29,7 +33,25 @@ final class Comparison {
   Comparison(Player player, boolean comparesState) {
     this.player = player;
     this.comparesState = comparesState;
+    this.sameTypes = sameTypes(player.production, player.replay);
     this.sameRoutes = destinations(player.production).equals(destinations(player.replay));
+  }
+
+  /** Whether each operator that both sides send to reads the same values from the same bytes. */
+  private static boolean sameTypes(Describer production, Describer replay) {
+    BiPredicate<@Nullable String, @Nullable String> same =
+        (was, is) ->
+            Objects.equals(was, is) || SameBytes.test(production.schema(was), replay.schema(is));
+    for (Plan.Operator was : production.consumers()) {
+      for (Plan.Operator is : replay.consumers()) {
+        if (was.name().equals(is.name())
+            && !(same.test(was.keySchema(), is.keySchema())
+                && same.test(was.inputSchema(), is.inputSchema()))) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   private static List<String> destinations(Describer side) {
@@ -44,7 +66,7 @@ final class Comparison {
   /** Compares events: their timers, outputs and state. */
   @Nullable Divergence step(Step recorded, Player.Played played) {
     Step replayed = played.step();
-    if (played.failure() == null && sameRoutes && recorded.sameAs(replayed)) {
+    if (played.failure() == null && sameRoutes && sameTypes && recorded.sameAs(replayed)) {
       events = recorded.events();
       return null;
     }
@@ -95,7 +117,8 @@ final class Comparison {
 
   private boolean same(LogEntry.Output was, LogEntry.Output is) {
     return was.records().equals(is.records())
-        && player.production.destination(was.route()).equals(player.replay.destination(is.route()));
+        && player.production.destination(was.route()).equals(player.replay.destination(is.route()))
+        && (sameTypes || player.production.output(was).equals(player.replay.output(is)));
   }
 
   static Side fingerprint(Event event) {
@@ -175,8 +198,11 @@ final class Comparison {
 
   private static Side totals(LogEntry.Trailer trailer) {
     return Side.words(
-        "%s events, %s outputs, state digest %016x"
-            .formatted(trailer.events(), trailer.outputs(), trailer.stateDigest()));
+        "%s, %s, state digest %016x"
+            .formatted(
+                Counts.of(trailer.events(), "event"),
+                Counts.of(trailer.outputs(), "output"),
+                trailer.stateDigest()));
   }
 
   /** Compares a key with the closing snapshot. */

@@ -38,6 +38,15 @@ final class Describer {
     return routes;
   }
 
+  /** The operators that the task sends to. */
+  List<Plan.Operator> consumers() {
+    return routes.stream()
+        .map(Plan.Route::consumer)
+        .filter(task -> task != null && task.index() == 0)
+        .map(Plan.Task::operator)
+        .toList();
+  }
+
   Schema schema(@Nullable String json) {
     return schemas.computeIfAbsent(
         Objects.requireNonNull(json, "a source has no key or state"),

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.state.Cell;
@@ -26,6 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -276,6 +278,48 @@ class ReplayTest {
     Transcript wider = Transcript.of(ledger, () -> ReplayTest::defineWider);
     assertThat(wider.verdict().verdict()).isEqualTo(Outcome.DIVERGED);
     assertThat(wider.outputs()).extracting(Transcript.Output::json).isEqualTo(expected);
+  }
+
+  /** {@link Bank.Posted} with two names exchanged, so the same bytes mean something else. */
+  record Mislabelled(long total, String account, String branch, String entry, long id) {}
+
+  record Renamed(long id, String account, String branch, String entry, long total) {}
+
+  /** The ledger as it was, but for the type of what it sends on. */
+  private static final class Resending<R> extends Bank {
+    private final Class<R> type;
+    private final Function<Posted, R> convert;
+
+    Resending(Class<R> type, Function<Posted, R> convert) {
+      this.type = type;
+      this.convert = convert;
+    }
+
+    @Override
+    protected void sendOn(KeyedFlow<String, Posted> byBranch) {
+      byBranch
+          .mapValues(type, convert)
+          .process("branches", Long.class, Long.class, (_, _, _) -> {});
+    }
+  }
+
+  @Test
+  void theSameBytesOnAnEdgeMatchOnlyIfTheyMeanTheSame() throws Exception {
+    var mislabelled =
+        new Resending<>(
+            Mislabelled.class,
+            it -> new Mislabelled(it.id(), it.account(), it.branch(), it.entry(), it.total()));
+    Verdict verdict = replay(ledger, mislabelled);
+    assertThat(verdict.verdict()).isEqualTo(Outcome.DIVERGED);
+    assertThat(verdict.divergence().fields())
+        .extracting(Divergence.Field::path)
+        .containsExactlyInAnyOrder("value.id", "value.total");
+
+    var renamed =
+        new Resending<>(
+            Renamed.class,
+            it -> new Renamed(it.id(), it.account(), it.branch(), it.entry(), it.total()));
+    assertThat(replay(ledger, renamed).verdict()).isEqualTo(Outcome.IDENTICAL);
   }
 
   @Test

@@ -1,9 +1,9 @@
 package dev.reprise.engine.source;
 
-import dev.reprise.store.Checked;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.Records;
+import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;

@@ -2,7 +2,6 @@ package dev.reprise.engine.task;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.reprise.store.Checked;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.graph.Dataflow;
@@ -11,6 +10,7 @@ import dev.reprise.engine.json.JsonLines;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.LogHeader;
 import dev.reprise.engine.record.Bytes;
+import dev.reprise.store.Checked;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import java.util.Comparator;
@@ -80,7 +80,9 @@ public final class SourceTask implements Task {
             chunk.partition(),
             chunk.offset() + bytes.length(),
             line - 1,
-            chunk.last() ? Long.MAX_VALUE : watermark, tailBytes, Checked.crc32c(bytes.array(), bytes.to() - tailBytes, tailBytes)));
+            chunk.last() ? Long.MAX_VALUE : watermark,
+            tailBytes,
+            Checked.crc32c(bytes.array(), bytes.to() - tailBytes, tailBytes)));
   }
 
   private void moveTo(Position position) {

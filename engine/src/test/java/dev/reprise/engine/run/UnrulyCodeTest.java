@@ -8,11 +8,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ServiceConfigurationError;
-import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Pipelines whose functions interrupt their thread or throw errors. */
@@ -26,7 +24,8 @@ class UnrulyCodeTest {
   @BeforeEach
   void writeInput() throws IOException {
     Files.write(
-        in.resolve("0"), IntStream.range(0, LINES).mapToObj("{\"key\":\"%d\"}"::formatted).toList());
+        in.resolve("0"),
+        IntStream.range(0, LINES).mapToObj("{\"key\":\"%d\"}"::formatted).toList());
   }
 
   private static PipelineDefinition keyed(KeyedFlow.OnRecord<Line, Long, Line> function) {
@@ -61,10 +60,9 @@ class UnrulyCodeTest {
   @Test
   void anErrorOfAnyKindLeavesItsEventAndEvidence() throws Exception {
     PipelineDefinition unfinished =
-        keyed(
-            (line, state, out) -> {
-              throw new ServiceConfigurationError("no provider");
-            });
+        keyed((line, state, out) -> {
+          throw new ServiceConfigurationError("no provider");
+        });
     try (var run = new LocalPipeline(unfinished, in.toString()).start(1)) {
       Report.Failed failed = run.await(Report.Failed.class);
       assertThat(failed.event()).isEqualTo("{\"key\":\"0\"}");

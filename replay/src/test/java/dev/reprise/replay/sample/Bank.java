@@ -3,6 +3,7 @@ package dev.reprise.replay.sample;
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Emitter;
 import dev.reprise.api.KeyState;
+import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.Windows;
@@ -54,17 +55,7 @@ public class Bank implements PipelineDefinition {
             .keyBy(Payment::account)
             .process("ledger", Balance.class, Posted.class, this::post, Bank::close);
     posted.writeTo("posted");
-    posted
-        .keyBy(Posted::branch)
-        .process(
-            "branches",
-            Long.class,
-            Running.class,
-            (entry, state, out) ->
-                out.emit(
-                    new Running(
-                        entry.id(), entry.branch(), state.set(add(state.orElse(0L), entry)))))
-        .writeTo("running");
+    sendOn(posted.keyBy(Posted::branch));
     payments
         .keyBy(Payment::branch)
         .window(Windows.sliding(Duration.ofMillis(400), Duration.ofMillis(200)))
@@ -74,6 +65,19 @@ public class Bank implements PipelineDefinition {
             Aggregate.sum(Payment::amount),
             (branch, window, total) -> new Turnover(branch, window.end(), total))
         .writeTo("turnover");
+  }
+
+  protected void sendOn(KeyedFlow<String, Posted> byBranch) {
+    byBranch
+        .process(
+            "branches",
+            Long.class,
+            Running.class,
+            (entry, state, out) ->
+                out.emit(
+                    new Running(
+                        entry.id(), entry.branch(), state.set(add(state.orElse(0L), entry)))))
+        .writeTo("running");
   }
 
   protected long add(long total, Posted entry) {
