@@ -1,6 +1,7 @@
 package dev.reprise.engine.state.memory;
 
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.LittleEndian;
 import dev.reprise.engine.state.KeyedState;
 
 /**
@@ -85,6 +86,28 @@ final class Entry {
 
   static boolean isEmpty(long entry, long layout) {
     return valueLength(layout) < 0 && wake(entry) == KeyedState.NO_WAKE;
+  }
+
+  /** Copies the value to the start of an array of at least eight bytes. */
+  static void readValue(long entry, int keyLength, byte[] to, int length) {
+    long end = entry + HEADER_BYTES + keyLength + length;
+    if (length < 8) { // The word that ends with a short value is inside the entry.
+      LittleEndian.putLong(to, 0, Native.getLong(end - 8) >>> 8 >>> (56 - 8 * length));
+    } else {
+      Native.read(end - length, to, 0, length);
+    }
+  }
+
+  /** Writes the value of an entry that no other thread reads. */
+  static void writeValue(long entry, int keyLength, byte[] from, int length) {
+    long end = entry + HEADER_BYTES + keyLength + length;
+    if (length < 8) {
+      long before = LittleEndian.lowBytes(Native.getLong(end - 8), 8 - length);
+      long value = LittleEndian.getPartialLong(from, 0, length);
+      Native.putLong(end - 8, before | value << 8 << (56 - 8 * length));
+    } else {
+      Native.write(end - length, from, 0, length);
+    }
   }
 
   static void appendKey(long entry, ByteWriter out) {

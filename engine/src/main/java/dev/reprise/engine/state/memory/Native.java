@@ -134,13 +134,8 @@ final class Native {
   /** Compares bytes. The word at {@code address} must be readable even if they are fewer. */
   static boolean matches(long address, byte[] bytes, int offset, int length) {
     if (length < 8) {
-      long word = getLong(address);
-      for (int i = 0; i < length; i++, word >>>= 8) {
-        if ((byte) word != bytes[offset + i]) {
-          return false;
-        }
-      }
-      return true;
+      return LittleEndian.lowBytes(getLong(address), length)
+          == LittleEndian.getPartialLong(bytes, offset, length);
     }
     int last = length - 8;
     long difference = getLong(address) ^ LittleEndian.getLong(bytes, offset);

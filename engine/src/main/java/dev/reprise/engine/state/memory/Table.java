@@ -164,7 +164,7 @@ public final class Table {
     if (length > scratch.length) {
       scratch = new byte[length + length / 4];
     }
-    Native.read(entry + Entry.HEADER_BYTES + Entry.keyLength(layout), scratch, 0, length);
+    Entry.readValue(entry, Entry.keyLength(layout), scratch, length);
     value.reset(scratch, 0, length);
     return true;
   }
@@ -258,7 +258,7 @@ public final class Table {
     int keyLength = Entry.keyLength(layout);
     Entry.wake(entry, wake);
     Entry.layout(entry, Entry.layout(keyLength, length, spare, Entry.flags(layout)));
-    Native.write(entry + Entry.HEADER_BYTES + keyLength, value, 0, length);
+    Entry.writeValue(entry, keyLength, value, length);
     return true;
   }
 
