@@ -208,6 +208,11 @@ final class ClusterRun {
           "barrier_to_commit_ms_p50=%d barrier_to_commit_ms_max=%d%n",
           commitMillis.get(commitMillis.size() / 2), commitMillis.getLast());
     }
+    if (options.storeLimit != null) {
+      // The run's own time also counts the wait for its last logs, which delays no record.
+      long millis = epochs.getLast().commitMillis() - epochs.getFirst().startMillis();
+      System.out.printf(Locale.ROOT, "until_last_commit_s=%.2f%n", millis / 1e3);
+    }
     long stateBytes =
         epochs.getLast().sizes().stateBytes()
             + epochs.stream().mapToLong(epoch -> epoch.sizes().supersededBytes()).sum();
