@@ -1,0 +1,45 @@
+package dev.reprise.engine.recorder;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.upload.Uploads;
+import dev.reprise.store.Checked;
+import dev.reprise.store.StoredObject;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+
+/** The recorder in front of a store that takes nothing. */
+class RecordingTest {
+  private final List<Long> lengths = new CopyOnWriteArrayList<>();
+  private final Uploads stuck =
+      (_, _, content) -> {
+        lengths.add(Checked.length(content));
+        return new CompletableFuture<StoredObject>();
+      };
+
+  @Test
+  void objectsStayLargeAndAWithdrawalFreesThem() throws Exception {
+    try (var recorder = new Recorder(64 << 20)) {
+      var recording = new Recording(recorder, 1, stuck, () -> "log", () -> true);
+      LogWriter log = recording.open("count", 0, false);
+      var entry = new LogEntry.Output(0, new Bytes(new byte[1 << 20], 0, 1 << 20));
+      for (int i = 0; i < 58; i++) {
+        log.append(entry);
+        recorder.packer.submit(() -> {}).get();
+      }
+      assertThat(lengths).hasSize(7).containsOnly(8L << 20);
+
+      log.append(new LogEntry.Trailer(0, 0, 0));
+      log.finish();
+      recording.withdraw();
+      assertThat(recording.result().get().logs()).isEmpty();
+      assertThat(recording.result().get().abandoned()).containsKey("count");
+      recorder.packer.submit(() -> {}).get();
+      assertThat(recorder.chunks.used()).isZero();
+    }
+  }
+}

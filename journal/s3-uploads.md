@@ -1,0 +1,68 @@
+# The CPU of an upload to S3
+
+## The problem
+
+Recording parcel-eta stores about 335 bytes a scan, and the pipeline costs under 2,000 ns a scan. Each
+0.1 ns a byte that an upload costs is therefore about 2% of throughput, and the whole allowance is 10%.
+
+## The ways to send
+
+Process CPU, kernel included, for 8 MB objects in 32 native buffers that are not in cache, to MinIO over
+loopback on other cores. Three rounds of 1.5 GB after a warm-up; the first round still held compilation.
+
+| Way | ns a byte, by round |
+|---|---|
+| The SDK with Apache's client (4289bba) | 1.73, 1.65, 1.54 |
+| A signed request on a `SocketChannel`, gathering writes | 0.86, 0.40, 0.36 |
+| `transferTo` from buffers mapped from a `memfd` | 0.20, 0.41, 0.23 |
+| `vmsplice` and `splice` | 0.86, 0.16, 0.21 |
+| The same from huge pages | 0.17, 0.15, 0.13 |
+| The same with `SO_SNDBUF` at 4 MB | 0.12, 0.13, 0.09 |
+
+Only the first was ever in the product. The rest were a few lines each of a throw-away program.
+
+Over `http://` the SDK hashes the body with SHA-256 whatever it is told, and copies it through the heap.
+`transferTo` is plain Java, but every buffer would have to come from a shared-memory file, which gets no
+huge pages by default. Splicing takes any native buffer, and costs some 200 lines of system calls, because
+Java won't give up a socket's descriptor. Splicing was chosen (631ae52).
+
+`SO_SNDBUF` was left alone. Setting it turns off the kernel's own sizing, and is capped at about 200 KB
+on many systems. Its gain here probably only moves transmission onto the server's cores.
+
+The SDK still does everything else, and all of TLS.
+
+## What splicing risks
+
+The kernel reads the pages until the server has taken them. A try that times out can be overtaken by its
+retry, its buffers reused, and its tail then delivered with other bytes in it. The signed CRC32C makes the
+server refuse that. Some S3 servers accept a wrong checksum, so the store first sends one on purpose, and
+splices only if it is refused.
+
+## In the pipeline
+
+Profiles of `bench/run --cores 2 --store minio` on 30M scans found three more costs.
+
+- Publishing from S3 to a folder read each part into two heap arrays. Through native memory (c2942dd),
+  the collector's CPU fell from 16.5 s to 1.7 s and peak memory from 8.7 GB to 2.3 GB. Other changes
+  came between those two runs.
+- Huge pages for chunks, in the same commit, gave less than the table promised: the upload threads
+  took 4.0 s before and 3.5 s after.
+- Of those 3.5 s, 0.8 were the SDK's presigner, which never gets hot enough to be compiled. Calling the
+  signer directly (304335f) is also less code.
+
+## Where it stands
+
+The 10% is missed. At e08f0c7, alternately, on a busy machine:
+
+| Capture | Seconds | Node's CPU seconds |
+|---|---|---|
+| None | 29.1, 30.9, 28.1 | 57.0, 60.6, 55.0 |
+| All, no gaps | 35.2, 35.5, 34.7 | 69.2, 69.2, 67.7 |
+
+That is 17.5% by the medians. Uploading is no longer most of it. In the profiles at c2942dd, capture added 10.9
+CPU seconds: 4.8 in the tasks, 2.5 in the compiler, 2.2 in uploads, and 1.2 in the state flush and the
+collector, which had one more epoch to do. A free upload would not reach the line; fewer logged bytes and
+less work in the tasks might.
+
+Shedding the sources' logs whenever a pipeline is behind on S3 would cut the cost, and is not built. A
+bounded input is always behind, so every such run would be all gaps for its sources.
