@@ -43,11 +43,12 @@ public final class Captures {
       byReason.forEach((why, names) -> notes.add("no " + String.join(",", names) + ": " + why));
       return String.format(
               Locale.ROOT,
-              "epoch %-5d %-7s ended %-24s %,13d events %,9.1f MB  %s",
+              "epoch %-5d %-7s ended %-24s %,13d %-6s %,9.1f MB  %s",
               epoch,
               status,
               end,
               events,
+              events == 1 ? "event" : "events",
               logBytes / 1e6,
               String.join("; ", notes))
           .stripTrailing();
