@@ -1,5 +1,6 @@
 package dev.reprise.cluster.client;
 
+import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.Retention;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,7 +28,6 @@ public record Job(
     @Nullable List<String> capture,
     Retention retention) {
 
-  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
   private static final Duration SHORTEST_EPOCH = Duration.ofMillis(10);
   private static final Duration LONGEST_EPOCH = Duration.ofDays(1);
 
@@ -57,10 +57,9 @@ public record Job(
   }
 
   static void checkName(String name) {
-    if (!NAME.matcher(name).matches()) {
-      throw new IllegalArgumentException(
-          "'%s' can't name a pipeline: use up to 64 letters, digits, '.', '_' and '-', starting with a letter or digit"
-              .formatted(name));
+    String refusal = Submission.refusalOfName(name);
+    if (refusal != null) {
+      throw new IllegalArgumentException(refusal);
     }
   }
 }

@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What any request must satisfy, whatever the state of its pipeline. */
 final class Rules {
-  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,99}");
 
   private static final long LONGEST_EPOCH_MILLIS = 86_400_000;
 
@@ -26,8 +25,9 @@ final class Rules {
   }
 
   private static @Nullable String refusal(Submission submission, Plan plan) {
-    if (!NAME.matcher(submission.name()).matches()) {
-      return "a pipeline's name has up to 100 letters, digits, dots, dashes and underscores";
+    String badName = Submission.refusalOfName(submission.name());
+    if (badName != null) {
+      return badName;
     } else if (submission.epochMillis() < 1 || submission.epochMillis() > LONGEST_EPOCH_MILLIS) {
       return "an epoch lasts from a millisecond to a day";
     } else if (submission.retention().millis() < 1 || submission.retention().budgetBytes() < 1) {

@@ -1,5 +1,7 @@
 package dev.reprise.store.manifest;
 
+import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
 import dev.reprise.store.StoredObject;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +23,16 @@ public record Submission(
     long epochMillis,
     List<String> capture,
     Retention retention) {
+
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+
+  /** Why a pipeline can't have this name, or null if it can. */
+  public static @Nullable String refusalOfName(String name) {
+    return NAME.matcher(name).matches()
+        ? null
+        : "'%s' can't name a pipeline: use up to 64 letters, digits, '.', '_' and '-', starting with a letter or digit"
+            .formatted(name);
+  }
 
   /** A submission with the default retention. */
   public Submission(
