@@ -86,13 +86,16 @@ public final class ClusterClient implements AutoCloseable {
    */
   public PipelineStatus submit(Job job) throws IOException {
     byte[] jar = readJar(job.jar());
-    job.outputs().forEach(ClusterClient::checkOutput);
+    Folders.checkPlaces(job, store);
     Plan plan = plan(job, job.parallelism() > 0 ? job.parallelism() : defaultParallelism());
     List<Plan.Operator> captured =
         job.capture() == null
             ? plan.operators()
             : job.capture().stream().distinct().map(plan::operator).toList();
-    overview(); // Nothing is stored unless a cluster is up.
+    // Nothing is stored unless a cluster is up. A name that is taken is the leader's to refuse.
+    if (!overview().leaders().containsKey(job.name())) {
+      Folders.checkUnused(job);
+    }
     StoredObject code =
         Checked.describe(Layout.code(job.name(), sha256(jar)), ByteBuffer.wrap(jar));
     store.put(code.name(), ByteBuffer.wrap(jar));
@@ -195,20 +198,6 @@ public final class ClusterClient implements AutoCloseable {
   private static Plan plan(Job job, int parallelism) throws IOException {
     try (PipelineCode code = PipelineCode.load(job.jar())) {
       return Planner.plan(code, job.parameters(), job.inputs(), job.outputs(), parallelism);
-    }
-  }
-
-  /** An output that can never be published would keep its pipeline from ending. */
-  private static void checkOutput(String name, String url) {
-    try (Store folder = Stores.open(url)) {
-      if (folder instanceof DirectoryStore) {
-        for (Path path = Path.of(folder.url()); path != null; path = path.getParent()) {
-          if (Files.exists(path) && !Files.isDirectory(path)) {
-            throw new IllegalArgumentException(
-                "output '%s' must be a folder, but %s is a file".formatted(name, path));
-          }
-        }
-      }
     }
   }
 

@@ -5,6 +5,7 @@ import static dev.reprise.cluster.node.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.reprise.engine.source.InputUrl;
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.Job;
 import dev.reprise.cluster.control.PipelineStatus;
@@ -161,6 +162,36 @@ class ClusterTest {
         .isThrownBy(() -> client.submit(writingTo("unknown://folder", job)))
         .withMessageContaining("can't open unknown://");
     assertThat(client.status()).isEmpty();
+  }
+
+  @Test
+  void anOutputInsideAnInputOrAmongTheStoresObjectsIsRefused() throws Exception {
+    Job job = cluster.job("words", counting, 1, 4, 1);
+    String input = InputUrl.parse(job.inputs().get("words")).folder();
+
+    for (String output : List.of(input, input + "/counts")) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> client.submit(writingTo(output, job)))
+          .withMessageContaining("is inside input 'words'");
+    }
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.submit(writingTo(cluster.store.url() + "/pipelines/words", job)))
+        .withMessageContaining("the store's own objects");
+    client.submit(writingTo(input + "-counts", job));
+  }
+
+  @Test
+  void outputOfTheSameNameFromAnotherStoreIsNotReplaced(@TempDir Path elsewhere) throws Exception {
+    String shared = elsewhere.resolve("out").toString();
+    try (var earlier = new TestCluster(elsewhere, 1)) {
+      earlier.client.submit(writingTo(shared, earlier.job("words", counting, 1, 4, 1_000)));
+      earlier.client.await("words");
+    }
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.submit(writingTo(shared, cluster.job("words", counting, 1, 8, 1))))
+        .withMessageContaining("already has output of a pipeline called words");
+    client.submit(writingTo(shared, cluster.job("word", counting, 1, 8, 1)));
   }
 
   private static Job writingTo(String output, Job job) {

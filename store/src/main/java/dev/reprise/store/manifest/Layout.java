@@ -76,6 +76,11 @@ public final class Layout {
         + ".jsonl";
   }
 
+  /** Whether a file in an output folder has a name that {@link #published} gives the pipeline. */
+  public static boolean isPublished(String pipeline, String file) {
+    return file.matches(Pattern.quote(pipeline) + "-e\\d{10}-a\\d+-.+\\.jsonl");
+  }
+
   /** A number that sorts as text. */
   public static String number(long number) {
     String digits = Long.toString(number);
