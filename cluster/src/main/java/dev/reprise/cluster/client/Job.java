@@ -1,12 +1,11 @@
 package dev.reprise.cluster.client;
 
-import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.Retention;
+import dev.reprise.store.manifest.Submission;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.client;
 
+import dev.reprise.cluster.control.Farewell;
 import dev.reprise.cluster.control.Member;
 import dev.reprise.cluster.control.Reply;
 import dev.reprise.cluster.control.Request;
@@ -10,6 +11,7 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -88,10 +90,27 @@ final class Router {
   private void checkAnyNodeLives(Member silent) throws IOException {
     Term term = term();
     Instant pulse = Instant.ofEpochMilli(term.pulseMillis());
-    if (term.controller().equals(silent) && pulse.plus(ELECTION).isBefore(Instant.now())) {
+    if (term.controller().equals(silent)
+        && (pulse.plus(ELECTION).isBefore(Instant.now()) || endedWithoutHeir(term))) {
       throw new NoCluster(
           store.url(), "the last node was alive at " + pulse.truncatedTo(ChronoUnit.SECONDS));
     }
+  }
+
+  private boolean endedWithoutHeir(Term term) throws IOException {
+    Optional<Farewell> farewell = Farewell.of(store, term);
+    if (farewell.isEmpty()) {
+      return false;
+    }
+    for (Member heir : farewell.get().heirs()) {
+      try {
+        calls.call(heir, new Request.Overview());
+        return false;
+      } catch (Calls.Unanswered e) {
+        LOG.debug("{}", e.getMessage());
+      }
+    }
+    return term().number() == term.number();
   }
 
   private Term term() throws IOException {

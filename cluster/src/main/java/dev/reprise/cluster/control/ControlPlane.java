@@ -86,6 +86,11 @@ public final class ControlPlane {
     }
   }
 
+  /** The live nodes, as this one last heard. */
+  public List<Member> members() {
+    return context.roster().members();
+  }
+
   /** Closes this node's deployments and gives up its roles. */
   public void stop() {
     stopped = true;

@@ -2,7 +2,6 @@ package dev.reprise.cluster.control;
 
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** What any request must satisfy, whatever the state of its pipeline. */

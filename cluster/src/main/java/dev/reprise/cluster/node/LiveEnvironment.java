@@ -2,6 +2,7 @@ package dev.reprise.cluster.node;
 
 import dev.reprise.cluster.control.ControlPlane;
 import dev.reprise.cluster.control.Environment;
+import dev.reprise.cluster.control.Farewell;
 import dev.reprise.cluster.control.Member;
 import dev.reprise.cluster.control.Message;
 import dev.reprise.cluster.net.Messages;
@@ -26,6 +27,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -207,18 +209,39 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
 
   @Override
   public void close() {
+    var members = new CompletableFuture<List<Member>>();
     control.finishWith(() -> {
       if (plane != null) {
+        members.complete(plane.members());
         plane.stop();
       }
     });
     control.close();
     transport.close();
+    if (members.isDone()) {
+      sayFarewell(members.join());
+    }
     threads.shutdownNow();
     try {
       if (!threads.awaitTermination(5, TimeUnit.SECONDS)) {
         LOG.warn("Stopping although calls to the store are still under way");
       }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** A store that does not answer at once must not hold up stopping. */
+  private void sayFarewell(List<Member> members) {
+    try {
+      threads
+          .submit(() -> {
+            Farewell.leave(store, transport.self(), members);
+            return true;
+          })
+          .get(1, TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      LOG.debug("Left no farewell: {}", e.toString());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

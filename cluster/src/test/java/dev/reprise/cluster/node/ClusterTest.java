@@ -5,7 +5,6 @@ import static dev.reprise.cluster.node.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import dev.reprise.engine.source.InputUrl;
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.Job;
 import dev.reprise.cluster.control.PipelineStatus;
@@ -13,6 +12,7 @@ import dev.reprise.cluster.control.PipelineStatus.State;
 import dev.reprise.cluster.pipelines.Counting;
 import dev.reprise.cluster.pipelines.Versions;
 import dev.reprise.cluster.pipelines.Watched;
+import dev.reprise.engine.source.InputUrl;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -7,11 +7,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.NoCluster;
+import dev.reprise.cluster.control.Farewell;
+import dev.reprise.cluster.control.Member;
+import dev.reprise.cluster.control.Term;
 import dev.reprise.cluster.net.Secret;
 import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Envelope;
+import dev.reprise.store.manifest.Layout;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -76,6 +82,25 @@ class NodeTest {
         .isInstanceOf(NoCluster.class)
         .hasMessageContaining("no cluster is up");
     assertThat(dir).isEmptyDirectory();
+  }
+
+  @Test
+  void aControllerThatIsClosedNamesItsHeirsAndAClientAsksThem() throws Exception {
+    try (var cluster = new TestCluster(dir, 2)) {
+      Term first = Term.current(cluster.store).orElseThrow();
+      cluster.stop(first.controller().address());
+      Member heir = cluster.nodes.getFirst().member();
+      assertThat(Farewell.of(cluster.store, first).orElseThrow().heirs()).containsExactly(heir);
+      assertThat(cluster.client.nodes()).contains(heir);
+
+      cluster.stop(heir.address());
+      // With a pulse that never grows old, only the farewell can show that no node is left.
+      Term last = Term.current(cluster.store).orElseThrow();
+      var fresh = new Term(last.number(), heir, Long.MAX_VALUE / 2);
+      cluster.store.put(
+          "cluster/terms/" + Layout.number(last.number()), ByteBuffer.wrap(Envelope.seal(fresh)));
+      assertThatThrownBy(cluster.client::nodes).isInstanceOf(NoCluster.class);
+    }
   }
 
   private Node.Options options(String folder) {

@@ -1,10 +1,10 @@
 package dev.reprise.store.manifest;
 
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
 import dev.reprise.store.StoredObject;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a user asked to run.
