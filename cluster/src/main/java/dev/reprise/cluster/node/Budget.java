@@ -13,6 +13,9 @@ final class Budget {
   private static final long MOST_DEFAULT_DISK_BYTES = 64L << 30;
   private static final long MOST_RECORDER_BYTES = 1L << 30;
 
+  /** With less, a busy source's log overflows; state that is short of memory is only slower. */
+  private static final long USEFUL_RECORDER_BYTES = 32L << 20;
+
   private Budget() {}
 
   static Worker.Limits of(Node.Options options) throws IOException {
@@ -28,7 +31,7 @@ final class Budget {
       long free = Files.getFileStore(options.dir()).getUsableSpace();
       disk = Math.min(free / 8, MOST_DEFAULT_DISK_BYTES);
     }
-    long recorder = Math.min(memory / 4, MOST_RECORDER_BYTES);
+    long recorder = Math.clamp(memory / 4, Math.min(memory / 2, USEFUL_RECORDER_BYTES), MOST_RECORDER_BYTES);
     return new Worker.Limits(memory - recorder, recorder, disk);
   }
 
