@@ -31,7 +31,8 @@ final class Budget {
       long free = Files.getFileStore(options.dir()).getUsableSpace();
       disk = Math.min(free / 8, MOST_DEFAULT_DISK_BYTES);
     }
-    long recorder = Math.clamp(memory / 4, Math.min(memory / 2, USEFUL_RECORDER_BYTES), MOST_RECORDER_BYTES);
+    long recorder =
+        Math.clamp(memory / 4, Math.min(memory / 2, USEFUL_RECORDER_BYTES), MOST_RECORDER_BYTES);
     return new Worker.Limits(memory - recorder, recorder, disk);
   }
 

@@ -1,0 +1,112 @@
+# State larger than memory
+
+All figures are from a shared 32-core Xeon VM whose load average was 90 to 155 unless another is given, so only runs made
+together compare, and CPU time is the steadier measure. The kernel's page cache was large enough to hold every file, for
+every engine: these are costs in CPU, not in waiting for a disk.
+
+## The shape
+
+Runs are sorted by key hash, cut into 1.5 kB blocks and 64 kB partitions, each partition with its own index and filter.
+A flush or compaction makes a *layer* of runs of at most 32 MB that together cover the task's range.
+
+**A layer joins the stack only once it is durable.** The other choice was to spill to the local disk and upload later.
+That needs pinned files, a rule for a full disk, and a barrier that waits for a backlog. Waiting for the store instead
+leaves the disk a pure cache, which no test of damage can make matter, and turns an outage into plain back-pressure. The
+cost is that the frozen pages stay in memory for one upload's latency.
+
+**Timers in runs are not deleted.** Each run lists its cells' wake times in order, and a timer is checked against the key's
+newest cell when it comes up. A restore would then walk every timer that ever fired, which grows with state. So a
+snapshot records, for each run, a time before which no key wakes.
+
+## The first cold path
+
+parcel-eta, 24 million scans with 20,000 depots, `--memory 128m`, 4 cores:
+
+| Commit | CPU s | Of which GC | In timers | Peak RSS | Load average |
+|---|---|---|---|---|---|
+| b708358: one key at a time, 10 filter bits for every layer | 390 | 86 | 117 | 9,672 MB, heap unbounded | 17 |
+| 99f0bc7: a batch, a layer at a time | 234 | 10 | 72 | 814 MB, 400 MB heap | 155 |
+
+We expected reads to dominate. They were a fifth. The rest:
+
+- **Garbage collection.** We put it down to a thrashing index cache, though we did not count its misses: each made a 2 kB
+  array that lived just long enough to be promoted. Filters now get 6 bits a key in the largest layer and 16 in small ones, since a false
+  positive costs the same anywhere but bits cost in proportion to size. A full cache admits one index in 16.
+- **Each filter probe was a chain of cache misses,** one layer after another. Now a batch goes through each layer in short
+  branch-free loops, so the misses overlap.
+- **Windows that close together are in hash order,** and so now share reads.
+
+After that, counters showed 67 million keys looked up, 7.4 probes each, 47 million found, 44 million reads, and only
+168,000 index reads. Reads are now the largest cost, at 0.8 µs each in the kernel. Mapping the files would avoid that, but
+mapped pages count as resident memory, which is the limit that an operator watches, and a damaged file would fault instead
+of failing a read. That was not built.
+
+With the store alone (below, 10 MB), run together, the same two designs cost 5,698 and 4,651 ns a scan.
+
+## Against RocksDB
+
+`bench/stores/run reprise|rocksdb --scans 12000000 --scans-per-event-second 4000 --epoch-scans 800000 --memory-mib M`: one
+task, traffic like `track`'s, about 85 MB of live state, all runs at once. Both fired the same timers. RocksDB 9.8.4 has no
+log or compression, and has Bloom filters, hashed blocks and hashed memtables updated in place. It is let off three things
+that ours pays for: its timers are on the heap and in no snapshot, its indexes and filters are outside its budget, and it
+uploads nothing. Its pause is a whole flush, which Flink also waits for.
+
+| Store | Memory | CPU ns a scan | Pause, median | Snapshot, mean | Retained for each epoch |
+|---|---|---|---|---|---|
+| Reprise | 1,024 MB | 960 | 0.6 ms | 328 MB | 64 MB |
+| RocksDB, levelled | 1,024 MB | 7,311 | 2,678 ms | 139 MB | 49 MB |
+| Reprise | 10 MB | 4,651 | 0.3 ms | 244 MB | 88 MB |
+| RocksDB, levelled | 10 MB | 14,300 | 51 ms | 84 MB | 85 MB |
+| RocksDB, universal | 10 MB | 12,242 | 53 ms | 122 MB | 54 MB |
+
+So 7.6 times in memory, and only 2.6 times when nearly every key is cold: both then make about one read a key. RocksDB's
+snapshots are half to a third the size of ours.
+
+## What retained snapshots cost
+
+A capture pins its snapshots, so storage grows by every run that a snapshot ever named: the last column above. That is
+the epoch's changes and compaction's rewrites of them. It does not grow with state, except through those rewrites: with
+10,000 readings a second, an epoch added 15 MB at 51 MB of state, 22 MB at 512 MB, and 22 MB at 5,135 MB (means of eight
+epochs, too few to include a merge of the largest layer). In parcel-eta it was 20 bytes a scan on the usual input, and
+201 on the one below, with state ten times memory, beside 354 bytes of logs.
+
+That is why compaction is lazy. Merging everything when the layers reach twice the oldest, instead of four times (in
+`CompactionPolicy.isWasteful`), and a smaller block, were run together with the default:
+
+| Variant | Memory | CPU ns a scan | Snapshot, mean | Retained for each epoch |
+|---|---|---|---|---|
+| Default | 10 MB | 4,009 | 245 MB | 89 MB |
+| Full merge at 2x | 10 MB | 3,751 | 175 MB | 112 MB |
+| 768-byte blocks | 10 MB | 4,179 | 241 MB | 79 MB |
+| Default | 1,024 MB | 895 | 312 MB | 64 MB |
+| Full merge at 2x | 1,024 MB | 986 | 242 MB | 69 MB |
+
+The eager policy saves 70 MB once, and adds 5 to 23 MB every epoch for 72 hours. It also costs 10% when state fits in memory.
+Smaller blocks gained nothing.
+
+## Against Flink on RocksDB
+
+12 million scans at 40,000 an event second with 10,000 depots, on the same four cores, one after the other. Flink's largest checkpoint was 714 MB.
+Its timers are on its 4 to 6 GB heap, outside the limit.
+
+| Engine | Memory for state | Wall s | CPU s | Peak RSS |
+|---|---|---|---|---|
+| Reprise, all recorded, no gaps, checked and audited | `--memory 64m`, 192 MB heap, `--disk 512m` | 63 | 159 | 489 MB |
+| Flink, tuned | 1 GB, which holds nearly all of it | 248 | 587 | 6,637 MB |
+| Flink, tuned, on four other cores | 256 MB | stopped unfinished at 330 | | |
+| Flink, `--plain`, on four other cores | 256 MB | stopped unfinished at 800 | | |
+
+That is 3.9 times by the clock and 3.7 by CPU against a Flink with sixteen times the memory. In the 330 s run, made at the
+same time as one of ours that took 32 s, the ratio was over 10. We did not find out why Flink is so slow at 256 MB, so we
+quote the smaller figure.
+
+No timer is due in this input before it ends, so both engines fire over 11 million at the end.
+
+With a quarter of 64 MB for the recorder, the source's log overflowed in three epochs of eight. A small node now gives it
+up to half, which lost none, at 155 CPU-seconds against 161.
+
+## A deadline that could slip
+
+A deleted key leaves the snapshots at the next full merge, which is forced when the oldest layer is six hours old. A layer
+was first dated when it was written. A merge that began before a deletion and ended after it then restarted the clock with
+the key still inside. The test for this limit hung on it; layers are now dated from when their inputs were chosen.
