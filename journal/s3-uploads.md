@@ -50,6 +50,13 @@ Profiles of `bench/run --cores 2 --store minio` on 30M scans found three more co
 - Of those 3.5 s, 0.8 were the SDK's presigner, which never gets hot enough to be compiled. Calling the
   signer directly (304335f) is also less code.
 
+## A pool of dead connections
+
+MinIO closes a connection after a 412 without saying so. Leaving that to the SDK's retries passed the
+contract test for a while, and then failed it once. With eight rivals racing for 20 s, 2,070 of 2,912
+creates ended in an error. Conditional writes to an endpoint now ask for their connection to be closed,
+and none of 3,056 did.
+
 ## Where it stands
 
 The 10% is missed. At e08f0c7, alternately, on a busy machine:

@@ -24,6 +24,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
@@ -299,8 +300,14 @@ final class S3Store implements Store {
     long length = Checked.length(content);
     // A socket's timeout doesn't cover writes, so each try gets time for 100 bytes a millisecond.
     Duration limit = patience.plusMillis(length / 100);
+    var call = AwsRequestOverrideConfiguration.builder().apiCallAttemptTimeout(limit);
+    if (url.endpoint() != null && request.build().ifNoneMatch() != null) {
+      // MinIO hangs up after a 412 without saying so, and a few such connections in the pool would
+      // use up all of another request's tries.
+      call.putHeader("Connection", "close");
+    }
     client.putObject(
-        request.overrideConfiguration(call -> call.apiCallAttemptTimeout(limit)).build(),
+        request.overrideConfiguration(call.build()).build(),
         RequestBody.fromContentProvider(
             () -> new BufferStream(content), length, "application/octet-stream"));
   }
