@@ -48,6 +48,7 @@ public final class DirectoryStore implements Store {
   private static final Duration DRAFT_LIFE = Duration.ofMinutes(10);
 
   private static final Duration SWEEP_PERIOD = Duration.ofMinutes(1);
+  private static final long FULL_BELOW_BYTES = 1 << 20;
 
   /** Forces a directory's entries to disk. */
   interface DirectorySync {
@@ -270,13 +271,20 @@ public final class DirectoryStore implements Store {
           throw e;
         }
       } catch (IOException e) {
-        // Java reports ENOSPC and EDQUOT only as text.
-        String message = String.valueOf(e.getMessage());
-        boolean full =
-            message.endsWith("No space left on device") || message.endsWith("Disk quota exceeded");
-        throw full ? new StoreFull(url(), message) : e;
+        throw meansFull(e) ? new StoreFull(url(), String.valueOf(e.getMessage())) : e;
       }
     }
+  }
+
+  /** Java reports ENOSPC and EDQUOT only as text, which is in the language of the locale. */
+  private boolean meansFull(IOException e) {
+    if (e instanceof FileAlreadyExistsException) {
+      return false;
+    }
+    String message = String.valueOf(e.getMessage());
+    return message.endsWith("No space left on device")
+        || message.endsWith("Disk quota exceeded")
+        || (Files.isWritable(root) && root.toFile().getUsableSpace() < FULL_BELOW_BYTES);
   }
 
   private static void makeFolder(Path folder) throws IOException {

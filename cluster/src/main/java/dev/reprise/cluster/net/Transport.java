@@ -182,13 +182,18 @@ public final class Transport implements AutoCloseable {
       link.close("the client has gone");
       return;
     }
+    var address = new InetSocketAddress(link.remote().host(), link.remote().port());
+    if (address.isUnresolved()) {
+      link.close("its host's name can't be resolved; check its --advertise");
+      return;
+    }
     new Bootstrap()
         .group(loops)
         .channel(NioSocketChannel.class)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         .disableResolver()
         .handler(onNewSocket(socket -> Connection.call(this, socket, link)))
-        .connect(new InetSocketAddress(link.remote().host(), link.remote().port()))
+        .connect(address)
         .addListener(connected -> {
           if (!connected.isSuccess()) {
             link.close(String.valueOf(connected.cause().getMessage()));
