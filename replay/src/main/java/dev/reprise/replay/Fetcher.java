@@ -1,6 +1,7 @@
 package dev.reprise.replay;
 
 import dev.reprise.engine.json.SchemaJson;
+import dev.reprise.engine.log.CrashEvidence;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.LogReader;
 import dev.reprise.engine.record.Bytes;
@@ -182,7 +183,7 @@ public final class Fetcher {
                         + " has no retained crash that its code or its input caused"));
     var version = archive.history().version(last.attempt());
     var crash =
-        dev.reprise.engine.log.Crash.decode(
+        CrashEvidence.decode(
             Checked.read(archive.store(), Objects.requireNonNull(last.evidence())));
     if (!(new LogReader(new ByteArrayInputStream(crash.cause())).next()
         instanceof LogEntry.Cause cause)) {

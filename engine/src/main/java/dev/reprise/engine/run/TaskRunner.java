@@ -3,7 +3,7 @@ package dev.reprise.engine.run;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.exchange.Barrier;
 import dev.reprise.engine.graph.Dataflow;
-import dev.reprise.engine.log.Crash;
+import dev.reprise.engine.log.CrashEvidence;
 import dev.reprise.engine.log.LogEncoder;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.LogHeader;
@@ -297,8 +297,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     new LogEncoder(cause::write).append(failure.alone());
     Cell before = failure.before();
     var crash =
-        new Crash(
-            Crash.VERSION,
+        new CrashEvidence(
+            CrashEvidence.VERSION,
             header(),
             cause.toArray(),
             before == null ? null : before.key(),

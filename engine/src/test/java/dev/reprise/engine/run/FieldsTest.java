@@ -14,7 +14,7 @@ import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.StateField;
 import dev.reprise.api.TotalState;
 import dev.reprise.engine.graph.Dataflow;
-import dev.reprise.engine.log.Crash;
+import dev.reprise.engine.log.CrashEvidence;
 import dev.reprise.engine.state.SnapshotReader;
 import dev.reprise.store.Json;
 import java.io.IOException;
@@ -246,7 +246,7 @@ class FieldsTest {
                 .writeTo("out");
     try (var run = new LocalPipeline(definition, in.toString()).start(1)) {
       Report.Failed failed = run.await(Report.Failed.class);
-      Crash crash = Crash.decode(run.store.read(failed.crash().name()));
+      CrashEvidence crash = CrashEvidence.decode(run.store.read(failed.crash().name()));
       assertThat(crash.message()).isEqualTo("too long");
       assertThat(crash.cell().parts().stream().mapToInt(part -> part.bytes().length).sum())
           .isGreaterThan(1999 * 7);

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.reprise.api.Flow;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
-import dev.reprise.engine.log.Crash;
+import dev.reprise.engine.log.CrashEvidence;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.LogReader;
 import dev.reprise.engine.log.StoredLog;
@@ -133,7 +133,8 @@ class WorkerTest {
       assertThat(failed.operator()).isEqualTo("count");
       assertThat(failed.exception()).contains("ArithmeticException: the third");
       assertThat(failed.event()).isEqualTo("{\"key\":\"poison\",\"time\":7}");
-      assertThat(Crash.decode(run.store.read(failed.crash().name())).value()).containsExactly(4);
+      assertThat(CrashEvidence.decode(run.store.read(failed.crash().name())).value())
+          .containsExactly(4);
     }
   }
 

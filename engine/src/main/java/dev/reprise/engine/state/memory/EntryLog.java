@@ -6,7 +6,6 @@ import dev.reprise.engine.state.memory.Page.Phase;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -56,10 +55,6 @@ final class EntryLog {
 
   SequencedSet<Page> dirtyPages() {
     return dirty;
-  }
-
-  Collection<Page> frozenPages() {
-    return frozen;
   }
 
   /** Oldest first. */

@@ -2,7 +2,7 @@ package dev.reprise.engine.state.run;
 
 import dev.reprise.engine.bytes.LittleEndian;
 import dev.reprise.engine.bytes.Malformed;
-import java.util.zip.CRC32C;
+import dev.reprise.store.Checked;
 
 /**
  * The stored form of a run. Numbers are little-endian. Every block ends in a CRC32C of its content,
@@ -41,9 +41,8 @@ final class RunFormat {
   private RunFormat() {}
 
   static int check(byte[] bytes, int from, int length, long offsetInRun) {
-    var crc = new CRC32C();
-    crc.update(bytes, from, length);
-    return (int) crc.getValue() ^ Long.hashCode((offsetInRun + 1) * 0x9E3779B97F4A7C15L);
+    return Checked.crc32c(bytes, from, length)
+        ^ Long.hashCode((offsetInRun + 1) * 0x9E3779B97F4A7C15L);
   }
 
   /** Checks the block, with its checksum, that is at {@code from} of {@code bytes}. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param exception the name of its class
  */
 @SuppressWarnings("ArrayRecordComponent")
-public record Crash(
+public record CrashEvidence(
     int version,
     LogHeader header,
     byte[] cause,
@@ -34,8 +34,8 @@ public record Crash(
     return key == null ? null : new Cell(key, value, wake, parts);
   }
 
-  public static Crash decode(byte[] json) throws IOException {
-    Crash crash = Json.parse(json, Crash.class);
+  public static CrashEvidence decode(byte[] json) throws IOException {
+    CrashEvidence crash = Json.parse(json, CrashEvidence.class);
     if (crash.version != VERSION) {
       throw new IOException("a crash has format " + crash.version + "; use a later release");
     }
