@@ -25,6 +25,8 @@ public final class CannotVerify extends Exception {
           explain(wrapper.getCause());
       case IOException failure when failure.getMessage() != null -> failure.getMessage();
       case Malformed bytes when bytes.getMessage() != null -> bytes.getMessage();
+      case IllegalArgumentException unfit when unfit.getMessage() != null ->
+          "the recording can't be read: " + unfit.getMessage();
       default -> "the recording can't be read: " + cause;
     };
   }

@@ -22,6 +22,17 @@ public final class Ahead<T> {
     return new Ahead<>(read);
   }
 
+  /** Waits until the read has ended, however it ends, for when its result is no longer wanted. */
+  public void await() {
+    try {
+      task.get();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException _) {
+      // Whoever needed the result has had the failure from get.
+    }
+  }
+
   /** Waits for the result, or throws what the read threw. */
   public T get() throws IOException {
     try {

@@ -12,6 +12,7 @@ public final class Json {
   /** Shared, so never reconfigure it. It skips unknown fields, which newer writers may add. */
   public static final ObjectMapper MAPPER =
       JsonMapper.builder()
+          .annotationIntrospector(new NullsOnlyWhereDeclared())
           .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
           .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
@@ -33,7 +34,9 @@ public final class Json {
     try {
       value = MAPPER.readValue(json, type);
     } catch (IOException e) {
-      throw new Damaged("not a valid " + type.getSimpleName() + ": " + e.getMessage(), e);
+      // Jackson wraps what a record's constructor says in words of its own.
+      String why = (e.getCause() == null ? e : e.getCause()).getMessage();
+      throw new Damaged("not a valid " + type.getSimpleName() + ": " + why, e);
     }
     if (value == null) {
       throw new Damaged("not a valid " + type.getSimpleName() + ": null");

@@ -47,8 +47,9 @@ public final class Parallel {
               results.set(i, call.apply(items.get(i)));
             }
           } catch (IOException e) {
-            next.set(items.size());
             throw new UncheckedIOException(e);
+          } finally {
+            next.set(items.size());
           }
         };
     var lanes = new CompletableFuture<?>[Math.min(WIDTH, items.size())];
@@ -61,7 +62,7 @@ public final class Parallel {
       if (e.getCause() instanceof UncheckedIOException failure) {
         throw failure.getCause();
       }
-      throw e;
+      throw e.getCause() instanceof RuntimeException failure ? failure : e;
     }
     List<R> inOrder = new ArrayList<>();
     for (int i = 0; i < items.size(); i++) {

@@ -8,9 +8,27 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class CheckedTest {
+  @SuppressWarnings("ArrayRecordComponent")
+  record Stored(List<String> names, byte @Nullable [] key) {
+    Stored {
+      names = List.copyOf(names);
+    }
+  }
+
+  @Test
+  void jsonHasNullsOnlyWhereItsRecordAllowsThem() throws Damaged {
+    assertThat(Json.parse("{\"names\":[]}".getBytes(UTF_8), Stored.class).key()).isNull();
+    for (String json : List.of("{}", "{\"names\":null}", "{\"names\":[null]}")) {
+      assertThatThrownBy(() -> Json.parse(json.getBytes(UTF_8), Stored.class))
+          .isInstanceOf(Damaged.class)
+          .hasMessageContaining("property \"names\"");
+    }
+  }
+
   private final byte[] bytes = "0123456789".getBytes(UTF_8);
   private final MemoryStore store = new MemoryStore();
   private final StoredObject object = Checked.describe("o", ByteBuffer.wrap(bytes));

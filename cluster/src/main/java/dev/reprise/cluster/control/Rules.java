@@ -31,11 +31,7 @@ final class Rules {
       return "an epoch lasts from a millisecond to a day";
     } else if (submission.retention().millis() < 1 || submission.retention().budgetBytes() < 1) {
       return "the retention and the capture budget must be above zero";
-    } else if (plan.operators().isEmpty()
-        || plan.operators().stream()
-            .anyMatch(o -> o.parallelism() < 1 || o.parallelism() > plan.keyGroups())) {
-      return "a pipeline needs an operator, and a parallelism from 1 to " + plan.keyGroups();
     }
-    return null;
+    return plan.flaw();
   }
 }

@@ -4,21 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.cluster.control.Member;
+import dev.reprise.cluster.control.Message;
 import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.exchange.Barrier;
 import dev.reprise.engine.exchange.Batch;
 import dev.reprise.engine.exchange.Peer;
+import dev.reprise.fixtures.Fuzz;
+import dev.reprise.store.manifest.Fence;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Random;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class PacketTest {
@@ -89,19 +94,43 @@ class PacketTest {
 
   @Test
   void randomDamageIsReadOrRefusedButNeverCrashesTheReader() {
-    Random random = new Random(1);
-    int refused = 0;
-    for (int i = 0; i < 5_000; i++) {
-      byte[] damaged = HexFormat.of().parseHex(SAMPLE + SAMPLE);
-      damaged[random.nextInt(damaged.length)] = (byte) random.nextInt();
-      try {
-        feed(reader(), damaged);
-      } catch (DecoderException e) {
-        assertThat(e).hasCauseInstanceOf(Malformed.class);
-        refused++;
-      }
-    }
-    assertThat(refused).isPositive();
+    var refused = new AtomicInteger();
+    Fuzz.run(
+        5_000,
+        fuzz -> {
+          try {
+            feed(reader(), fuzz.damage(HexFormat.of().parseHex(SAMPLE + SAMPLE)));
+          } catch (DecoderException e) {
+            assertThat(e).hasCauseInstanceOf(Malformed.class);
+            refused.incrementAndGet();
+          }
+        });
+    assertThat(refused).hasPositiveValue();
+  }
+
+  @Test
+  void aDamagedMessageIsReadOrRefused() {
+    var members = List.of(new Member("a", "h", 5, 2));
+    List<Message> sound =
+        List.of(
+            new Message.Orders(
+                1,
+                new Message.Roster(1, 2, members),
+                Map.of("p", new Fence(1, 1)),
+                Map.of(),
+                false),
+            new Message.Steer("p", 1, true, new Barrier(7, Set.of("s")), 6),
+            new Message.Abandoned("p", 1, "why", members.getFirst()));
+    Fuzz.run(
+        500,
+        fuzz -> {
+          try {
+            Message read = Messages.decode(fuzz.damageJson(Messages.encode(fuzz.oneOf(sound))));
+            assertThat(Messages.decode(Messages.encode(read))).isEqualTo(read);
+          } catch (IOException refusal) {
+            assertThat(refusal.getMessage()).isNotBlank();
+          }
+        });
   }
 
   private static void feed(EmbeddedChannel channel, byte[] bytes) {

@@ -2,6 +2,7 @@ package dev.reprise.engine.log;
 
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.record.Bytes;
 
 /**
@@ -34,6 +35,15 @@ public final class Trace {
     int route = (int) in.readVarint() - 1;
     if (route == END_OF_EVENT) {
       fingerprint = in.readByte() | in.readByte() << 8;
+    }
+    return route;
+  }
+
+  /** As {@link #nextRoute()}, for a task that has so many routes. */
+  public int nextRoute(int routes) {
+    int route = nextRoute();
+    if (route < END_OF_EVENT || route >= routes) {
+      throw new Malformed("a log has an output on route " + route + ", which its task lacks");
     }
     return route;
   }

@@ -41,7 +41,7 @@ final class BundleTape implements Tape {
   @Override
   public void close() throws IOException {
     try (section) {
-      coming.get();
+      coming.await();
     }
   }
 }

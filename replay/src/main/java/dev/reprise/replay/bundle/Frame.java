@@ -1,5 +1,6 @@
 package dev.reprise.replay.bundle;
 
+import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.LogHeader;
 import dev.reprise.engine.state.Cell;
@@ -10,6 +11,16 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Frame permits Frame.Opening, Step, Frame.Closing {
   /** Where the task stood before the first step, and the graph that it was part of. */
   record Opening(LogHeader header, Plan plan) implements Frame {
+    public Opening {
+      String flaw = plan.flaw();
+      if (flaw != null) {
+        throw new Malformed(flaw);
+      }
+      if (header.task() < 0 || header.task() >= plan.operator(header.operator()).parallelism()) {
+        throw new Malformed(header.operator() + " has no task " + header.task());
+      }
+    }
+
     public Plan.Task task() {
       return plan.tasks(header.operator()).get(header.task());
     }

@@ -74,7 +74,11 @@ final class FrameCodec {
     int events = (int) in.readVarint();
     List<Long> numbers = new ArrayList<>();
     long number = firstEvent;
-    for (long left = in.readVarint(); left > 0; left--) {
+    long count = in.readVarint();
+    if (count != 0 && count != events) {
+      throw new Malformed("a bundle has a step that numbers other events than it has");
+    }
+    while (numbers.size() < count) {
       number += in.readVarint();
       numbers.add(number);
     }

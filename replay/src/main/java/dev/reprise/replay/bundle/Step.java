@@ -1,6 +1,7 @@
 package dev.reprise.replay.bundle;
 
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.Trace;
 import dev.reprise.engine.record.Bytes;
@@ -75,6 +76,10 @@ public record Step(
   public List<Event> split(List<Plan.Route> routes) {
     Map<Integer, Items> sent = new HashMap<>();
     for (LogEntry.Output output : outputs) {
+      if (output.route() < 0 || output.route() >= routes.size()) {
+        throw new Malformed(
+            "a step has an output on route " + output.route() + ", which its task lacks");
+      }
       boolean sink = routes.get(output.route()).consumer() == null;
       sent.put(output.route(), new Items(output.records(), sink));
     }

@@ -48,9 +48,15 @@ final class IndexedLog {
       blocks.put(offset, block);
       offset += block.rawLength();
     }
-    if (marks.isEmpty() || marks.getLast().offset() > offset) {
+    if (marks.isEmpty() || marks.getLast().offset() > offset || !ascend(marks)) {
       throw new Malformed("the index of " + log.operator() + "'s log does not fit its blocks");
     }
+  }
+
+  private static boolean ascend(List<Mark> marks) {
+    return marks.getFirst().offset() >= 0
+        && IntStream.range(1, marks.size())
+            .allMatch(it -> marks.get(it - 1).offset() <= marks.get(it).offset());
   }
 
   int segments() {

@@ -177,6 +177,9 @@ public final class SliceReader {
 
     /** The outputs on a route that are stored together with the one at {@code place}. */
     private Outputs read(int route, long place) throws IOException {
+      if (log.mark(number).sent().size() != routes.size()) {
+        throw new Malformed("the index of " + task + "'s log has other routes than the task");
+      }
       Plan.Task consumer = routes.get(route).consumer();
       Mark.Sent from = log.mark(number).sent().get(route);
       Mark.Sent to = log.mark(number + 1).sent().get(route);

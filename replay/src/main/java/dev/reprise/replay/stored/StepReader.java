@@ -84,7 +84,7 @@ public final class StepReader implements Tape {
     }
     int count = 0;
     for (var trace = new Trace(effects.trace()); trace.hasEvent(); count++) {
-      for (int route; (route = trace.nextRoute()) != Trace.END_OF_EVENT; ) {
+      for (int route; (route = trace.nextRoute(sent.length)) != Trace.END_OF_EVENT; ) {
         sent[route]++;
       }
     }

@@ -38,6 +38,9 @@ public final class Manifest {
   private static final String SUMMARY = "summary-";
   private static final String BOUNDARY = "boundary-";
 
+  /** A stray object with a high number is then found out before it costs memory. */
+  private static final int CHANGES_AT_ONCE = 4096;
+
   private final Store store;
   private final String pipeline;
   private final Executor executor;
@@ -190,10 +193,12 @@ public final class Manifest {
             .mapToLong(change -> numberOf(change.name()))
             .max()
             .orElse(number);
-    return Parallel.map(
-        executor,
-        LongStream.rangeClosed(number + 1, last).boxed().toList(),
-        each -> read(changeName(each), Change.class));
+    List<Change> found = new ArrayList<>();
+    for (long from = number + 1; from <= last; from += CHANGES_AT_ONCE) {
+      var numbers = LongStream.rangeClosed(from, last).limit(CHANGES_AT_ONCE).boxed().toList();
+      found.addAll(Parallel.map(executor, numbers, each -> read(changeName(each), Change.class)));
+    }
+    return found;
   }
 
   private History fold(History base, List<Change> tail) throws Damaged {

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param operators each comes after those that feed it
  */
 public record Plan(int keyGroups, List<Operator> operators) {
+  /** A key group times a parallelism must fit an int. */
+  private static final int MAX_KEY_GROUPS = 1 << 15;
+
   public enum Kind {
     SOURCE,
     PROCESS,
@@ -66,6 +69,18 @@ public record Plan(int keyGroups, List<Operator> operators) {
             new IllegalArgumentException(
                 "no operator is called '%s'; the pipeline has %s"
                     .formatted(name, operators.stream().map(Operator::name).toList())));
+  }
+
+  /** Why no pipeline can have this plan, or null. Its numbers decide what a reader allocates. */
+  public @Nullable String flaw() {
+    if (keyGroups < 1 || keyGroups > MAX_KEY_GROUPS) {
+      return "a pipeline can't have " + keyGroups + " key groups";
+    }
+    if (operators.isEmpty()
+        || operators.stream().anyMatch(it -> it.parallelism < 1 || it.parallelism > keyGroups)) {
+      return "a pipeline needs an operator, and a parallelism from 1 to " + keyGroups;
+    }
+    return null;
   }
 
   /** The same graph with this many tasks for each operator. */

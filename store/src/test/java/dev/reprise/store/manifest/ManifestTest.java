@@ -40,6 +40,12 @@ class ManifestTest {
   }
 
   @Test
+  void aStrayChangeWithAHugeNumberIsDamage() throws IOException {
+    store.put("pipelines/p/manifest/changes/9999999999");
+    assertThatThrownBy(manifest::read).isInstanceOf(Damaged.class).hasMessageContaining("has lost");
+  }
+
+  @Test
   void aReaderGetsWhatTheWriterHas() throws IOException {
     append(commit(1, 1));
     History known = manifest.read();
