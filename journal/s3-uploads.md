@@ -66,10 +66,11 @@ The 10% is missed. At e08f0c7, alternately, on a busy machine:
 | None | 29.1, 30.9, 28.1 | 57.0, 60.6, 55.0 |
 | All, no gaps | 35.2, 35.5, 34.7 | 69.2, 69.2, 67.7 |
 
-That is 17.5% by the medians. Uploading is no longer most of it. In the profiles at c2942dd, capture added 10.9
-CPU seconds: 4.8 in the tasks, 2.5 in the compiler, 2.2 in uploads, and 1.2 in the state flush and the
-collector, which had one more epoch to do. A free upload would not reach the line; fewer logged bytes and
-less work in the tasks might.
+That is 17.5% by the medians. Uploading is no longer most of it. In a further pair of runs under the profiler, capture
+added 11.4 CPU seconds to 59.0: 4.4 in the tasks, 2.2 in the compiler, 2.0 in uploads (0.2 ns a byte), and
+2.3 in the state flush and the collector, which had one more epoch to do. The output went to a folder, and
+fetching it back from MinIO took 6 s on both sides, which flatters the percentage a little. A free upload
+would not reach the line; fewer logged bytes and less work in the tasks might.
 
 Shedding the sources' logs whenever a pipeline is behind on S3 would cut the cost, and is not built. A
 bounded input is always behind, so every such run would be all gaps for its sources.
