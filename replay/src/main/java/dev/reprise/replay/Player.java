@@ -196,6 +196,7 @@ final class Player {
       return e;
     } finally {
       thread.setContextClassLoader(own);
+      Thread.interrupted(); // As in production, a flag that the code leaves must not fail a read.
     }
   }
 

@@ -323,6 +323,20 @@ class ReplayTest {
   }
 
   @Test
+  void codeThatLeavesItsThreadInterruptedStillReplays() throws Exception {
+    var interrupting =
+        new Bank() {
+          @Override
+          protected long quietMillis() {
+            Thread.currentThread().interrupt();
+            return super.quietMillis();
+          }
+        };
+    assertThat(replay(ledger, interrupting).verdict()).isEqualTo(Outcome.IDENTICAL);
+    assertThat(Thread.interrupted()).isFalse();
+  }
+
+  @Test
   void codeWithoutTheOperatorOrAMissingFileCannotVerify() throws Exception {
     assertThat(Replay.run(dir.resolve("none"), null, null).detail()).endsWith("none is missing");
     assertThat(Replay.run(ledger, ledger, null).exitCode()).isEqualTo(3);
