@@ -340,6 +340,8 @@ class ReplayTest {
   void codeWithoutTheOperatorOrAMissingFileCannotVerify() throws Exception {
     assertThat(Replay.run(dir.resolve("none"), null, null).detail()).endsWith("none is missing");
     assertThat(Replay.run(ledger, ledger, null).exitCode()).isEqualTo(3);
+    assertThat(Replay.run(ledger, Recording.jar(dir, Bank.Unborn.class), null).detail())
+        .endsWith("constructor threw java.lang.IllegalStateException: no settings");
     Path turnover = run.fetch(new Selection.Task("turnover", 1, 1, 0));
     assertThatExceptionOfType(CannotVerify.class)
         .isThrownBy(() -> replay(turnover, ReplayTest::defineWider))

@@ -20,7 +20,18 @@ public final class Dataflow {
 
   public static Dataflow of(PipelineDefinition definition, Map<String, String> parameters) {
     var builder = new DataflowBuilder(parameters);
-    definition.define(builder);
+    try {
+      definition.define(builder);
+    } catch (IllegalArgumentException refusal) {
+      throw refusal;
+    } catch (NoClassDefFoundError e) {
+      throw new IllegalArgumentException(
+          "the pipeline needs the class %s: shade its library into the jar".formatted(e.getMessage()),
+          e);
+    } catch (RuntimeException | LinkageError e) {
+      String where = e.getStackTrace().length == 0 ? "" : " at " + e.getStackTrace()[0];
+      throw new IllegalArgumentException("the pipeline's define threw " + e + where, e);
+    }
     return new Dataflow(definition.getClass(), builder.finish());
   }
 

@@ -1,5 +1,6 @@
 package dev.reprise.engine.graph;
 
+import java.util.Objects;
 import dev.reprise.api.PipelineDefinition;
 import java.io.IOException;
 import java.net.URL;
@@ -48,7 +49,12 @@ public final class PipelineCode implements Supplier<PipelineDefinition>, AutoClo
 
   @Override
   public PipelineDefinition get() {
-    return definition.get();
+    try {
+      return definition.get();
+    } catch (ServiceConfigurationError e) {
+      Throwable thrown = Objects.requireNonNullElse(e.getCause(), e);
+      throw new IllegalArgumentException("the pipeline's constructor threw " + thrown, e);
+    }
   }
 
   @Override

@@ -1,7 +1,11 @@
 package dev.reprise.engine.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.reprise.engine.graph.Dataflow;
+import java.util.NoSuchElementException;
+import java.util.Map;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.PipelineDefinition;
 import java.io.IOException;
@@ -55,6 +59,24 @@ class UnrulyCodeTest {
     try (var run = new LocalPipeline(interrupting, in.toString()).start(1, "in").finish()) {
       assertThat(run.committed.get("out").size()).isEqualTo(LINES);
     }
+  }
+
+  @Test
+  void whatDefineThrowsIsThePipelinesFault() {
+    PipelineDefinition unshaded =
+        _ -> {
+          throw new NoClassDefFoundError("com/example/Library");
+        };
+    PipelineDefinition broken = _ -> {
+ throw new NoSuchElementException();
+};
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Dataflow.of(unshaded, Map.of()))
+        .withMessageContaining("needs the class com/example/Library");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Dataflow.of(broken, Map.of()))
+        .withMessageContaining("define threw java.util.NoSuchElementException");
   }
 
   @Test

@@ -150,6 +150,21 @@ public class Bank implements PipelineDefinition {
     }
   }
 
+  /** Closes accounts later, which first shows in the watermark that the ledger emits. */
+  public static final class Patient extends Bank {
+    @Override
+    protected long quietMillis() {
+      return 5_000;
+    }
+  }
+
+  /** Can't be constructed. */
+  public static final class Unborn extends Bank {
+    public Unborn() {
+      throw new IllegalStateException("no settings");
+    }
+  }
+
   /** Differs in a counter that no output shows. */
   public static final class Recounted extends Bank {
     public Recounted() {
