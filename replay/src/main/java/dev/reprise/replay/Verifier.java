@@ -65,7 +65,7 @@ final class Verifier implements AutoCloseable {
     return this;
   }
 
-  /** Looks for a difference in outputs alone. Such a replay is never identical. */
+  /** Looks for a difference in outputs, not state or watermarks. It is never identical. */
   Verifier ignoreState() {
     ignoresState = true;
     return this;
@@ -142,7 +142,7 @@ final class Verifier implements AutoCloseable {
     }
     nextEvent = recorded.number(recorded.events());
     Divergence watermark =
-        contents.wholeTask() && divergence == null
+        contents.wholeTask() && divergence == null && !ignoresState
             ? compare.watermark(recorded, played.step())
             : null;
     if (recorded.effects().watermark() > emitted) {

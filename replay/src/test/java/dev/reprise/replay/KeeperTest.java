@@ -74,6 +74,14 @@ class KeeperTest {
   }
 
   @Test
+  void aFixThatMovesTimersShrinksToOneKeyToo() throws Exception {
+    Path task = run.fetch(new Selection.Task("ledger", 1, 1, 0));
+    Keeper.Kept kept = Keeper.keep(task, Recording.jar(dir, Bank.Patient.class), project, null);
+    assertThat(kept.scope()).contains("of key");
+    assertThat(kept.failure()).contains("closed");
+  }
+
+  @Test
   void aWholeTaskShrinksToOneKey() throws Exception {
     Path task = run.fetch(new Selection.Task("branches", 1, 1, 1));
     Keeper.Kept kept = Keeper.keep(task, fixed, project, null);

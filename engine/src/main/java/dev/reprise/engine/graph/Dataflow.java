@@ -26,7 +26,8 @@ public final class Dataflow {
       throw refusal;
     } catch (NoClassDefFoundError e) {
       throw new IllegalArgumentException(
-          "the pipeline needs the class %s: shade its library into the jar".formatted(e.getMessage()),
+          "the pipeline needs the class %s: shade its library into the jar"
+              .formatted(e.getMessage()),
           e);
     } catch (RuntimeException | LinkageError e) {
       String where = e.getStackTrace().length == 0 ? "" : " at " + e.getStackTrace()[0];

@@ -1,6 +1,5 @@
 package dev.reprise.engine.graph;
 
-import java.util.Objects;
 import dev.reprise.api.PipelineDefinition;
 import java.io.IOException;
 import java.net.URL;
@@ -8,6 +7,7 @@ import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.function.Supplier;

@@ -3,14 +3,14 @@ package dev.reprise.engine.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import dev.reprise.engine.graph.Dataflow;
-import java.util.NoSuchElementException;
-import java.util.Map;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.engine.graph.Dataflow;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.ServiceConfigurationError;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,9 +67,10 @@ class UnrulyCodeTest {
         _ -> {
           throw new NoClassDefFoundError("com/example/Library");
         };
-    PipelineDefinition broken = _ -> {
- throw new NoSuchElementException();
-};
+    PipelineDefinition broken =
+        _ -> {
+          throw new NoSuchElementException();
+        };
 
     assertThatIllegalArgumentException()
         .isThrownBy(() -> Dataflow.of(unshaded, Map.of()))
