@@ -66,8 +66,8 @@ snapshots are half to a third the size of ours.
 
 A capture pins its snapshots, so storage grows by every run that a snapshot ever named: the last column above. That is
 the epoch's changes and compaction's rewrites of them. It does not grow with state, except through those rewrites: with
-10,000 readings a second, an epoch added 15 MB at 51 MB of state, 22 MB at 512 MB, and 22 MB at 5,135 MB (means of eight
-epochs, too few to include a merge of the largest layer). In parcel-eta it was 20 bytes a scan on the usual input, and
+10,000 readings a second, an epoch added 15 MB at 51 MB of state, 22 MB at 512 MB, and 22 and 58 MB in two runs at 5,135 MB (means of
+eight epochs, so they depend on which merges fall within them). In parcel-eta it was 20 bytes a scan on the usual input, and
 201 on the one below, with state ten times memory, beside 354 bytes of logs.
 
 That is why compaction is lazy. Merging everything when the layers reach twice the oldest, instead of four times (in
@@ -93,17 +93,22 @@ Its timers are on its 4 to 6 GB heap, outside the limit.
 |---|---|---|---|---|
 | Reprise, all recorded, no gaps, checked and audited | `--memory 64m`, 192 MB heap, `--disk 512m` | 63 | 159 | 489 MB |
 | Flink, tuned | 1 GB, which holds nearly all of it | 248 | 587 | 6,637 MB |
+| Flink, tuned, on four other cores | 512 MB | stopped unfinished at 800 | | |
 | Flink, tuned, on four other cores | 256 MB | stopped unfinished at 330 | | |
 | Flink, `--plain`, on four other cores | 256 MB | stopped unfinished at 800 | | |
 
 That is 3.9 times by the clock and 3.7 by CPU against a Flink with sixteen times the memory. In the 330 s run, made at the
-same time as one of ours that took 32 s, the ratio was over 10. We did not find out why Flink is so slow at 256 MB, so we
+same time as one of ours that took 32 s, the ratio was over 10. We did not find out why Flink is so slow with less memory, so we
 quote the smaller figure.
 
 No timer is due in this input before it ends, so both engines fire over 11 million at the end.
 
 With a quarter of 64 MB for the recorder, the source's log overflowed in three epochs of eight. A small node now gives it
 up to half, which lost none, at 155 CPU-seconds against 161.
+
+That is not always enough. The usual 30 million scans, whose timers fire all along, ran at `--memory 56m` in 79 s and 276
+CPU-seconds, checked, with 88% of timers prompt, but lost the source's log in the first of eight epochs. `bench/state` at
+5 GB had gaps in two epochs of 58 in one run, and one of 52 in another.
 
 ## A deadline that could slip
 

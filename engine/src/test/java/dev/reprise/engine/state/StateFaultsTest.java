@@ -87,8 +87,9 @@ class StateFaultsTest {
     }
   }
 
+  /** Goes round the counters, since a compaction may read on for a moment after closing. */
   private List<Run> written() {
-    try (var engine = new StateEngine(store, cache, 16 * MIB, 64 * MIB);
+    try (var engine = new StateEngine(objects, cache, 16 * MIB, 64 * MIB);
         var state = StateRig.open(engine, List.of())) {
       fill(state, KEYS);
       return state.snapshot(1).join();
