@@ -12,6 +12,7 @@ import dev.reprise.store.Json;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.TaskLog;
@@ -58,7 +59,8 @@ public final class FetchBench implements Callable<Integer> {
   @Option(
       names = "--rate",
       paramLabel = "N",
-      description = "Scans a second; 0 is all that it can take.")
+      description =
+          "Follow the input at N scans a second for one epoch; 0 reads it all at full speed.")
   long rate;
 
   @Option(names = "--epoch", paramLabel = "TIME", description = "Time between commits.")
@@ -133,17 +135,21 @@ public final class FetchBench implements Callable<Integer> {
         Programs.command(
             "reprise", "cluster", "up", "--dir", work.cluster(), "--nodes", 1, "--store", url));
     Path jar = Programs.inHome("examples/parcel-eta/target/parcel-eta.jar");
-    var submit =
-        Programs.command("reprise", "submit", jar, "--name", NAME, "--store", url, "--wait");
+    var submit = Programs.command("reprise", "submit", jar, "--name", NAME, "--store", url);
+    submit.addAll(rate == 0 ? List.of("--wait") : List.of());
     submit.addAll(
         List.of(
-            "--in=scans=" + in + (rate == 0 ? "" : "?rate=" + rate),
+            "--in=scans=" + in + (rate == 0 ? "" : "?follow=true&rate=" + rate),
             "--epoch=" + epochLength,
             "--parallelism=" + parallelism));
     for (String output : List.of("estimates", "stalled", "lanes")) {
       submit.add("--out=" + output + "=" + work.output().resolve(output));
     }
     Programs.run(submit);
+    awaitFirstEpoch(url);
+    if (rate > 0) {
+      Programs.run(Programs.command("reprise", "cancel", NAME, "--store", url));
+    }
     Programs.run(Programs.command("reprise", "cluster", "down", "--dir", work.cluster()));
     try (Store store = Stores.open(url)) {
       Epoch epoch =
@@ -162,6 +168,17 @@ public final class FetchBench implements Callable<Integer> {
           epoch.sizes().outputBytes() / 1_000_000,
           String.join(",", epoch.operators()));
       return epoch;
+    }
+  }
+
+  private static void awaitFirstEpoch(String url) throws IOException, InterruptedException {
+    try (Store store = Stores.open(url)) {
+      var manifest = new Manifest(store, NAME);
+      History history = manifest.read();
+      while (history.published() == 0 || !history.pending().isEmpty()) {
+        Thread.sleep(200);
+        history = manifest.refresh(history);
+      }
     }
   }
 
@@ -237,7 +254,11 @@ public final class FetchBench implements Callable<Integer> {
         .toList();
   }
 
+  /** A short input has no stalled parcels before its last epoch. */
   private List<String> pick(List<String> lines) {
+    if (lines.isEmpty()) {
+      return lines;
+    }
     return random.ints(samples, 0, lines.size()).mapToObj(lines::get).toList();
   }
 
