@@ -1,0 +1,56 @@
+# Indexing logs for a laptop
+
+## The problem
+
+An epoch of 30M scans has 4.8 GB of keyed operators' logs and 4 GB of output. A 100 Mbit/s link moves 125 MB in the ten
+seconds allowed from a wrong line to its replay. The first fetch (`feb2cd5`) read a task's log and its consumers' whole. With
+the cluster down, only an index can close that gap, and it has to be written on the path whose cost matters most.
+
+## What is stored
+
+A log is divided into segments of about 256 KB.
+
+- A **mark** between segments has the counts on every channel and route, so an output id leads to its event, and an event to
+  its outputs, without reading anything before them. It also has the sink's running CRC32C, which the stager already kept.
+  Two of those check any range of staged output, so damage there can't look like a divergence. Marks took 0.5 MB.
+- A **filter** of each segment's keys and output lines finds a rare key, or a pasted line. Sixteen filters are stored cut
+  across, so a look-up reads 1 KB for each 4 MB of log.
+- An **anchor** is a key's state before its first event in a segment. Filters do nothing for a depot, which is in every
+  segment; an anchor lets its slice start a few segments before the output. They took 42 MB, 0.4% of the capture.
+
+## What it cost, three times
+
+Shares are of one node's CPU samples, on 30M scans at saturation on four cores.
+
+| Version | Share | Outcome |
+|---|---|---|
+| Lines hashed from 32 sampled bytes (`51aebfc`) | not measured | Lines that differed only in a short id collided: one look-up read 10 MB of 106 MB |
+| Whole lines hashed, and each key and line added as it came (`547c397`) | 3.8% | The estimate had been 1%. Lines took 1.8%, keys 1.5% |
+| Added a batch at a time (`65a1786`) | not measured alone | Kept, for when filters are built |
+| No filters while the pipeline is behind; anchors in one segment of 16 (`9806198`) | 0.4% | Chosen |
+
+A filter was also at first tied to a segment's bytes alone. An operator with two outputs for each small record overfilled it,
+so a segment now also ends when its filter is full.
+
+## What that gave up
+
+Times are from a whole line to its verified replay, by `bench/fetch`, over 100 Mbit/s and 30 ms.
+
+| Epoch | Filters | Cluster down | A node up |
+|---|---|---|---|
+| Saturated, before commands started from a class cache (`e89bae2`) | all | 7.0 to 8.1 s, 17 to 24 MB | 4.8 to 6.0 s |
+| 30 s at 1M scans/s | 94% of segments | 5.1 to 7.4 s, 10 to 38 MB | 3.0 to 3.9 s |
+| Saturated | none | not run: up to 4 GB | 3.7 to 4.8 s |
+
+So an epoch recorded under a backlog misses the ten seconds with the cluster down. That was accepted because the recorder's
+whole budget is 3 to 10%, and a node can read the epoch through when one is up. Even a short backlog shows: the 6% of
+segments written during warm-up are most of the 31 MB that a parcel's fetch moved.
+
+Reading through on a node at first took 7 to 17 s for a depot's or a lane's line. Each 16 MB part was gathered into one array
+and copied into a string. With reused buffers, and strings of 16 KB, it takes 1.6 to 2.6 s.
+
+Of the 3 s with a node up, 0.6 s is `replay`, and most of the rest is starting two JVMs with an S3 client each, and their round
+trips to find the cluster. One command for all three steps is the obvious way under the goal.
+
+A paced run of a bounded folder had filters in only 8% of its segments. A source that waits for a slower one is never seen to
+catch up, so the pipeline counts as behind. The benchmark follows its input instead, as a live pipeline would.
