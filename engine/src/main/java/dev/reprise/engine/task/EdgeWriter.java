@@ -35,6 +35,7 @@ final class EdgeWriter<S, K, T> implements Emitter<S> {
 
   @Override
   public void emit(S record) {
+    outbox.checkThread();
     key.clear();
     keyCodec.write(Objects.requireNonNull(keyOf.apply(record), "keyBy gave a null key"), key);
     if (key.size() > Keys.MAX_BYTES) {

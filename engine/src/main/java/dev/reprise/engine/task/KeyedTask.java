@@ -88,6 +88,7 @@ public final class KeyedTask implements Task {
 
   @Override
   public void apply(LogEntry.Cause cause) {
+    outbox.enter();
     switch (cause) {
       case LogEntry.Input input -> process(input);
       case LogEntry.Timers timers -> {
@@ -160,6 +161,7 @@ public final class KeyedTask implements Task {
 
   /** Fires about {@code limit} due timers, and returns the cause that fires the same ones. */
   public LogEntry.Timers fireSlice(int limit) {
+    outbox.enter();
     cursor.moveTo(Long.MIN_VALUE, Bytes.EMPTY);
     fire(limit);
     return new LogEntry.Timers(cursor.time(), cursor.key(), fired());

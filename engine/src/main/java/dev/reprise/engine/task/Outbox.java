@@ -22,6 +22,8 @@ public final class Outbox {
   private int fullBytes = Integer.MAX_VALUE;
   private IntConsumer onFull = route -> {};
   private @Nullable SegmentNotes notes;
+  private @Nullable Thread handler;
+  private volatile boolean strayed;
   private boolean tracing = true;
   private long time;
   private long events;
@@ -89,6 +91,32 @@ public final class Outbox {
 
   public LogEntry.Trailer trailer() {
     return new LogEntry.Trailer(events, Arrays.stream(outputs).sum(), stateDigest);
+  }
+
+  /** Says that this thread is about to handle events. */
+  void enter() {
+    handler = Thread.currentThread();
+  }
+
+  /** Refuses a record from any other thread, whose bytes would mix with the task's own. */
+  void checkThread() {
+    if (!Thread.currentThread().equals(handler)) {
+      strayed = true;
+      throw strayRecord();
+    }
+  }
+
+  /** Fails if a record was ever refused, since its thread may have told nobody. */
+  public void checkNoneStrayed() {
+    if (strayed) {
+      throw strayRecord();
+    }
+  }
+
+  private static IllegalStateException strayRecord() {
+    return new IllegalStateException(
+        "a record was emitted from another thread; collect the results, and emit them in the"
+            + " function");
   }
 
   boolean tracing() {

@@ -19,6 +19,7 @@ final class SinkWriter<T> implements Emitter<T> {
 
   @Override
   public void emit(T record) {
+    outbox.checkThread();
     ByteWriter out = outbox.buffer(route);
     int start = out.size();
     try {

@@ -62,6 +62,7 @@ public final class SourceTask implements Task {
       throw new Malformed("a source's log has an entry that is not from one of its partitions");
     }
     long watermark = position(chunk.partition()).watermark();
+    outbox.enter();
     long line = chunk.firstLine();
     Bytes bytes = chunk.lines();
     in.reset(bytes.array(), bytes.from(), bytes.to());
