@@ -81,16 +81,6 @@ public record Cell(byte[] key, byte @Nullable [] value, long wake, List<Part> pa
         .orElse(null);
   }
 
-  /** Adds the cells that it is stored as. */
-  void split(long hash, Collection<StoredCell> stored) {
-    stored.add(StoredCell.of(hash, key, value, wake));
-    for (Part part : parts) {
-      byte[] partKey = PartKeys.key(key, 0, key.length, part.id);
-      stored.add(
-          StoredCell.of(PartKeys.hash(hash, partKey), partKey, part.bytes, KeyedState.NO_WAKE));
-    }
-  }
-
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Cell cell

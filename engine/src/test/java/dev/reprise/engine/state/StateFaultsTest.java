@@ -257,7 +257,7 @@ class StateFaultsTest {
   @Test
   void everyFlippedByteAndEveryTruncationOfARunIsRefused() throws IOException {
     List<Cell> cells = IntStream.range(0, 8).mapToObj(StateFaultsTest::cell).toList();
-    byte[] sound = Runs.encode(KEY_GROUPS, cells);
+    byte[] sound = CellsAsRun.encode(KEY_GROUPS, cells);
     var run = new Run(Checked.describe("run", ByteBuffer.wrap(sound)), 0, KEY_GROUPS - 1);
     for (int at = 0; at < sound.length; at++) {
       byte[] flipped = sound.clone();

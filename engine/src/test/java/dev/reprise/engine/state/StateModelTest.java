@@ -311,7 +311,7 @@ class StateModelTest {
       var stored = new ArrayList<Cell>();
       reader.forEach(stored::add);
       assertEquals(snapshot.cells.values().stream().sorted(Runs.ORDER).toList(), stored);
-      store.put("copy", ByteBuffer.wrap(Runs.encode(KEY_GROUPS, stored)));
+      store.put("copy", ByteBuffer.wrap(CellsAsRun.encode(KEY_GROUPS, stored)));
       var copy =
           new Run(Checked.describe("copy", ByteBuffer.wrap(store.read("copy"))), 0, KEY_GROUPS - 1);
       assertIterableEquals(stored, new SnapshotReader(store, KEY_GROUPS, List.of(copy)));

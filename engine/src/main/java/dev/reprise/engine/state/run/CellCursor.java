@@ -3,7 +3,6 @@ package dev.reprise.engine.state.run;
 import dev.reprise.engine.state.KeyedState;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Iterator;
 
 /**
  * Cells in order of unsigned hash and then unsigned key. The fields hold the current cell until the
@@ -18,24 +17,6 @@ public abstract class CellCursor {
 
   /** -1 if there is no value. */
   public int valueLength;
-
-  public static CellCursor over(Iterator<StoredCell> cells) {
-    return new CellCursor() {
-      @Override
-      public boolean next() {
-        if (!cells.hasNext()) {
-          return false;
-        }
-        StoredCell cell = cells.next();
-        hash = cell.hash();
-        wake = cell.wake();
-        bytes = cell.bytes();
-        keyLength = cell.keyLength();
-        valueLength = cell.valueLength();
-        return true;
-      }
-    };
-  }
 
   /** Moves to the next cell, if there is one. */
   public abstract boolean next() throws IOException;

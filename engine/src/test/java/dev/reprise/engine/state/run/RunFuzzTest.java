@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.reprise.engine.bytes.LittleEndian;
 import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.state.Cell;
-import dev.reprise.engine.state.Runs;
+import dev.reprise.engine.state.CellsAsRun;
 import dev.reprise.engine.state.SnapshotReader;
 import dev.reprise.fixtures.Fuzz;
 import dev.reprise.store.Checked;
@@ -34,7 +34,7 @@ class RunFuzzTest {
       var parts = i % 4 == 0 ? List.of(new Cell.Part(i, new byte[9])) : List.<Cell.Part>of();
       cells.add(new Cell(("key " + i).getBytes(UTF_8), new byte[i % 30], i, parts));
     }
-    byte[] sound = Runs.encode(KEY_GROUPS, cells);
+    byte[] sound = CellsAsRun.encode(KEY_GROUPS, cells);
     List<Block> blocks = blocks(sound);
     Fuzz.run(
         1000,
