@@ -1,0 +1,256 @@
+package dev.reprise.replay;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.engine.log.LogIndex;
+import dev.reprise.engine.log.StoredLog;
+import dev.reprise.engine.state.Cell;
+import dev.reprise.fixtures.Fuzz;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.BundleFile;
+import dev.reprise.replay.bundle.BundleFileWriter;
+import dev.reprise.replay.bundle.BundleWriter;
+import dev.reprise.replay.bundle.Contents;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Section;
+import dev.reprise.replay.bundle.Tape;
+import dev.reprise.replay.sample.Bank;
+import dev.reprise.store.Checked;
+import dev.reprise.store.Extent;
+import dev.reprise.store.Json;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.TaskLog;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Damages what is stored, and then makes every checksum valid again. Some damage changes nothing
+ * that matters, so a replay may be identical, but only with production's own outputs.
+ */
+class FuzzTest {
+  private static final String SAMPLE = "0.1.0/small.zip";
+  private static final int TASKS = 28;
+  private static final Selection TASK = new Selection.Task("ledger", 2, 2, 0);
+  private static final Selection KEY = new Selection.Key("branches", 2, 2, "busy");
+
+  @TempDir Path dir;
+
+  private interface Reading {
+    Transcript read() throws CannotVerify;
+  }
+
+  @Test
+  void bundles() throws Exception {
+    Store store = Sample.open(SAMPLE);
+    for (String name : new TreeSet<>(Sample.BUNDLES.keySet())) {
+      Path sound = Sample.bundle(store, name, dir);
+      Transcript truth = replay(sound);
+      Fuzz.run(
+          40,
+          fuzz -> {
+            Path damaged = damageAFrame(sound, fuzz);
+            refusedOrTrue(() -> replay(damaged), truth);
+          });
+    }
+  }
+
+  @Test
+  void logsAndTheirIndexes() throws Exception {
+    Store sound = Sample.open(SAMPLE);
+    var manifest = new Manifest(sound, Recording.NAME);
+    List<TaskLog> logs = manifest.capture(manifest.read().epoch(2).orElseThrow()).logs();
+    damageTheStore(
+        List.of(TASK, KEY),
+        (store, fuzz) -> {
+          TaskLog log = fuzz.oneOf(logs);
+          byte[] index = Checked.read(sound, log.index());
+          if (fuzz.oneOf(List.of(true, false))) {
+            index = fuzz.damage(index);
+          } else {
+            byte[] entries = fuzz.damage(new StoredLog(sound, log).readAllBytes());
+            var block =
+                new LogIndex.Block(put(store, "log", entries), LogIndex.Kind.PLAIN, entries.length);
+            index = new LogIndex(List.of(block), LogIndex.decode(index).marks()).encode();
+          }
+          repoint(store, log.index(), put(store, "index", index));
+        });
+  }
+
+  @Test
+  void manifests() throws Exception {
+    damageTheStore(
+        List.of(TASK, KEY, new Selection.Crash()),
+        (store, fuzz) -> reseal(store, fuzz.oneOf(manifestObjects(store)), fuzz::damageJson));
+  }
+
+  @Test
+  void crashes() throws Exception {
+    damageTheStore(
+        List.of(new Selection.Crash()),
+        (store, fuzz) -> {
+          StoredObject sound =
+              new Manifest(store, Recording.NAME).read().crashes().getLast().evidence();
+          Extent other = put(store, "crash", fuzz.damageJson(Checked.read(store, sound)));
+          repoint(store, sound, new StoredObject(other.object(), other.length(), other.crc32c()));
+        });
+  }
+
+  @Test
+  void aBundleCannotChooseWhereKeepWrites() throws Exception {
+    Path sound = Sample.bundle(Sample.open(SAMPLE), "key", dir);
+    Path forged = dir.resolve("forged.bundle");
+    try (Bundle from = Bundle.open(sound);
+        Tape tape = from.tape();
+        var to = new BundleWriter(forged)) {
+      for (Frame frame; (frame = tape.next()) != null; ) {
+        to.add(frame);
+      }
+      List<Cell> cells = new ArrayList<>();
+      from.forEachCell(cells::add);
+      to.add(cells.getFirst());
+      String json =
+          new String(Json.bytes(from.contents()), ISO_8859_1)
+              .replaceAll("branches|bank", "x/../../../../../../x");
+      to.commit(Json.parse(json.getBytes(ISO_8859_1), Contents.class), from.code());
+    }
+    Path project = Files.createDirectory(dir.resolve("project"));
+    Keeper.Kept kept = Keeper.keep(forged, Recording.jar(dir, Bank.Fixed.class), project, null);
+    assertThat(kept.files())
+        .hasSize(3)
+        .allMatch(file -> Path.of(file).normalize().startsWith(project.resolve("src/test")));
+  }
+
+  private interface Damage {
+    void apply(Store store, Fuzz fuzz) throws IOException;
+  }
+
+  private void damageTheStore(List<Selection> selections, Damage damage) throws Exception {
+    List<Transcript> truths = new ArrayList<>();
+    for (Selection selection : selections) {
+      truths.add(fetchAndReplay(Sample.open(SAMPLE), selection));
+    }
+    long events = Auditor.audit(Sample.open(SAMPLE), Recording.NAME, _ -> {}).events();
+    Fuzz.run(
+        20,
+        fuzz -> {
+          Store store = Sample.open(SAMPLE);
+          damage.apply(store, fuzz);
+          for (int i = 0; i < selections.size(); i++) {
+            Selection selection = selections.get(i);
+            refusedOrTrue(() -> fetchAndReplay(store, selection), truths.get(i));
+          }
+          refusedOrWhole(store, events);
+        });
+  }
+
+  private static void refusedOrWhole(Store store, long events) {
+    try {
+      Auditor.Summary audit = Auditor.audit(store, Recording.NAME, _ -> {});
+      // A manifest that lists less is no damage, and the summary counts the epochs.
+      if (audit.exitCode() == 0 && audit.identical() == TASKS) {
+        assertThat(audit.events()).isEqualTo(events);
+      }
+    } catch (CannotVerify | IllegalArgumentException refusal) {
+      assertThat(refusal.getMessage()).isNotBlank();
+    }
+  }
+
+  private static void refusedOrTrue(Reading reading, Transcript truth) {
+    try {
+      Transcript seen = reading.read();
+      if (seen.verdict().verdict() == Verdict.Outcome.IDENTICAL) {
+        assertThat(seen.verdict().events()).isEqualTo(truth.verdict().events());
+        assertThat(seen.outputs().stream().map(Transcript.Output::json))
+            .isEqualTo(truth.outputs().stream().map(Transcript.Output::json).toList());
+      }
+    } catch (CannotVerify | IllegalArgumentException refusal) {
+      assertThat(refusal.getMessage())
+          .isNotBlank()
+          .doesNotContain("read: java.", "Self-suppression");
+    }
+  }
+
+  private static Transcript replay(Path bundle) throws CannotVerify {
+    return Transcript.of(bundle, Bank::new);
+  }
+
+  private Transcript fetchAndReplay(Store store, Selection selection) throws CannotVerify {
+    Path file = dir.resolve("fetched.bundle");
+    Fetcher.fetch(store, Recording.NAME, selection, file, Progress.NONE);
+    return replay(file);
+  }
+
+  private Path damageAFrame(Path sound, Fuzz fuzz) throws IOException {
+    Section target =
+        fuzz.oneOf(
+            List.of(Section.CONTENTS, Section.STATE, Section.STEPS, Section.STEPS, Section.STEPS));
+    Path damaged = dir.resolve("damaged.bundle");
+    try (var from = BundleFile.open(sound);
+        var to = new BundleFileWriter(damaged)) {
+      for (Section section : List.of(Section.CONTENTS, Section.STATE, Section.STEPS)) {
+        try (var in = from.read(section);
+            var out = to.write(section)) {
+          List<byte[]> frames = new ArrayList<>();
+          for (byte[] frame; (frame = in.next()) != null; ) {
+            frames.add(frame);
+          }
+          if (section == target && !frames.isEmpty()) {
+            // The first frame of the steps has the plan.
+            byte[] frame =
+                fuzz.oneOf(List.of(frames.getFirst(), fuzz.oneOf(frames), fuzz.oneOf(frames)));
+            boolean json = frame[frame.length - 1] == '}' && (frame[0] == '{' || frame[1] == '{');
+            frames.set(frames.indexOf(frame), json ? fuzz.damageJson(frame) : fuzz.damage(frame));
+          }
+          for (byte[] frame : frames) {
+            out.add(frame, frame.length);
+          }
+        }
+      }
+      to.commit();
+    }
+    return damaged;
+  }
+
+  private static Extent put(Store store, String name, byte[] bytes) throws IOException {
+    store.put(name, ByteBuffer.wrap(bytes));
+    return new Extent(name, 0, bytes.length, Checked.crc32c(bytes));
+  }
+
+  private static List<Store.Listed> manifestObjects(Store store) throws IOException {
+    return store.list(Layout.pipeline(Recording.NAME) + "manifest/", "").stream()
+        .filter(object -> object.length() > 0)
+        .toList();
+  }
+
+  /** Makes the manifest refer to other bytes. */
+  private static void repoint(Store store, Object from, Object to) throws IOException {
+    String was = new String(Json.bytes(from), ISO_8859_1);
+    String is = new String(Json.bytes(to), ISO_8859_1);
+    for (Store.Listed object : manifestObjects(store)) {
+      reseal(
+          store,
+          object,
+          json -> new String(json, ISO_8859_1).replace(was, is).getBytes(ISO_8859_1));
+    }
+  }
+
+  private static void reseal(Store store, Store.Listed object, UnaryOperator<byte[]> change)
+      throws IOException {
+    String sealed = new String(store.read(object.name()), ISO_8859_1);
+    byte[] json = change.apply(sealed.substring(sealed.indexOf('\n') + 1).getBytes(ISO_8859_1));
+    String header = "reprise 1 %08x\n".formatted(Checked.crc32c(json));
+    store.put(object.name(), ISO_8859_1.encode(header), ByteBuffer.wrap(json));
+  }
+}

@@ -1,0 +1,86 @@
+package dev.reprise.replay;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.engine.log.LogIndex;
+import dev.reprise.store.Checked;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Manifest;
+import java.io.ByteArrayOutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Today's code reads what every release stored. If this fails, mend the code, not the samples. */
+class SamplesTest {
+  @TempDir Path dir;
+
+  static List<String> samples() throws Exception {
+    String release = System.getProperty("samples.add");
+    if (release != null) {
+      Sample.record(release);
+    }
+    try (var files = Files.walk(Sample.FOLDER)) {
+      return files
+          .filter(Files::isRegularFile)
+          .map(file -> Sample.FOLDER.relativize(file).toString())
+          .sorted()
+          .toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("samples")
+  void aReleasesStoreAndBundlesStillReplay(String name) throws Exception {
+    Store store = Sample.open(name);
+    var manifest = new Manifest(store, Recording.NAME);
+    History history = manifest.read();
+    assertThat(manifest.summarised()).isPositive();
+    assertThat(history.lastEpoch()).isEqualTo(4);
+    assertThat(history.holds()).hasSize(1);
+
+    if (name.endsWith("filtered.zip")) {
+      assertThat(manifest.capture(history.epoch(3).orElseThrow()).logs())
+          .anySatisfy(log ->
+              assertThat(LogIndex.decode(Checked.read(store, log.index())).filters()).isNotEmpty());
+    }
+
+    Auditor.Summary audit = Auditor.audit(store, Recording.NAME, _ -> {});
+    assertThat(audit.exitCode()).as("%s", audit).isZero();
+    assertThat(audit.identical()).isEqualTo((3 * 4 + 2) * (long) history.version().width());
+
+    for (var bundle : Sample.BUNDLES.entrySet()) {
+      assertThat(printed(fetch(store, bundle.getValue())))
+          .as(bundle.getKey())
+          .isEqualTo(printed(Sample.bundle(store, bundle.getKey(), dir)));
+    }
+
+    // This goes by the log's marks and filters.
+    printed(fetch(store, new Selection.Key("ledger", 3, 3, "a3")));
+    String line =
+        printed(fetch(store, new Selection.Key("branches", 3, 3, "b3"))).lines().toList().getLast();
+    List<Finder.Match> found = new ArrayList<>();
+    Finder.find(store, Recording.NAME, new Finder.Query(line, null, 1), found::add);
+    assertThat(printed(fetch(store, new Selection.Output(found.getFirst().id())))).contains(line);
+  }
+
+  private Path fetch(Store store, Selection selection) throws CannotVerify {
+    Path file = dir.resolve("fetched.bundle");
+    Fetcher.fetch(store, Recording.NAME, selection, file, Progress.NONE);
+    return file;
+  }
+
+  private static String printed(Path bundle) {
+    var printed = new ByteArrayOutputStream();
+    Verdict verdict = Replay.run(bundle, null, printed);
+    assertThat(verdict.exitCode()).as("%s", verdict).isZero();
+    assertThat(verdict.events()).as("%s", verdict).isPositive();
+    return printed.toString(UTF_8);
+  }
+}
