@@ -91,6 +91,11 @@ final class SourceRunner extends TaskRunner {
     }
     // A followed file may stay quiet for good, so nobody waits for one.
     if (!input.follow() && lead.tooFar(shipper.consumersWatermark())) {
+      if (input.rate() > 0) {
+        // The slowest task sets the pace, and says for itself whether it is behind.
+        rate.forgo(now);
+        caughtUpAt = now;
+      }
       if (now - nextPollAt >= 0) {
         shipper.askForWatermark(now);
         backOff(now);

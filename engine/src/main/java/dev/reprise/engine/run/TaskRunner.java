@@ -176,6 +176,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   /** Records a cause that the task has just handled. */
   final void applied(LogEntry.Cause cause) {
+    task.outbox().checkNoneStrayed();
     stopIfClosed();
     Outbox outbox = task.outbox();
     if (log != null) {

@@ -24,6 +24,11 @@ public final class RateLimit {
     return due < Math.max(STEP_NANOS, nanosALine) ? 0 : (int) (due / nanosALine);
   }
 
+  /** Gives up the lines that are due, so that they are not made up later. */
+  public void forgo(long now) {
+    nextNanos = Math.max(nextNanos, (double) (now - origin));
+  }
+
   public void spend(long lines) {
     nextNanos += lines * nanosALine;
   }

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -191,6 +192,24 @@ class WorkerTest {
                 .writeTo("out");
     try (var run = new LocalPipeline(forgiving, in.toString()).start(1).finish()) {
       assertThat(run.committed.get("out")).hasSize(3).startsWith("{\"key\":\"k0\",\"n\":1}");
+    }
+  }
+
+  @Test
+  void aRecordFromAnotherThreadStopsTheTaskEvenIfNobodySeesItsException() throws Exception {
+    write("0.jsonl", 3, 3);
+    PipelineDefinition threaded =
+        pipeline ->
+            events(pipeline)
+                .<Event>flatMap(
+                    Event.class,
+                    (event, out) ->
+                        CompletableFuture.runAsync(() -> out.emit(event))
+                            .exceptionally(_ -> null)
+                            .join())
+                .writeTo("out");
+    try (var run = new LocalPipeline(threaded, in.toString()).start(1)) {
+      assertThat(run.await(Report.Failed.class).exception()).contains("from another thread");
     }
   }
 
