@@ -36,6 +36,13 @@ final class StatusText {
           "captures  %d listed (%s), gaps: %d"
               .formatted(status.listed(), Units.size(status.captureBytes()), status.gaps()));
     }
+    if (status.lateRecords() > 0) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "late      %,d missed a window; raise the watermark's lag, or keep them with lateTo",
+              status.lateRecords()));
+    }
     if (!status.shed().isEmpty()) {
       lines.add(
           "shed      "

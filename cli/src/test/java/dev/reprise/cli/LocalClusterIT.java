@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.bench.referee.Generator;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -91,6 +93,36 @@ class LocalClusterIT {
                   .get("listed")
                   .asInt())
           .isZero();
+    } finally {
+      shell.run("cluster", "down", "--dir", "cluster");
+    }
+  }
+
+  @Test
+  void statusCountsRecordsThatMissedTheirWindows() throws Exception {
+    var shell = new Shell(dir);
+    String scan =
+        """
+        {"scan_id":1,"parcel":"p","ts":%d,"depot":"a","dest":"b","status":"ARRIVED",\
+        "hops_left":1,"weight_g":1}
+        """;
+    Files.writeString(
+        Files.createDirectory(dir.resolve("scans")).resolve("all.jsonl"),
+        scan.formatted(86_400_000) + scan.formatted(0).repeat(10_000));
+    try {
+      shell.ok("cluster", "up", "--dir", "cluster", "--nodes", 1);
+      String options = "--in scans=scans --out estimates=e --out stalled=s --out lanes=l";
+      List<Object> submit = new ArrayList<>(List.of("submit", Shell.PARCEL_ETA, "--name", "eta"));
+      submit.addAll(List.of((options + " --parallelism 1 --wait").split(" ", -1)));
+      shell.ok(submit.toArray());
+
+      long late = status(shell, "status", "eta", "--json").get("lateRecords").asLong();
+      assertThat(late).isPositive();
+      assertThat(shell.ok("status", "eta").out()).contains("missed a window");
+      // The scans that came before the watermark did are in the first window; none is unaccounted
+      // for.
+      assertThat(shell.ok("find", "eta", "--match", "\"window_end\":300000,").out())
+          .contains("\"scans\":" + (10_000 - late) + ",");
     } finally {
       shell.run("cluster", "down", "--dir", "cluster");
     }

@@ -384,6 +384,7 @@ final class Leader {
             .flatMap(task -> task.positions().stream())
             .mapToLong(Position::lines)
             .sum(),
+        now.lateRecords(),
         now.epochs().stream().filter(epoch -> epoch.status() == Epoch.Status.LISTED).count(),
         now.epochs().stream().filter(epoch -> epoch.status() == Epoch.Status.GAP).count(),
         attempt == null || now.ended() ? List.of() : attempt.recordings().shed(),

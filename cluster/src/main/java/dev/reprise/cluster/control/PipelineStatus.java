@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param published the last epoch whose output is published
  * @param events the records and timers that this attempt has handled, at most a second ago
  * @param sourceRecords the lines of input in committed epochs
+ * @param lateRecords those that missed a window in committed epochs
  * @param listed the retained epochs that have a capture
  * @param gaps the retained epochs that have none
  * @param shed the operators that are not being recorded because of storage pressure
@@ -31,6 +32,7 @@ public record PipelineStatus(
     long published,
     long events,
     long sourceRecords,
+    long lateRecords,
     long listed,
     long gaps,
     List<String> shed,

@@ -26,6 +26,7 @@ final class Fold {
   private List<String> nodes;
   private long lastEpoch;
   private List<TaskSnapshot> snapshots;
+  private long lateRecords;
   private long published;
   private long lastEviction;
   private long endMillis;
@@ -42,6 +43,7 @@ final class Fold {
     nodes = base.nodes();
     lastEpoch = base.lastEpoch();
     snapshots = base.snapshots();
+    lateRecords = base.lateRecords();
     published = base.published();
     lastEviction = base.lastEviction();
     endMillis = base.endMillis();
@@ -78,6 +80,7 @@ final class Fold {
         nodes,
         lastEpoch,
         snapshots,
+        lateRecords,
         published,
         Collections.unmodifiableList(epochs),
         List.copyOf(holds),
@@ -165,6 +168,7 @@ final class Fold {
                 .sum());
     lastEpoch = committed.epoch();
     snapshots = closing;
+    lateRecords += closing.stream().mapToLong(TaskSnapshot::late).sum();
     epochs.add(
         new Epoch(
             lastEpoch,

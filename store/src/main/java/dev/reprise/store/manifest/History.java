@@ -13,6 +13,7 @@ import java.util.Optional;
  * @param nodes where that attempt runs, as in {@link Entry.AttemptStarted}
  * @param lastEpoch the last committed epoch, or 0
  * @param snapshots that epoch's snapshots
+ * @param lateRecords those that missed a window, in all committed epochs
  * @param published the last epoch whose output is known to be published; later ones may be too
  * @param epochs in order. One that is missing has expired and been collected
  * @param crashes the most recent few, oldest first
@@ -28,6 +29,7 @@ public record History(
     List<String> nodes,
     long lastEpoch,
     List<TaskSnapshot> snapshots,
+    long lateRecords,
     long published,
     List<Epoch> epochs,
     List<Hold> holds,
@@ -53,6 +55,7 @@ public record History(
           List.of(),
           0,
           List.of(),
+          0,
           0,
           List.of(),
           List.of(),
