@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -13,6 +15,11 @@ class DemoIT {
     Path work = dir.resolve("a user's folder");
     String story = new Shell(dir).ok("demo", "--dir", work).out();
 
+    // The bundle has all of the key's epoch, or only its events up to the wrong line.
+    Matcher fetched =
+        Pattern.compile("(?m)^incident.bundle: ((\\d+ events? of )?key .+ of estimate in eta)")
+            .matcher(story);
+    assertThat(fetched.find()).as(story).isTrue();
     assertThat(story)
         .containsSubsequence(
             "$ kill -9",
@@ -20,8 +27,8 @@ class DemoIT {
             "attempt 2",
             "has eta=",
             "Stopped 2 nodes",
-            "identical: key",
-            "diverged: key",
+            "identical: " + fetched.group(1),
+            "diverged: " + fetched.group(1),
             "1 tests failed",
             "1 tests successful");
     assertThat(Files.readAllLines(work.resolve("replayed")))
