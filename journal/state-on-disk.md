@@ -86,29 +86,53 @@ Smaller blocks gained nothing.
 
 ## Against Flink on RocksDB
 
-12 million scans at 40,000 an event second with 10,000 depots, on the same four cores, one after the other. Flink's largest checkpoint was 714 MB.
-Its timers are on its 4 to 6 GB heap, outside the limit.
+12 million scans at 40,000 an event second with 10,000 depots. No timer is due in this input before it ends, so both engines
+fire over 11 million at the end.
 
-| Engine | Memory for state | Wall s | CPU s | Peak RSS |
-|---|---|---|---|---|
-| Reprise, all recorded, no gaps, checked and audited | `--memory 64m`, 192 MB heap, `--disk 512m` | 63 | 159 | 489 MB |
-| Flink, tuned | 1 GB, which holds nearly all of it | 248 | 587 | 6,637 MB |
-| Flink, tuned, on four other cores | 512 MB | stopped unfinished at 800 | | |
-| Flink, tuned, on four other cores | 256 MB | stopped unfinished at 330 | | |
-| Flink, `--plain`, on four other cores | 256 MB | stopped unfinished at 800 | | |
+The first comparison was unfair to Flink, and is withdrawn. On an overloaded machine it gave us 63 s at `--memory 64m` against
+248 s for Flink with 1 GB, and Flink did not finish with 512 or 256 MB. We quoted 3.9 times without knowing why it stalled.
 
-That is 3.9 times by the clock and 3.7 by CPU against a Flink with sixteen times the memory. In the 330 s run, made at the
-same time as one of ours that took 32 s, the ratio was over 10. We did not find out why Flink is so slow with less memory, so we
-quote the smaller figure.
+RocksDB's own log (`state.backend.rocksdb.log.dir`) said why. At 256 MB it had 10,082 flushes in 30 s, with the reason
+"Write Buffer Manager", and the last ones held 66 to 166 entries in a memtable of 8.4 MB. That is the bucket array of our own
+tuning: `PointLookups` gave each hashed memtable 2^20 buckets, so the empty memtables alone filled the write budget. With 2^16
+buckets and partitioned filters there were 379 such flushes, and seven times the output in the same 30 s. Flink with `--plain`,
+which has no such array, had not finished at 256 MB either; that is still unexplained.
 
-No timer is due in this input before it ends, so both engines fire over 11 million at the end.
+Again, in this order on the same four cores, with 256 buckets for each MB and Flink's timers on a 2.5 GB heap:
+
+| Engine | Memory for state | Wall s | CPU s | Peak RSS, MiB | |
+|---|---|---|---|---|---|
+| Reprise | 64 MB | 42 | 146 | 494 | No gaps, audited |
+| Flink | 256 MB | 116 | 460 | 3,482 | Output checked |
+| Reprise | 256 MB | 36 | 138 | 669 | No gaps |
+| Flink | 64 MB | stopped after 120 | | 3,059 | 471 MB of about 2,300 written |
+| Reprise | 64 MB | 44 | 157 | 489 | The source's log lost in epochs 1 and 3 |
+| Flink | 256 MB | 118 | 470 | 3,488 | |
+| Reprise | 256 MB | 33 | 127 | 660 | No gaps |
+| Flink | 1 GB | 104 | 404 | 4,427 | |
+| Reprise | 3 GB | 12 | 46 | 1,669 | No gaps, and state fits |
+
+So it is 3.2 to 3.6 times with 256 MB each, which passes the gate of 3 and misses the goal of 5, and there state is only four
+to five times the limit. Given the whole of Flink's resident memory we don't spill at all, so that row says nothing about
+spilling. Flink with its timers in RocksDB and a small heap, which would make the totals equal, was not tried.
 
 With a quarter of 64 MB for the recorder, the source's log overflowed in three epochs of eight. A small node now gives it
 up to half, which lost none, at 155 CPU-seconds against 161.
 
 That is not always enough. The usual 30 million scans, whose timers fire all along, ran at `--memory 56m` in 79 s and 276
 CPU-seconds, checked, with 88% of timers prompt, but lost the source's log in the first of eight epochs. `bench/state` at
-5 GB had gaps in two epochs of 58 in one run, and one of 52 in another.
+5 GB had gaps in two epochs of 58 in one run, and one of 52 in another, with a 96 MB heap on an overloaded machine.
+
+## A heap that was too small
+
+Repeating `bench/state` at 5 GB with that heap lost the node in two runs of three: once as the window closed, with no log
+kept, and once in the fill, with `OutOfMemoryError`. The run that passed (417 MiB resident, no gap in 64 epochs) spent 44 s of
+its first node's 110 in 1,625 full collections.
+
+The dump held 29 MB of filters, as `IndexCache` allows, and 23 MB in 47 arrays of up to 512 KiB, with five merges under way.
+That is the size of `RunReader`'s read-ahead, which a merge holds for each of its layers and no budget counts. A merge that waits
+for its turn seems to keep them. This is not fixed: the benchmark's heap is now 160 MB, with which four runs of four passed with no
+gap, and the fill took 44 to 51 s instead of 89 to 128. The fix would be to share one read-ahead allowance among all merges.
 
 ## A deadline that could slip
 

@@ -54,7 +54,7 @@ public final class StateBench implements Callable<Integer> {
   String memory = "128m";
 
   @Option(names = "--heap", paramLabel = "SIZE", description = "The node's Java heap.")
-  String heap = "96m";
+  String heap = "160m";
 
   @Option(names = "--disk", paramLabel = "SIZE", description = "The node's --disk.")
   String disk = "1g";
