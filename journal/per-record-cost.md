@@ -68,6 +68,19 @@ Each JVM spends about 9 CPU-seconds compiling, and about half as much again in s
 0.2. Thresholds for the optimising compiler ten times higher moved time from the compiler to the lower tier (2,699 and 2,540
 against 2,600 and 2,713 ns on 10M scans), a hundred times higher lost 25%, and turning tiers off gained 4%, within the noise.
 
+## Against the baseline
+
+60M scans on four cores of a quiet AMD EPYC machine, store on disk, in turn, in thousand scans a second:
+
+| Commits | Baseline, 2f7642b | Later commit | Gaps, baseline and later |
+|---|---|---|---|
+| 495cc09 | 1,513, 1,250, 1,697 | 1,742, 1,810, 1,817 | 1, 2, 3 and 3, 1, 1 |
+| 42249b9 | 1,720, 1,710, 1,597 | 1,879, 1,687, 1,870 | 4, 2, 0 and 3, 3, 3 |
+
+The medians are 20% and 9% higher, but runs with different gaps did different work, so neither is a clean gain. `dd` wrote 2 GB to
+that disk at 1.2 to 1.6 GB/s, yet the recorder's memory filled at 850 MB/s. Whether the disk slows under a longer load, or uploads
+wait on saturated cores, is not known.
+
 ## What is left
 
 The profile is flat. Of the tasks' 1,000 ns, the source takes 200 (parsing 90), `track` 330, `estimate` 200, `lanes` 170 and
