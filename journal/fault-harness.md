@@ -43,8 +43,8 @@ reach the store restarted pipelines with nothing on it. They are fixed in 3b0d6a
 
 It also showed that nodes' logs had no times in them.
 
-The full run of 530 faults, at 8d7bb77, found no further bug. [docs/guarantees.md](../docs/guarantees.md) has its figures,
-with recovery times from d7b2ad6 and separate machines from just before. Three things in it are worth keeping in mind:
+The full run of 530 faults, at 8d7bb77, found no further bug. It ran six clusters at a time on 8 cores, and listed 14,101 of
+14,183 epochs. Three things in it are worth keeping in mind:
 
 - It failed one check. A purge may cost no gap, and epoch 235 of one round lost its source's log to shedding. That was
   some 80 s before the purge, just after the pipeline had moved to a fourth node, and while the harness was auditing
@@ -54,6 +54,10 @@ with recovery times from d7b2ad6 and separate machines from just before. Three t
   a short machine, the burst of catching up after a fault seems to be taken for a slow store.
 - A node that loses only the store holds its pipelines up for 15 to 19 s, against a target of 12 s for a silent node.
   The wait is deliberate, to tell that from an outage of the store.
+
+The same 530 faults were run once more at 42249b9, twelve clusters at a time on 16 cores, and passed.
+[docs/guarantees.md](../docs/guarantees.md) has those figures, with recovery times and separate machines from the same
+commit. 26 of the ledgers' 68 gaps were shed. One pass does not show that the stray gap above is cured.
 
 ## Can the checks fail?
 
