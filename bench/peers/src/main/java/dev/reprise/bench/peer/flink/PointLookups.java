@@ -14,6 +14,9 @@ import org.rocksdb.HashLinkedListMemTableConfig;
  * iteration, which this gives up.
  */
 public final class PointLookups implements RocksDBOptionsFactory {
+  /** The default suits 4 GB of managed memory. With less, give -Dbuckets as 256 for each MB. */
+  private static final int BUCKETS = Integer.getInteger("buckets", 1 << 20);
+
   @Override
   public DBOptions createDBOptions(DBOptions options, Collection<AutoCloseable> toClose) {
     return options.setAllowConcurrentMemtableWrite(false);
@@ -28,7 +31,7 @@ public final class PointLookups implements RocksDBOptionsFactory {
         .useCappedPrefixExtractor(64)
         .setMemTableConfig(
             new HashLinkedListMemTableConfig()
-                .setBucketCount(1 << 20)
+                .setBucketCount(BUCKETS)
                 .setIfLogBucketDistWhenFlush(false)
                 .setBucketEntriesLoggingThreshold(0))
         .setTableFormatConfig(
