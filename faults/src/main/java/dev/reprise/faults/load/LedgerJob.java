@@ -33,7 +33,7 @@ public final class LedgerJob implements AutoCloseable {
   private final LedgerCheck check;
   private final PipelineWatch watch;
 
-  /** Apart from the watch, which must see a gap's staged output before it is collected. */
+  /** Checks output in order, without holding up the watch. */
   private final ExecutorService checking = Executors.newSingleThreadExecutor();
 
   /** Submits the pipeline with these further options, and starts to feed it. */
@@ -56,11 +56,20 @@ public final class LedgerJob implements AutoCloseable {
             name,
             out,
             LedgerCheck.OUTPUTS,
-            (output, lines) -> checking.execute(() -> check.accept(output, lines)),
+            (output, lines) ->
+                checking.execute(() -> checkOrReport(() -> check.accept(output, lines))),
             findings);
     watch.start();
     submit(cluster.cli(), name, in + "?follow=true", out, options).orThrow();
     feed.start();
+  }
+
+  private void checkOrReport(Runnable part) {
+    try {
+      part.run();
+    } catch (RuntimeException e) {
+      findings.broke(Promise.CHECKED, name + " could not be checked: " + e);
+    }
   }
 
   /** Submits a ledger that reads {@code in}. */
