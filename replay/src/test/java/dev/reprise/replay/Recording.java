@@ -8,6 +8,7 @@ import dev.reprise.engine.exchange.Barrier;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.engine.run.Assignment;
 import dev.reprise.engine.run.Deployment;
+import dev.reprise.engine.run.Gauge;
 import dev.reprise.engine.run.Planner;
 import dev.reprise.engine.run.Report;
 import dev.reprise.engine.run.Worker;
@@ -176,8 +177,8 @@ final class Recording implements AutoCloseable {
 
   /** Waits until the tasks have handled nothing for a moment. */
   Recording pause() throws InterruptedException {
-    for (long seen = -1; seen != deployment.events(); Thread.sleep(10)) {
-      seen = deployment.events();
+    for (long seen = -1; seen != events(); Thread.sleep(10)) {
+      seen = events();
     }
     return this;
   }
@@ -189,11 +190,11 @@ final class Recording implements AutoCloseable {
 
   /** Waits for the tasks to go quiet, then commits and lists the epoch. */
   Recording commit() throws Exception {
-    for (long seen = -1; seen != deployment.events() || seen - read <= 0; ) {
-      seen = deployment.events();
+    for (long seen = -1; seen != events() || seen - read <= 0; ) {
+      seen = events();
       Thread.sleep(150); // Longer than a followed file's longest poll.
     }
-    read = deployment.events();
+    read = events();
     long epoch = history.lastEpoch() + 1;
     deployment.inject(new Barrier(epoch, capture));
     List<TaskSnapshot> snapshots = null;
@@ -301,5 +302,9 @@ final class Recording implements AutoCloseable {
   public void close() throws IOException {
     worker.close();
     code.close();
+  }
+
+  private long events() {
+    return deployment.gauges().stream().mapToLong(Gauge::events).sum();
   }
 }

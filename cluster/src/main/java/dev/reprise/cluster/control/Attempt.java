@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toCollection;
 import dev.reprise.cluster.control.Message.Progress;
 import dev.reprise.engine.exchange.Barrier;
 import dev.reprise.engine.run.Assignment;
+import dev.reprise.engine.run.Gauge;
 import dev.reprise.engine.run.Report;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Entry;
@@ -52,7 +53,7 @@ final class Attempt {
     boolean ready;
     boolean drained;
     int reports;
-    long events;
+    List<Gauge> gauges = List.of();
     @Nullable List<TaskSnapshot> checkpoint;
   }
 
@@ -129,8 +130,8 @@ final class Attempt {
     return outcome;
   }
 
-  long events() {
-    return nodes.values().stream().mapToLong(node -> node.events).sum();
+  List<Gauge> gauges() {
+    return Gauge.byOperator(nodes.values().stream().flatMap(node -> node.gauges.stream()));
   }
 
   /** Says who is holding up a barrier for longer than an epoch. */
@@ -269,7 +270,7 @@ final class Attempt {
   private void progress(Member from, Node node, Progress progress) {
     node.heardAt = context.now();
     node.ready = progress.ready();
-    node.events = progress.events();
+    node.gauges = progress.gauges();
     recordings.pressure(progress.pressure());
     if (progress.reports() > node.reports) {
       fail("a report from " + from + " was lost");

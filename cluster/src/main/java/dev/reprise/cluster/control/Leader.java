@@ -2,6 +2,7 @@ package dev.reprise.cluster.control;
 
 import dev.reprise.cluster.control.Attempt.Outcome;
 import dev.reprise.cluster.control.Attempt.Phase;
+import dev.reprise.engine.run.Gauge;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Entry;
@@ -370,6 +371,7 @@ final class Leader {
             .filter(Objects::nonNull)
             .findFirst()
             .orElse(null);
+    List<Gauge> gauges = attempt == null ? List.of() : attempt.gauges();
     return new PipelineStatus(
         pipeline,
         state,
@@ -379,7 +381,8 @@ final class Leader {
         now.attempt(),
         now.lastEpoch(),
         publisher.published(),
-        attempt == null ? 0 : attempt.events(),
+        gauges.stream().mapToLong(Gauge::events).sum(),
+        gauges,
         now.snapshots().stream()
             .flatMap(task -> task.positions().stream())
             .mapToLong(Position::lines)

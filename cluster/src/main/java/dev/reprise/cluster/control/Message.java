@@ -3,6 +3,7 @@ package dev.reprise.cluster.control;
 import dev.reprise.cluster.control.Environment.Pressure;
 import dev.reprise.engine.exchange.Barrier;
 import dev.reprise.engine.run.Assignment;
+import dev.reprise.engine.run.Gauge;
 import dev.reprise.engine.run.Report;
 import dev.reprise.store.manifest.Fence;
 import java.util.List;
@@ -100,7 +101,7 @@ public sealed interface Message {
       long attempt,
       boolean ready,
       int reports,
-      long events,
+      List<Gauge> gauges,
       Pressure pressure,
       long storeSilentMillis)
       implements ToLeader {}

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.control;
 
+import dev.reprise.engine.run.Gauge;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Hold;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param epoch the last committed epoch
  * @param published the last epoch whose output is published
  * @param events the records and timers that this attempt has handled, at most a second ago
+ * @param operators how each is doing in this attempt
  * @param sourceRecords the lines of input in committed epochs
  * @param lateRecords those that missed a window in committed epochs
  * @param listed the retained epochs that have a capture
@@ -31,6 +33,7 @@ public record PipelineStatus(
     long epoch,
     long published,
     long events,
+    List<Gauge> operators,
     long sourceRecords,
     long lateRecords,
     long listed,

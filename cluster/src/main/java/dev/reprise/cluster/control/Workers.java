@@ -188,7 +188,7 @@ final class Workers {
             share.attempt,
             share.deployment != null,
             share.reports,
-            share.deployment == null ? 0 : share.deployment.events(),
+            share.deployment == null ? List.of() : share.deployment.gauges(),
             context.env.pressure(),
             context.storeSilentMillis()));
   }

@@ -9,6 +9,7 @@ import dev.reprise.engine.exchange.Peer;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.engine.run.Assignment;
 import dev.reprise.engine.run.Deployment;
+import dev.reprise.engine.run.Gauge;
 import dev.reprise.engine.run.Report;
 import dev.reprise.engine.run.Worker;
 import dev.reprise.store.StoredObject;
@@ -114,8 +115,8 @@ final class Deployer {
     }
 
     @Override
-    public long events() {
-      return tasks.events();
+    public List<Gauge> gauges() {
+      return tasks.gauges();
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.reprise.engine.exchange.Barrier;
 import dev.reprise.engine.exchange.Batch;
 import dev.reprise.engine.run.Assignment;
 import dev.reprise.engine.run.Deployment;
+import dev.reprise.engine.run.Gauge;
 import dev.reprise.engine.run.Report;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Extent;
@@ -119,8 +120,8 @@ final class ModelTasks implements Deployment {
   }
 
   @Override
-  public long events() {
-    return epoch;
+  public List<Gauge> gauges() {
+    return List.of();
   }
 
   @Override

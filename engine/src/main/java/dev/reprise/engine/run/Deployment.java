@@ -2,6 +2,7 @@ package dev.reprise.engine.run;
 
 import dev.reprise.engine.exchange.Barrier;
 import dev.reprise.engine.exchange.Peer;
+import java.util.List;
 
 /** A node's running share of an attempt. No method blocks. */
 public interface Deployment extends Peer, AutoCloseable {
@@ -14,8 +15,8 @@ public interface Deployment extends Peer, AutoCloseable {
   /** The epochs before this one are listed or gaps, so logs of theirs need not upload. */
   void settledBefore(long epoch);
 
-  /** The records and timers that the tasks here have handled so far. */
-  long events();
+  /** How each operator's tasks here are doing. */
+  List<Gauge> gauges();
 
   /** Stops the tasks and their uploads. Their memory is freed once they have stopped. */
   @Override

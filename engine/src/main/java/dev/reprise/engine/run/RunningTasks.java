@@ -104,8 +104,8 @@ final class RunningTasks implements Deployment {
   }
 
   @Override
-  public long events() {
-    return runners.stream().mapToLong(TaskRunner::events).sum();
+  public List<Gauge> gauges() {
+    return Gauge.byOperator(runners.stream().map(TaskRunner::gauge));
   }
 
   Peer peerOf(int task) {

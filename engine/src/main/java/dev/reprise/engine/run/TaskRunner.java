@@ -46,7 +46,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   final Plan.Task self;
   private final Thread thread;
   private volatile @Nullable Shipper granting;
-  private volatile long events;
+  private final Meter meter = new Meter(System.nanoTime());
+  private long events;
 
   /** When the task last ran out of work and then found more, or {@link #IDLE}. */
   private volatile long busySince = IDLE;
@@ -127,6 +128,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       }
       long sleep = step(now);
       now = System.nanoTime();
+      meter.stepped(events, task.emittedWatermark(), now);
       if (!drained && task.emittedWatermark() == Long.MAX_VALUE) {
         drained = true;
         shipper.flush(now);
@@ -152,11 +154,14 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   /** Sleeps until woken, or for about {@code nanos}; {@link Long#MAX_VALUE} is no limit. */
   final void park(long nanos) {
+    meter.begin(
+        busySince == IDLE ? Meter.Activity.IDLE : Meter.Activity.BACK_PRESSURED, System.nanoTime());
     if (nanos == Long.MAX_VALUE) {
       LockSupport.park();
     } else {
       LockSupport.parkNanos(nanos);
     }
+    meter.begin(Meter.Activity.BUSY, System.nanoTime());
     stopIfClosed();
   }
 
@@ -345,8 +350,9 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     return since != IDLE && System.nanoTime() - since >= BUSY_AFTER_NANOS;
   }
 
-  final long events() {
-    return events;
+  final Gauge gauge() {
+    boolean behind = this instanceof SourceRunner source && source.behind();
+    return meter.read(self.operator().name(), self.index(), behind, System.nanoTime());
   }
 
   final void start() {
