@@ -2,6 +2,8 @@ package dev.reprise.replay;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.json.SchemaJson;
 import dev.reprise.engine.log.LogEntry;
@@ -86,12 +88,20 @@ final class Describer {
             value(consumer.operator(), record));
   }
 
+  /** The value shows only the roots of large lists, maps and windows; a digest covers the rest. */
   String cell(Cell cell) {
     byte[] value = cell.value();
-    return "{\"state\":%s,\"timer\":%s}"
+    return "{\"state\":%s,\"timer\":%s%s}"
         .formatted(
             value == null ? null : print(operator.stateSchema(), value, 0, value.length),
-            cell.wake() == KeyedState.NO_WAKE ? null : cell.wake());
+            cell.wake() == KeyedState.NO_WAKE ? null : cell.wake(),
+            cell.parts().isEmpty() ? "" : ",\"elements\":\"%016x\"".formatted(digest(cell)));
+  }
+
+  private static long digest(Cell cell) {
+    HashStream64 digest = Hashing.wyhashFinal4().hashStream();
+    cell.parts().forEach(part -> digest.putLong(part.id()).putByteArray(part.bytes()));
+    return digest.getAsLong();
   }
 
   Divergence.Side side(LogEntry.Output output) {

@@ -1,7 +1,6 @@
 package dev.reprise.replay;
 
 import dev.reprise.api.PipelineDefinition;
-import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.codec.Codecs;
 import dev.reprise.engine.graph.Dataflow;
@@ -20,7 +19,6 @@ import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -121,22 +119,10 @@ final class Player {
     }
   }
 
-  /** All of a key's state. It passes over every key's, so it is for a few keys only. */
+  /** All of a key's state. Where state has parts, this passes over every key's. */
   Cell cell(byte[] key) {
     select(key);
     return state.cell(Long.MAX_VALUE);
-  }
-
-  /** A key's value and timer, without the parts of large lists, maps and windows. */
-  Cell value(byte[] key) {
-    select(key);
-    var value = new ByteReader();
-    return new Cell(
-        key,
-        state.read(value)
-            ? Arrays.copyOfRange(value.array(), value.position(), value.limit())
-            : null,
-        state.wake());
   }
 
   private void select(byte[] key) {

@@ -84,7 +84,7 @@ final class StateDiff {
     List<Event> played = player.play(upToIt).step().split(player.replay.routes());
     return played.size() == events.size()
             && Comparison.fingerprint(played.getLast()).equals(fingerprint)
-        ? player.replay.side(player.value(last.key().toArray()))
+        ? player.replay.side(player.cell(last.key().toArray()))
         : fingerprint;
   }
 }

@@ -61,7 +61,7 @@ public record Transcript(
       for (Bytes key : keys) {
         states.add(
             "{\"key\":%s,\"ends\":%s}"
-                .formatted(player.replay.key(key), player.replay.cell(player.value(key.array()))));
+                .formatted(player.replay.key(key), player.replay.cell(player.cell(key.array()))));
       }
       return new Transcript(verdict, outputs, states, verifier.thrown());
     }

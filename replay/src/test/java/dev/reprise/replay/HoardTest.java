@@ -8,6 +8,7 @@ import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.sample.Hoard;
 import java.io.ByteArrayOutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +46,25 @@ class HoardTest {
         assertThat(cells.getFirst().parts()).as(operator).isNotEmpty();
       }
       assertThat(Auditor.audit(run.store, Recording.NAME, _ -> {}).exitCode()).isZero();
+    }
+  }
+
+  @Test
+  void aKeptTestSeesAChangeToStateAloneDeepInALongList() throws Exception {
+    try (var run = new Recording(dir, 3, Hoard.class).start(1, Recording.ALL)) {
+      run.feed(2000, 5).commit().feed(200, 5).commit().stop();
+      Path key = run.fetch(new Selection.Key("branches", 2, 2, "busy"));
+      Transcript before = Transcript.of(key, Hoard::new);
+      Transcript after = Transcript.of(key, Hoard.Evened::new);
+      assertThat(after.outputs()).isNotEmpty().isEqualTo(before.outputs());
+      assertThat(after.lines(true)).isNotEqualTo(before.lines(true));
+
+      Path project = Files.createDirectory(dir.resolve("project"));
+      Keeper.Kept kept = Keeper.keep(key, Recording.jar(dir, Hoard.Evened.class), project, null);
+      Path small = Path.of(kept.files().get(1));
+      assertThat(Files.readAllLines(Path.of(kept.files().get(2))))
+          .isEqualTo(Transcript.of(small, Hoard.Evened::new).lines(true))
+          .isNotEqualTo(Transcript.of(small, Hoard::new).lines(true));
     }
   }
 

@@ -10,6 +10,7 @@ import dev.reprise.engine.state.run.Timer;
 import dev.reprise.store.manifest.Run;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -31,12 +32,14 @@ final class TaskState implements KeyedState {
   private int keyLength;
   private long hash;
   private int entry;
+  private boolean mayHaveParts;
   private boolean closed;
 
   TaskState(StateEngine engine, StateSpec spec) {
     residency = new Residency(engine, spec);
     table = residency.table;
     wheel = residency.wheel;
+    mayHaveParts = !spec.runs().isEmpty();
   }
 
   @Override
@@ -167,6 +170,7 @@ final class TaskState implements KeyedState {
   public void writePart(long id, byte @Nullable [] bytes) {
     int length = bytes == null ? 0 : bytes.length;
     KeyedState.checkSize(length);
+    mayHaveParts = true;
     byte[] partKey = partKey(id);
     long partHash = PartKeys.hash(hash, partKey);
     boolean complete = residency.isComplete();
@@ -194,7 +198,7 @@ final class TaskState implements KeyedState {
     byte[] own = Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength);
     List<StoredCell> stored;
     try {
-      stored = residency.parts(hash, maxPartBytes);
+      stored = mayHaveParts ? residency.parts(hash, maxPartBytes) : new ArrayList<>();
     } catch (IOException e) {
       throw failure(e);
     }

@@ -8,7 +8,7 @@ import dev.reprise.api.Windows;
 import java.time.Duration;
 
 /** The bank's names, with state that is kept in parts: long lists, and windows of many panes. */
-public final class Hoard extends Bank {
+public class Hoard extends Bank {
   private static final StateField<ListState<Payment>> RECENT =
       StateField.list("recent", Payment.class);
 
@@ -41,7 +41,7 @@ public final class Hoard extends Bank {
             Running.class,
             (payment, state, out) -> {
               ListState<Payment> recent = state.get(RECENT);
-              recent.add(payment);
+              recent.add(toKeep(payment));
               out.emit(
                   new Running(payment.id(), payment.branch(), recent.first().id() + recent.size()));
             })
@@ -55,5 +55,17 @@ public final class Hoard extends Bank {
             Aggregate.sum(Payment::amount),
             (branch, window, total) -> new Turnover(branch, window.end(), total))
         .writeTo("turnover");
+  }
+
+  protected Payment toKeep(Payment payment) {
+    return payment;
+  }
+
+  /** Keeps other amounts in the same number of bytes, which changes leaves and no output. */
+  public static final class Evened extends Hoard {
+    @Override
+    protected Payment toKeep(Payment it) {
+      return new Payment(it.id(), it.account(), it.branch(), it.ts(), it.amount() ^ 1);
+    }
   }
 }
