@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * have acted on. So whoever lists or wholly reads a file that has a second link does step 3 first.
  * Ranged reads need not: they follow a reference, which was made after the write returned.
  */
-public final class DirectoryStore implements Store {
+public final class DirectoryStore implements Renaming {
   private static final String DRAFT = ".reprise-draft-";
 
   /** A live writer that loses its draft only fails, and by now the kernel has done its step 3. */
@@ -189,6 +190,26 @@ public final class DirectoryStore implements Store {
   public void copy(Store source, StoredObject original, String name) throws IOException {
     if (!(source instanceof DirectoryStore other && link(other, original, path(name)))) {
       Checked.copy(source, original, this, name);
+    }
+  }
+
+  @Override
+  public void rename(Map<String, String> names) throws IOException {
+    Set<Path> folders = new LinkedHashSet<>();
+    for (var name : names.entrySet()) {
+      Path from = path(name.getKey());
+      Path to = path(name.getValue());
+      inFolderOf(
+          to,
+          () -> {
+            if (statIfPresent(from) != null) {
+              Files.move(from, to, ATOMIC_MOVE);
+            }
+          });
+      folders.addAll(List.of(folderOf(to), folderOf(from)));
+    }
+    for (Path folder : folders) {
+      makeDurable(folder);
     }
   }
 

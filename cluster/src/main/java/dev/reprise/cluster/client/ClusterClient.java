@@ -92,7 +92,7 @@ public final class ClusterClient implements AutoCloseable {
             : job.capture().stream().distinct().map(plan::operator).toList();
     // Nothing is stored unless a cluster is up. A name that is taken is the leader's to refuse.
     if (!overview().leaders().containsKey(job.name())) {
-      Folders.checkUnused(job);
+      Folders.claim(job, store);
     }
     StoredObject code =
         Checked.describe(Layout.code(job.name(), sha256(jar)), ByteBuffer.wrap(jar));

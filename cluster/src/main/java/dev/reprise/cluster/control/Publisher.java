@@ -2,10 +2,12 @@ package dev.reprise.cluster.control;
 
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.OutputFolder;
 import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -14,11 +16,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies committed epochs' staged output to its folders, an epoch at a time and in order. A part's
- * name and bytes are fixed by its commit, so any leader may copy it any number of times.
+ * Copies committed epochs' staged output to its folders, an epoch at a time and in order. Any
+ * leader may try an epoch any number of times: see {@link OutputFolder}.
  */
 final class Publisher {
   /** With this many epochs unpublished, no further one ends. */
@@ -27,7 +31,7 @@ final class Publisher {
   /** A full backlog that does not move for this long stops the tasks, which go on staging. */
   private static final long STALL_MILLIS = 30_000;
 
-  private record Copy(Store folder, StagedPart part, String name) {}
+  private record Target(String output, String url) {}
 
   private final Context context;
   private final Manifest manifest;
@@ -35,6 +39,8 @@ final class Publisher {
 
   /** By URL. Only the job's work touches it. */
   private final Map<String, Store> folders = new HashMap<>();
+
+  private final Map<Target, OutputFolder> claimed = new HashMap<>();
 
   private boolean opened;
   private long published;
@@ -90,6 +96,7 @@ final class Publisher {
           () -> {
             folders.values().forEach(Store::close);
             folders.clear();
+            claimed.clear();
             return true;
           },
           _ -> {});
@@ -98,21 +105,36 @@ final class Publisher {
 
   private long publish(History history, Epoch epoch) throws Exception {
     Submission submission = history.version(epoch.attempt()).submission();
-    List<Copy> copies = new ArrayList<>();
+    Map<String, Map<String, StoredObject>> files = new TreeMap<>();
     for (TaskSnapshot task :
         epoch.number() == history.lastEpoch() ? history.snapshots() : manifest.snapshots(epoch)) {
       for (int i = 0; i < task.staged().size(); i++) {
         StagedPart part = task.staged().get(i);
-        Store folder = folder(Objects.requireNonNull(submission.outputs().get(part.output())));
-        copies.add(new Copy(folder, part, Layout.published(submission.name(), epoch, task, i)));
+        files
+            .computeIfAbsent(part.output(), _ -> new HashMap<>())
+            .put(Layout.published(submission.name(), epoch, task, i), part.object());
       }
     }
     Store store = context.env.store();
+    Executor threads = context.env.threads();
+    List<Map.Entry<OutputFolder, Map<String, StoredObject>>> work = new ArrayList<>();
+    for (var output : files.entrySet()) {
+      work.add(Map.entry(claim(submission, output.getKey()), output.getValue()));
+    }
     Parallel.forEach(
-        context.env.threads(),
-        copies,
-        copy -> copy.folder.copy(store, copy.part.object(), copy.name));
+        threads, work, one -> one.getKey().publish(epoch.number(), one.getValue(), store, threads));
     return epoch.number();
+  }
+
+  private OutputFolder claim(Submission submission, String output) throws Exception {
+    var target = new Target(output, Objects.requireNonNull(submission.outputs().get(output)));
+    OutputFolder folder = claimed.get(target);
+    if (folder == null) {
+      folder =
+          OutputFolder.claim(context.env.store(), submission.name(), output, folder(target.url));
+      claimed.put(target, folder);
+    }
+    return folder;
   }
 
   private Store folder(String url) throws Exception {

@@ -194,6 +194,19 @@ class ClusterTest {
     client.submit(writingTo(shared, cluster.job("word", counting, 1, 8, 1)));
   }
 
+  @Test
+  void aFolderIsTakenAtSubmissionBeforeItHasOutput(@TempDir Path elsewhere) throws Exception {
+    String shared = elsewhere.resolve("out").toString();
+    try (var rival = new TestCluster(elsewhere, 1)) {
+      rival.client.submit(writingTo(shared, rival.job("words", counting, 1, 0, 1)));
+
+      assertThatIllegalArgumentException()
+          .isThrownBy(
+              () -> client.submit(writingTo(shared, cluster.job("words", counting, 1, 8, 1))))
+          .withMessageContaining("is in use by another pipeline called words");
+    }
+  }
+
   private static Job writingTo(String output, Job job) {
     return new Job(
         job.name(),

@@ -100,7 +100,9 @@ final class TestCluster implements AutoCloseable {
   List<String> output(String name) throws IOException {
     List<String> lines = new ArrayList<>();
     for (Path file : filesUnder(dir.resolve("out-" + name))) {
-      lines.addAll(Files.readAllLines(file));
+      if (!file.getFileName().toString().startsWith(".")) {
+        lines.addAll(Files.readAllLines(file));
+      }
     }
     return lines.stream().sorted().toList();
   }

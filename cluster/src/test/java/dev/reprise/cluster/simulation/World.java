@@ -65,7 +65,12 @@ final class World {
             ledgerOf(name).deleted(name);
           }
         };
-    output.written = (name, _) -> ledger(name.substring(0, name.indexOf('-'))).published(name);
+    output.written =
+        (name, _) -> {
+          if (!name.startsWith(".")) {
+            ledger(name.substring(0, name.indexOf('-'))).published(name);
+          }
+        };
     for (int i = 0; i < size; i++) {
       nodes.add(new SimulatedNode(this, member("node", i + 1)));
     }

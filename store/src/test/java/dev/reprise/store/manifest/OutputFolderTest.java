@@ -1,0 +1,140 @@
+package dev.reprise.store.manifest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import dev.reprise.store.Checked;
+import dev.reprise.store.DirectoryStore;
+import dev.reprise.store.MemoryStore;
+import dev.reprise.store.Renaming;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OutputFolderTest {
+  private interface Interruption {
+    void run() throws IOException;
+  }
+
+  private final Store store = new MemoryStore();
+  private final List<String> taken = new ArrayList<>();
+
+  @Test
+  void ofTwoStoresThatClaimOneNameInOneFolderOnlyTheFirstHasIt() throws IOException {
+    Store folder = new MemoryStore();
+    Store rival = new MemoryStore();
+    OutputFolder.claim(store, "p", "out", folder);
+
+    assertThatExceptionOfType(OutputFolder.Taken.class)
+        .isThrownBy(() -> OutputFolder.claim(rival, "p", "other", folder))
+        .withMessageContaining("another pipeline called p");
+    OutputFolder.claim(store, "p", "out", folder);
+    OutputFolder.claim(rival, "q", "out", folder);
+  }
+
+  /** Before each call of one leader in turn, another takes over and gets so many epochs out. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aDirectoryShowsEachFileOnceWhereverALeaderStalls(int epochs, @TempDir Path dir)
+      throws IOException {
+    for (int call = 0; ; call++) {
+      taken.clear();
+      Store folder = new DirectoryStore(dir.resolve("out" + call));
+      Store stalling =
+          interrupted(
+              folder,
+              call,
+              () -> {
+                takeFiles(folder);
+                for (int epoch = 1; epoch <= epochs; epoch++) {
+                  publish(folder, "out", epoch);
+                  takeFiles(folder);
+                }
+              });
+      try {
+        publish(stalling, "out", 1);
+      } catch (NoSuchFileException _) {
+        publish(stalling, "out", 1);
+      }
+      if (taken.isEmpty()) {
+        assertThat(call).isGreaterThan(5);
+        return;
+      }
+      takeFiles(folder);
+      assertThat(taken).as("stalled at call %d", call).hasSize(2 * epochs).doesNotHaveDuplicates();
+      assertThat(folder.list("", "")).as("the owner and one mark").hasSize(2);
+    }
+  }
+
+  @Test
+  void aStoreThatCannotRenameRepeatsNoEpochThatItHasMarked() throws IOException {
+    Store folder = new MemoryStore();
+    for (int epoch : new int[] {1, 2, 1, 2, 3}) {
+      publish(folder, "out", epoch);
+      takeFiles(folder);
+    }
+    assertThat(taken).hasSize(6).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void outputsThatShareAFolderDoNotShareMarks(@TempDir Path dir) throws IOException {
+    Store folder = new DirectoryStore(dir);
+    publish(folder, "a", 1);
+    publish(folder, "b", 1);
+    takeFiles(folder);
+    assertThat(taken).containsExactly("p-a-1-0", "p-a-1-1", "p-b-1-0", "p-b-1-1");
+  }
+
+  private void publish(Store folder, String output, int epoch) throws IOException {
+    Map<String, StoredObject> files = new HashMap<>();
+    for (int part = 0; part < 2; part++) {
+      String name = "p-" + output + "-" + epoch + "-" + part;
+      var bytes = ByteBuffer.wrap(name.getBytes(UTF_8));
+      store.put(name, bytes);
+      files.put(name, Checked.describe(name, bytes));
+    }
+    OutputFolder.claim(store, "p", output, folder).publish(epoch, files, store, Runnable::run);
+  }
+
+  /** As a reader that moves files away. */
+  private void takeFiles(Store folder) throws IOException {
+    for (Store.Listed file : folder.list("p-", "")) {
+      assertThat(folder.read(file.name())).asString(UTF_8).isEqualTo(file.name());
+      taken.add(file.name());
+      folder.delete(file.name());
+    }
+  }
+
+  private static Store interrupted(Store folder, int beforeCall, Interruption interruption) {
+    var calls = new AtomicInteger();
+    return (Store)
+        Proxy.newProxyInstance(
+            Store.class.getClassLoader(),
+            new Class<?>[] {Renaming.class},
+            (_, method, arguments) -> {
+              if (calls.getAndIncrement() == beforeCall) {
+                interruption.run();
+              }
+              try {
+                return method.invoke(folder, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+  }
+}
