@@ -17,8 +17,7 @@ import java.nio.file.Path;
  */
 public final class Incident {
   static {
-    // Replay's libraries log through SLF4J, which would warn a project that has no logger.
-    System.getProperties().putIfAbsent("slf4j.internal.verbosity", "ERROR");
+    Logging.quiet();
   }
 
   private final Path bundle;

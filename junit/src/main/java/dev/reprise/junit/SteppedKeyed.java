@@ -1,0 +1,100 @@
+package dev.reprise.junit;
+
+import dev.reprise.engine.exchange.Batch;
+import dev.reprise.engine.exchange.Inbox;
+import dev.reprise.engine.exchange.Peer;
+import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.record.Keys;
+import dev.reprise.engine.state.KeyedState;
+import dev.reprise.engine.task.KeyedTask;
+import dev.reprise.engine.task.Task;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Run;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
+
+/** Fires a few of the timers that are due, or else takes a batch from any channel that has one. */
+final class SteppedKeyed extends SteppedTask {
+  /** Channels are unbounded here, so nobody needs credit. */
+  private static final Peer NOBODY =
+      new Peer() {
+        @Override
+        public void deliver(int task, int channel, Batch batch) {}
+
+        @Override
+        public void grant(int task, int route, int bytes, long consumerWatermark) {}
+      };
+
+  private final TreeMap<Integer, Queue<Batch>> inFlight = new TreeMap<>();
+  private final Inbox inbox;
+  private KeyedState state;
+  private KeyedTask task;
+
+  SteppedKeyed(Stepper stepper, Plan.Task self) {
+    super(stepper, self);
+    this.inbox = new Inbox(stepper.plan.channels(self), _ -> NOBODY, Long.MIN_VALUE);
+    open(List.of());
+  }
+
+  private void open(List<Run> runs) {
+    int groups = stepper.plan.keyGroups();
+    int tasks = self.operator().parallelism();
+    state =
+        stepper.state(
+            Keys.firstGroup(self.index(), groups, tasks),
+            Keys.firstGroup(self.index() + 1, groups, tasks) - 1,
+            runs);
+    task =
+        new KeyedTask(stepper.define(), stepper.plan, header(inbox.watermark(), List.of()), state);
+  }
+
+  void deliver(int channel, Batch batch) {
+    inFlight.computeIfAbsent(channel, _ -> new ArrayDeque<>()).add(batch);
+  }
+
+  @Override
+  Task task() {
+    return task;
+  }
+
+  @Override
+  boolean hasCause() {
+    return task.timersDue() || !inFlight.isEmpty();
+  }
+
+  @Override
+  void applyCause() {
+    if (task.timersDue()) {
+      task.fireSlice(1 + stepper.random.nextInt(64));
+      return;
+    }
+    List<Integer> channels = List.copyOf(inFlight.keySet());
+    int channel = channels.get(stepper.random.nextInt(channels.size()));
+    Queue<Batch> queue = Objects.requireNonNull(inFlight.get(channel));
+    Batch batch = queue.remove();
+    if (queue.isEmpty()) {
+      inFlight.remove(channel);
+    }
+    inbox.add(channel, batch);
+    inbox.poll();
+    task.apply(
+        new LogEntry.Input(
+            channel, batch.watermark(), inbox.watermark(), Bytes.of(batch.records())));
+  }
+
+  @Override
+  void restore() {
+    List<Run> runs = state.snapshot(epoch).join();
+    state.close();
+    open(runs);
+  }
+
+  @Override
+  void close() {
+    state.close();
+  }
+}

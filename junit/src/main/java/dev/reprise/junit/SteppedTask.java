@@ -1,0 +1,96 @@
+package dev.reprise.junit;
+
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.exchange.Batch;
+import dev.reprise.engine.log.LogHeader;
+import dev.reprise.engine.task.Outbox;
+import dev.reprise.engine.task.Task;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Position;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Drives one {@link Task} for a test, in the place of production's runner and shipper. */
+abstract sealed class SteppedTask permits SteppedSource, SteppedKeyed {
+  /** A task is restored after each of this many first steps, and then ever more rarely. */
+  private static final int EAGER_RESTORES = 6;
+
+  final Stepper stepper;
+  final Plan.Task self;
+  long epoch = 1;
+  private long sentWatermark = Long.MIN_VALUE;
+  private int busySteps;
+
+  SteppedTask(Stepper stepper, Plan.Task self) {
+    this.stepper = stepper;
+    this.self = self;
+  }
+
+  abstract Task task();
+
+  abstract boolean hasCause();
+
+  /** Draws one of the causes that production could apply now, and applies it. */
+  abstract void applyCause();
+
+  /** Takes a snapshot, and goes on from it with a new task and new functions. */
+  abstract void restore();
+
+  long watermark() {
+    return task().emittedWatermark();
+  }
+
+  void close() {}
+
+  final boolean ready() {
+    return hasCause() || watermark() > sentWatermark;
+  }
+
+  final void step() {
+    Outbox outbox = task().outbox();
+    outbox.beginEpoch(false);
+    if (hasCause()) {
+      applyCause();
+      outbox.checkNoneStrayed();
+    }
+    ship(outbox);
+    if (outbox.events() > 0 && stepper.random.nextInt(++busySteps) < EAGER_RESTORES) {
+      restore();
+      epoch++;
+    }
+  }
+
+  private void ship(Outbox outbox) {
+    boolean risen = watermark() > sentWatermark;
+    sentWatermark = Math.max(sentWatermark, watermark());
+    for (int i = 0; i < outbox.routes().size(); i++) {
+      Plan.Route route = outbox.routes().get(i);
+      ByteWriter records = outbox.buffer(i);
+      if (route.consumer() == null) {
+        stepper.output(route.target()).append(records);
+      } else if (risen || records.size() > 0) {
+        var batch = new Batch(records.toArray(), sentWatermark, null);
+        stepper.consumer(route.consumer()).deliver(route.channel(), batch);
+      }
+      records.clear();
+    }
+  }
+
+  final LogHeader header(long watermark, List<Position> positions) {
+    return new LogHeader(
+        "test",
+        1,
+        epoch,
+        self.operator().name(),
+        self.index(),
+        new StoredObject("none", 0, 0),
+        stepper.parameters,
+        watermark,
+        Long.MIN_VALUE,
+        positions,
+        Set.of(),
+        Map.of());
+  }
+}

@@ -1,0 +1,149 @@
+package dev.reprise.junit;
+
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.state.KeyedState;
+import dev.reprise.engine.state.StateEngine;
+import dev.reprise.engine.state.StateSpec;
+import dev.reprise.engine.task.EventFailed;
+import dev.reprise.engine.upload.UploadQueue;
+import dev.reprise.store.MemoryStore;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Run;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Stands in for a cluster: holds every task of a pipeline, and draws which one moves next. */
+final class Stepper implements AutoCloseable {
+  final Map<String, String> parameters;
+  final Random random;
+  final Plan plan;
+
+  private final Supplier<PipelineDefinition> code;
+  private final long seed;
+  private final Map<String, TestInput> inputs = new TreeMap<>();
+  private final Map<String, TestOutput> outputs = new TreeMap<>();
+  private final List<SteppedTask> tasks = new ArrayList<>();
+  private final Store store = new MemoryStore();
+  private final StateEngine engine = new StateEngine(store, null, 1L << 30, 0);
+  private final UploadQueue queue = new UploadQueue(store);
+  private final UploadQueue.Session uploads = queue.open();
+  private final AtomicLong names = new AtomicLong();
+  private @Nullable AssertionError failure;
+
+  Stepper(
+      Supplier<PipelineDefinition> code,
+      Map<String, String> parameters,
+      Map<String, Integer> partitions,
+      int parallelism,
+      long seed) {
+    this.code = code;
+    this.parameters = parameters;
+    this.seed = seed;
+    this.random = new Random(seed * 0x9E3779B97F4A7C15L); // Close seeds start with close draws.
+    Dataflow dataflow = define();
+    Map<String, List<Plan.Partition>> files = new TreeMap<>();
+    for (Plan.Operator operator : dataflow.plan(parallelism, Map.of()).operators()) {
+      String name = operator.name();
+      if (operator.kind() == Plan.Kind.SOURCE) {
+        int count = partitions.getOrDefault(name, 1);
+        inputs.put(name, new TestInput(name, dataflow.stage(name).logic().inputType(), count));
+        files.put(
+            name,
+            IntStream.range(0, count)
+                .mapToObj(p -> new Plan.Partition(name + "-" + p, 0))
+                .toList());
+      }
+      operator.ports().stream()
+          .filter(Plan.Port::sink)
+          .forEach(port -> outputs.putIfAbsent(port.target(), new TestOutput()));
+    }
+    partitions.keySet().forEach(this::input);
+    this.plan = dataflow.plan(parallelism, files);
+    for (Plan.Task task : plan.tasks()) {
+      tasks.add(
+          task.operator().kind() == Plan.Kind.SOURCE
+              ? new SteppedSource(this, task)
+              : new SteppedKeyed(this, task));
+    }
+  }
+
+  /** Steps tasks until none has anything to do. */
+  void run() {
+    if (failure != null) {
+      throw new AssertionError("the pipeline has already failed", failure);
+    }
+    for (var ready = ready(); !ready.isEmpty(); ready = ready()) {
+      SteppedTask task = ready.get(random.nextInt(ready.size()));
+      try {
+        task.step();
+      } catch (EventFailed e) {
+        failure =
+            new AssertionError(
+                "%s threw %s on %s (seed %d)".formatted(task.self, e.thrown(), e.event(), seed),
+                e.thrown());
+        throw failure;
+      }
+    }
+  }
+
+  private List<SteppedTask> ready() {
+    return tasks.stream().filter(SteppedTask::ready).toList();
+  }
+
+  void endInputs() {
+    inputs.values().forEach(TestInput::end);
+  }
+
+  Dataflow define() {
+    return Dataflow.of(code.get(), parameters);
+  }
+
+  KeyedState state(int firstGroup, int lastGroup, List<Run> runs) {
+    return engine.open(
+        new StateSpec(
+            plan.keyGroups(),
+            firstGroup,
+            lastGroup,
+            runs,
+            uploads,
+            _ -> "state-" + names.getAndIncrement()));
+  }
+
+  SteppedKeyed consumer(Plan.Task task) {
+    return (SteppedKeyed) tasks.get(task.id());
+  }
+
+  TestInput input(String name) {
+    return named("input", inputs, name);
+  }
+
+  TestOutput output(String name) {
+    return named("output", outputs, name);
+  }
+
+  private static <T> T named(String kind, Map<String, T> all, String name) {
+    T found = all.get(name);
+    if (found == null) {
+      throw new IllegalArgumentException(
+          "the pipeline has no %s called '%s', only %s".formatted(kind, name, all.keySet()));
+    }
+    return found;
+  }
+
+  @Override
+  public void close() {
+    tasks.forEach(SteppedTask::close);
+    uploads.close();
+    engine.close();
+    queue.close();
+  }
+}

@@ -1,0 +1,145 @@
+package dev.reprise.junit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.api.PipelineDefinition;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a whole pipeline on the calling thread, with the tasks and the state of production.
+ *
+ * {@snippet :
+ * try (var test = TestPipeline.of(ParcelEta::new)) {
+ *   test.send("scans", pickedUp, sorted).finish();
+ *   assertEquals(2, test.output("estimates", Estimate.class).size());
+ * }
+ * }
+ *
+ * <p>It does what a cluster may do: it spreads keys over tasks, interleaves partitions and channels
+ * at random, and replaces tasks with new ones that start from a snapshot. The choices follow from a
+ * seed, so a test that fails once fails every time.
+ */
+public final class TestPipeline implements AutoCloseable {
+  private final Supplier<PipelineDefinition> code;
+  private final Map<String, String> parameters = new HashMap<>();
+  private final Map<String, Integer> partitions = new HashMap<>();
+  private int parallelism = 3;
+  private long seed = Long.getLong("reprise.seed", 1);
+  private @Nullable Stepper stepper;
+
+  private TestPipeline(Supplier<PipelineDefinition> code) {
+    this.code = code;
+  }
+
+  /** {@code code} is asked for a new definition whenever a task starts, as in production. */
+  public static TestPipeline of(Supplier<PipelineDefinition> code) {
+    Logging.quiet();
+    return new TestPipeline(code);
+  }
+
+  /** Gives a parameter, as {@code --set} does. */
+  public TestPipeline set(String key, String value) {
+    checkNotStarted();
+    parameters.put(key, value);
+    return this;
+  }
+
+  /** The tasks of each operator; 3 unless this is called. */
+  public TestPipeline parallelism(int tasks) {
+    checkNotStarted();
+    parallelism = tasks;
+    return this;
+  }
+
+  /** An input has one partition unless this is called. Its watermark is the lowest of theirs. */
+  public TestPipeline partitions(String input, int count) {
+    checkNotStarted();
+    if (count < 1) {
+      throw new IllegalArgumentException("an input needs a partition, and can't have " + count);
+    }
+    partitions.put(input, count);
+    return this;
+  }
+
+  /** Chooses another schedule. The default is the system property {@code reprise.seed}, or 1. */
+  public TestPipeline seed(long newSeed) {
+    checkNotStarted();
+    seed = newSeed;
+    return this;
+  }
+
+  /** Queues records on an input's first partition. */
+  public TestPipeline send(String input, Object... records) {
+    return send(input, 0, List.of(records));
+  }
+
+  /** Queues records on a partition. They are encoded, and the source decodes them again. */
+  public TestPipeline send(String input, int partition, Iterable<?> records) {
+    TestInput target = stepper().input(input);
+    records.forEach(record -> target.add(partition, target.encode(record)));
+    return this;
+  }
+
+  /** Queues each line of the text on an input's first partition, as it stands. */
+  public TestPipeline sendLines(String input, String text) {
+    TestInput target = stepper().input(input);
+    text.lines().forEach(line -> target.add(0, line.getBytes(UTF_8)));
+    return this;
+  }
+
+  /** Handles all that is queued, so that it comes before whatever is sent next. */
+  public TestPipeline run() {
+    stepper().run();
+    return this;
+  }
+
+  /** Handles all that is queued, and then raises an input's watermark, as later records would. */
+  public TestPipeline advanceWatermark(String input, long timeMillis) {
+    run().stepper().input(input).raiseWatermark(timeMillis);
+    return run();
+  }
+
+  /** Ends every input, which fires all remaining windows and timers. */
+  public TestPipeline finish() {
+    stepper().endInputs();
+    return run();
+  }
+
+  /**
+   * Handles all that is queued, and returns what has been written to an output. Records of one key
+   * are in order; those of different keys are in any.
+   */
+  public <T> List<T> output(String name, Class<T> type) {
+    return run().stepper().output(name).records(type);
+  }
+
+  /** As {@link #output}, but the text that the sink wrote for each record. */
+  public List<String> lines(String name) {
+    return run().stepper().output(name).lines();
+  }
+
+  private Stepper stepper() {
+    if (stepper == null) {
+      stepper = new Stepper(code, parameters, partitions, parallelism, seed);
+    }
+    return stepper;
+  }
+
+  private void checkNotStarted() {
+    if (stepper != null) {
+      throw new IllegalStateException("set the test up before sending to it");
+    }
+  }
+
+  /** Frees the state's memory. */
+  @Override
+  public void close() {
+    if (stepper != null) {
+      stepper.close();
+    }
+  }
+}
