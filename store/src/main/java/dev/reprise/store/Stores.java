@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.ServiceLoader;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -20,6 +21,12 @@ public final class Stores {
   }
 
   private static final Pattern SCHEME = Pattern.compile("([a-zA-Z][a-zA-Z0-9+.-]*)://");
+
+  /** A range of numbers among a URL's options, which stands for a server each. */
+  private static final Pattern SERVERS =
+      Pattern.compile("([^?]*\\?.*?)\\{(\\d{1,5})\\.\\.\\.(\\d{1,5})}(.*)");
+
+  private static final int MOST_SERVERS = 1024;
 
   private Stores() {}
 
@@ -39,6 +46,10 @@ public final class Stores {
     if (!scheme.lookingAt()) {
       return new DirectoryStore(Path.of(url));
     }
+    Matcher servers = SERVERS.matcher(url);
+    if (servers.matches()) {
+      return sharded(url, servers);
+    }
     for (Provider provider : ServiceLoader.load(Provider.class, Stores.class.getClassLoader())) {
       if (provider.scheme().equals(scheme.group(1))) {
         return provider.open(url);
@@ -50,6 +61,11 @@ public final class Stores {
 
   /** Checks that the store takes writes and honours create-if-absent, which fencing rests on. */
   public static void probe(Store store) throws IOException {
+    if (!(store instanceof ShardedStore) && store.list(ShardedStore.LABEL, "").stream()
+        .anyMatch(object -> object.name().equals(ShardedStore.LABEL))) {
+      throw new IOException(
+          store.url() + " is one of several servers of a store; give the URL that names them all");
+    }
     String name = "probes/" + UUID.randomUUID();
     boolean honoured =
         store.create(name, "first".getBytes(UTF_8))
@@ -62,6 +78,20 @@ public final class Stores {
               + " ignores create-if-absent, so two leaders could both commit an epoch;"
               + " use a store that honours If-None-Match, or a directory");
     }
+  }
+
+  private static Store sharded(String url, Matcher servers) {
+    int first = Integer.parseInt(servers.group(2));
+    int count = Integer.parseInt(servers.group(3)) - first + 1;
+    if (count < 2 || count > MOST_SERVERS) {
+      throw new IllegalArgumentException(
+          "a range such as {1...8} must name from 2 to " + MOST_SERVERS + " servers");
+    }
+    String before = servers.group(1);
+    String after = servers.group(4);
+    String number = "%0" + servers.group(2).length() + "d";
+    return new ShardedStore(
+        url, count, i -> open(before + String.format(Locale.ROOT, number, first + i) + after));
   }
 
   private static Path fileUrl(String url) {

@@ -1,0 +1,160 @@
+package dev.reprise.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * One store over several independent servers. An object's name fixes its server, so create-if-absent
+ * is that one server's, and the servers never talk to each other.
+ *
+ * <p>Each server holds a label with its place in the list, which is checked before the first write
+ * to it. With another list, a leader would find no manifest, or a stale one.
+ */
+public final class ShardedStore implements Store {
+  static final String LABEL = "shard";
+
+  /** Folders that are listed in every epoch or election stay whole, so that takes one request. */
+  private static final Pattern WHOLE = Pattern.compile("cluster/|pipelines/[^/]+/manifest/");
+
+  private final String url;
+  private final int count;
+  private final IntFunction<Store> opener;
+  private final Map<Integer, Store> opened = new ConcurrentHashMap<>();
+  private final Set<Integer> labelled = ConcurrentHashMap.newKeySet();
+
+  /** Each server is opened when it is first needed, but the first at once, to check the URL. */
+  public ShardedStore(String url, int count, IntFunction<Store> opener) {
+    this.url = url;
+    this.count = count;
+    this.opener = opener;
+    shard(0);
+  }
+
+  @Override
+  public String url() {
+    return url;
+  }
+
+  @Override
+  public void put(String name, ByteBuffer... content) throws IOException {
+    writer(name).put(name, content);
+  }
+
+  @Override
+  public void put(StoredObject object, ByteBuffer... content) throws IOException {
+    writer(object.name()).put(object, content);
+  }
+
+  @Override
+  public boolean create(String name, byte[] content) throws IOException {
+    return writer(name).create(name, content);
+  }
+
+  @Override
+  public byte[] read(String name) throws IOException {
+    return holder(name).read(name);
+  }
+
+  @Override
+  public int read(String name, long offset, ByteBuffer into) throws IOException {
+    return holder(name).read(name, offset, into);
+  }
+
+  @Override
+  public List<Listed> list(String prefix, String startAfter) throws IOException {
+    return Parallel.map(Thread::startVirtualThread, holders(prefix), i -> shard(i).list(prefix, startAfter))
+        .stream()
+        .flatMap(List::stream)
+        .filter(object -> !object.name().equals(LABEL))
+        .sorted(Comparator.comparing(Listed::name))
+        .toList();
+  }
+
+  @Override
+  public List<String> folders(String folder) throws IOException {
+    return Parallel.map(Thread::startVirtualThread, holders(folder), i -> shard(i).folders(folder))
+        .stream()
+        .flatMap(List::stream)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    writer(name).delete(name);
+  }
+
+  @Override
+  public void copy(Store source, StoredObject original, String name) throws IOException {
+    writer(name).copy(source, original, name);
+  }
+
+  @Override
+  public void close() {
+    opened.values().forEach(Store::close);
+  }
+
+  /** Stored data depends on this function, so it must never change. */
+  private int place(String name) {
+    Matcher whole = WHOLE.matcher(name);
+    String key = whole.lookingAt() ? whole.group() : name;
+    long hash = Checked.crc32c(ByteBuffer.wrap(key.getBytes(UTF_8))) * 0x9E3779B97F4A7C15L;
+    return (int) Math.unsignedMultiplyHigh(hash, count);
+  }
+
+  private List<Integer> holders(String prefix) {
+    return WHOLE.matcher(prefix).lookingAt()
+        ? List.of(place(prefix))
+        : IntStream.range(0, count).boxed().toList();
+  }
+
+  private Store holder(String name) {
+    return shard(place(name));
+  }
+
+  private Store shard(int place) {
+    return opened.computeIfAbsent(place, opener::apply);
+  }
+
+  private Store writer(String name) throws IOException {
+    int place = place(name);
+    Store shard = shard(place);
+    if (!labelled.contains(place)) {
+      String expected = "server %d of %d".formatted(place + 1, count);
+      String found = label(shard, expected);
+      if (!found.equals(expected)) {
+        throw new IOException(
+            "%s is %s in this URL, but it is labelled '%s'; a store's servers and their order can't change"
+                .formatted(shard.url(), expected, found));
+      }
+      labelled.add(place);
+    }
+    return shard;
+  }
+
+  private static String label(Store shard, String ifUnused) throws IOException {
+    try {
+      return new String(shard.read(LABEL), UTF_8);
+    } catch (NoSuchFileException _) {
+      // Another node may have labelled and used it since, and then its label stands.
+      String label = shard.folders("").isEmpty() ? ifUnused : "a store of its own";
+      if (label.equals(ifUnused)) {
+        shard.create(LABEL, label.getBytes(UTF_8));
+      }
+      return shard.list(LABEL, "").isEmpty() ? label : new String(shard.read(LABEL), UTF_8);
+    }
+  }
+}

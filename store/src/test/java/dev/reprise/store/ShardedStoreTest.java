@@ -1,0 +1,77 @@
+package dev.reprise.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ShardedStoreTest {
+  private final List<MemoryStore> servers = Stream.generate(MemoryStore::new).limit(5).toList();
+  private final Store store = new ShardedStore("four", 4, servers::get);
+
+  @Test
+  void dataSpreadsEvenlyAndListsAsOne() throws IOException {
+    List<String> names = new ArrayList<>();
+    for (int i = 1000; i < 2000; i++) {
+      names.add("pipelines/p/data/" + i);
+      store.put(names.getLast(), ByteBuffer.allocate(i % 7));
+    }
+    store.delete(names.removeFirst());
+
+    assertThat(store.list("", "")).map(Store.Listed::name).isEqualTo(names);
+    assertThat(store.list("pipelines/p/", "pipelines/p/data/1997")).hasSize(2);
+    assertThat(store.folders("pipelines/")).containsExactly("p");
+    assertThat(store.read("pipelines/p/data/1234")).hasSize(1234 % 7);
+    for (Store server : servers.subList(0, 4)) {
+      assertThat(server.list("pipelines/", "")).hasSizeBetween(200, 300);
+    }
+  }
+
+  @Test
+  void aManifestLivesOnOneServerWhichDecidesEachCreate() throws IOException {
+    Store rival = new ShardedStore("four", 4, servers::get);
+    for (int i = 0; i < 20; i++) {
+      assertThat(store.create("pipelines/p/manifest/changes/" + i, new byte[] {1})).isTrue();
+      assertThat(rival.create("pipelines/p/manifest/changes/" + i, new byte[] {2})).isFalse();
+    }
+    List<Integer> held = new ArrayList<>();
+    for (Store server : servers) {
+      held.add(server.list("pipelines/", "").size());
+    }
+    assertThat(held).containsExactly(0, 0, 20, 0, 0);
+    assertThat(rival.list("pipelines/p/manifest/changes/", "")).hasSize(20);
+  }
+
+  @Test
+  void anotherListOfServersIsRefused() throws IOException {
+    for (int i = 0; i < 50; i++) {
+      store.put("data/" + i);
+    }
+    assertThatThrownBy(() -> new ShardedStore("three", 3, servers::get).put("data/0"))
+        .hasMessageContaining("of 4'; a store's servers and their order can't change");
+    assertThatThrownBy(() -> new ShardedStore("turned", 4, i -> servers.get(3 - i)).put("data/0"))
+        .hasMessageContaining("can't change");
+    assertThatThrownBy(() -> Stores.probe(servers.getFirst()))
+        .hasMessageContaining("one of several servers");
+  }
+
+  @Test
+  void aStoreInUseCannotBecomeOneOfSeveral() throws IOException {
+    servers.getLast().put("pipelines/p/code");
+    assertThatThrownBy(() -> new ShardedStore("two", 2, _ -> servers.getLast()).put("data/0"))
+        .hasMessageContaining("a store of its own");
+  }
+
+  @Test
+  void aRangeOfOneOrThousandsIsRefused() {
+    for (String range : List.of("{3...3}", "{4...2}", "{1...5000}")) {
+      assertThatThrownBy(() -> Stores.open("s3://b?endpoint=http://s" + range))
+          .hasMessageContaining("from 2 to 1024 servers");
+    }
+  }
+}
