@@ -16,8 +16,8 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
- * One store over several independent servers. An object's name fixes its server, so create-if-absent
- * is that one server's, and the servers never talk to each other.
+ * One store over several independent servers. An object's name fixes its server, so
+ * create-if-absent is that one server's, and the servers never talk to each other.
  *
  * <p>Each server holds a label with its place in the list, which is checked before the first write
  * to it. With another list, a leader would find no manifest, or a stale one.
@@ -74,7 +74,8 @@ public final class ShardedStore implements Store {
 
   @Override
   public List<Listed> list(String prefix, String startAfter) throws IOException {
-    return Parallel.map(Thread::startVirtualThread, holders(prefix), i -> shard(i).list(prefix, startAfter))
+    return Parallel.map(
+            Thread::startVirtualThread, holders(prefix), i -> shard(i).list(prefix, startAfter))
         .stream()
         .flatMap(List::stream)
         .filter(object -> !object.name().equals(LABEL))

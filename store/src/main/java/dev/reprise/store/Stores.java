@@ -61,8 +61,9 @@ public final class Stores {
 
   /** Checks that the store takes writes and honours create-if-absent, which fencing rests on. */
   public static void probe(Store store) throws IOException {
-    if (!(store instanceof ShardedStore) && store.list(ShardedStore.LABEL, "").stream()
-        .anyMatch(object -> object.name().equals(ShardedStore.LABEL))) {
+    if (!(store instanceof ShardedStore)
+        && store.list(ShardedStore.LABEL, "").stream()
+            .anyMatch(object -> object.name().equals(ShardedStore.LABEL))) {
       throw new IOException(
           store.url() + " is one of several servers of a store; give the URL that names them all");
     }

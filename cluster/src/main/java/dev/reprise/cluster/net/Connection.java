@@ -40,10 +40,16 @@ final class Connection extends ChannelInboundHandlerAdapter implements PacketRea
   }
 
   static void call(Transport transport, Channel channel, Link link) {
+    if (Tls.guards(link.remote())) {
+      channel.pipeline().addLast(transport.tls().calling().newHandler(channel.alloc()));
+    }
     new Connection(transport, channel, link).install(Handshake.Role.CALLER, link.remote().id());
   }
 
   static void answer(Transport transport, Channel channel) {
+    if (Tls.guards(transport.self())) {
+      channel.pipeline().addLast(transport.tls().answering().newHandler(channel.alloc()));
+    }
     new Connection(transport, channel, null)
         .install(Handshake.Role.LISTENER, transport.self().id());
   }

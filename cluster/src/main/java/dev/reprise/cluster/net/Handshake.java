@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * then the listener:  | proof: 32 bytes |
  * </pre>
  *
- * <p>A proof covers both challenges, the prover's role and the listener's id. So it can be neither
- * replayed nor reflected, and whoever takes over a dead node's port cannot pass a call on to a live
- * node.
+ * <p>A proof covers both challenges, the prover's role, the listener's id and, under {@link Tls},
+ * its key. So it can be neither replayed nor reflected, and whoever takes over a dead node's port
+ * cannot pass a call on to a live node.
  */
 final class Handshake extends ByteToMessageDecoder {
   enum Role {
@@ -46,6 +47,7 @@ final class Handshake extends ByteToMessageDecoder {
   private final byte[] ownChallenge = Secret.randomBytes(CHALLENGE_BYTES);
   private byte @Nullable [] theirChallenge;
   private @Nullable Future<?> timeout;
+  private String listenersKey = "";
   private boolean refused;
 
   Handshake(Secret secret, Role role, String listenerId, Consumer<Channel> onAuthenticated) {
@@ -79,7 +81,8 @@ final class Handshake extends ByteToMessageDecoder {
   }
 
   @Override
-  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused)
+      throws SSLException {
     if (refused) {
       in.skipBytes(in.readableBytes());
     } else if (theirChallenge == null && in.readableBytes() >= GREETING_BYTES) {
@@ -89,7 +92,7 @@ final class Handshake extends ByteToMessageDecoder {
     }
   }
 
-  private void readGreeting(ChannelHandlerContext context, ByteBuf in) {
+  private void readGreeting(ChannelHandlerContext context, ByteBuf in) throws SSLException {
     int magic = in.readInt();
     int version = in.readInt();
     if (magic != MAGIC) {
@@ -102,6 +105,7 @@ final class Handshake extends ByteToMessageDecoder {
     } else {
       theirChallenge = new byte[CHALLENGE_BYTES];
       in.readBytes(theirChallenge);
+      listenersKey = Tls.listenersKey(context.channel());
       if (role == Role.CALLER) {
         sendProof(context, theirChallenge);
       }
@@ -128,7 +132,7 @@ final class Handshake extends ByteToMessageDecoder {
   }
 
   private String claim(Role prover) {
-    return prover + " " + listenerId;
+    return prover + " " + listenerId + listenersKey;
   }
 
   private static void send(ChannelHandlerContext context, ByteBuf bytes) {

@@ -51,6 +51,7 @@ public final class Transport implements AutoCloseable {
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
 
   private final Secret secret;
+  private final Tls tls = new Tls();
   private final Listener listener;
   private final EventLoopGroup loops;
   private final ExecutorService callers =
@@ -81,6 +82,7 @@ public final class Transport implements AutoCloseable {
         new ServerBootstrap()
             .group(loops)
             .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.AUTO_READ, false)
             .childHandler(onNewSocket(socket -> Connection.answer(this, socket)))
             .bind(address)
             .awaitUninterruptibly();
@@ -93,7 +95,13 @@ public final class Transport implements AutoCloseable {
     int port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
     Member node =
         new Member(self.id(), advertisedHost, port, Runtime.getRuntime().availableProcessors());
+    if (Tls.guards(node)) {
+      // Both take a while to make, which would hold up the first connections.
+      tls.answering();
+      tls.calling();
+    }
     self = node;
+    bound.channel().config().setAutoRead(true);
     return node;
   }
 
@@ -133,6 +141,10 @@ public final class Transport implements AutoCloseable {
 
   Secret secret() {
     return secret;
+  }
+
+  Tls tls() {
+    return tls;
   }
 
   Listener listener() {

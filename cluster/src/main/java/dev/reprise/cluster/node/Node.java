@@ -112,9 +112,6 @@ public final class Node implements AutoCloseable {
         limits.recorderBytes() >> 20,
         limits.diskBytes() >> 20,
         store.url());
-    if (!options.listen().getAddress().isLoopbackAddress()) {
-      LOG.warn("Traffic between nodes is not encrypted, so keep it on a network that you trust");
-    }
     return self;
   }
 

@@ -33,8 +33,12 @@ final class Party implements Transport.Listener, Peer, AutoCloseable {
   final Member member;
 
   Party(Secret secret) throws IOException {
+    this(secret, LOOPBACK.getHostAddress());
+  }
+
+  Party(Secret secret, String advertisedHost) throws IOException {
     transport = new Transport(secret, 1, this);
-    member = transport.listen(new InetSocketAddress(LOOPBACK, 0), LOOPBACK.getHostAddress());
+    member = transport.listen(new InetSocketAddress(LOOPBACK, 0), advertisedHost);
   }
 
   static <T> T next(BlockingQueue<T> queue) throws InterruptedException {

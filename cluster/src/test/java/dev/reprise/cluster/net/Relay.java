@@ -1,6 +1,9 @@
 package dev.reprise.cluster.net;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.reprise.cluster.control.Member;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -8,15 +11,26 @@ import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
+import javax.net.ServerSocketFactory;
+import javax.net.SocketFactory;
 
 /** Stands in for the network in front of one listener, so that a test can stall or cut it. */
 final class Relay implements AutoCloseable {
-  private final ServerSocket server = new ServerSocket(0, 16, InetAddress.getLoopbackAddress());
+  private final ServerSocket server;
+  private final SocketFactory calling;
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final Semaphore flowing = new Semaphore(1);
   private final Member target;
+  private final ByteArrayOutputStream seen = new ByteArrayOutputStream();
 
   Relay(Member target) throws IOException {
+    this(target, ServerSocketFactory.getDefault(), SocketFactory.getDefault());
+  }
+
+  /** With the factories of TLS, it decrypts what it passes on, as a proxy would. */
+  Relay(Member target, ServerSocketFactory answering, SocketFactory calling) throws IOException {
+    this.server = answering.createServerSocket(0, 16, InetAddress.getLoopbackAddress());
+    this.calling = calling;
     this.target = target;
     Thread.startVirtualThread(this::accept);
   }
@@ -24,6 +38,11 @@ final class Relay implements AutoCloseable {
   /** The listener, as reached through this relay. */
   Member member() {
     return new Member(target.id(), target.host(), server.getLocalPort(), 1);
+  }
+
+  /** All that has passed, both ways. */
+  String seen() {
+    return seen.toString(ISO_8859_1);
   }
 
   void stall() throws InterruptedException {
@@ -44,7 +63,7 @@ final class Relay implements AutoCloseable {
     try {
       while (true) {
         Socket caller = server.accept();
-        Socket listener = new Socket(InetAddress.getLoopbackAddress(), target.port());
+        Socket listener = calling.createSocket(InetAddress.getLoopbackAddress(), target.port());
         sockets.addAll(List.of(caller, listener));
         Thread.startVirtualThread(() -> pump(caller, listener));
         Thread.startVirtualThread(() -> pump(listener, caller));
@@ -61,6 +80,7 @@ final class Relay implements AutoCloseable {
       for (int count; (count = from.getInputStream().read(buffer)) > 0; ) {
         flowing.acquire();
         flowing.release();
+        seen.write(buffer, 0, count);
         to.getOutputStream().write(buffer, 0, count);
       }
     } catch (IOException | InterruptedException cut) {
