@@ -18,6 +18,7 @@
     <module>junit</module>
     <module>s3</module>
     <module>cluster</module>
+    <module>console</module>
     <module>examples/parcel-eta</module>
     <module>examples/parcel-eta-bug</module>
     <module>bench/referee</module>

@@ -27,6 +27,11 @@
     </dependency>
     <dependency>
       <groupId>dev.reprise</groupId>
+      <artifactId>reprise-console</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.reprise</groupId>
       <artifactId>reprise-s3</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,7 +1,11 @@
 package dev.reprise.cli;
 
 import dev.reprise.cluster.node.Node;
+import dev.reprise.console.Console;
+import dev.reprise.console.Tunnel;
+import dev.reprise.console.WebServer;
 import dev.reprise.replay.Remote;
+import dev.reprise.store.Store;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -10,6 +14,7 @@ import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -50,14 +55,27 @@ final class NodeCommand implements Callable<Integer> {
       description = "How other nodes reach this one, if not by the host that it listens on.")
   @Nullable String advertise;
 
+  @Option(
+      names = "--metrics",
+      paramLabel = "HOST:PORT",
+      description = "Serve the cluster's /metrics for Prometheus, and this node's /healthz.")
+  @Nullable String metrics;
+
   @Mixin NodeLimits limits;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     var options =
         new Node.Options(
-            store.url(), dir, address(), advertise, limits.memoryBytes(), limits.diskBytes());
-    try (Node node = Node.start(options, Remote::serve)) {
+            store.url(),
+            dir,
+            address("--listen", listen),
+            advertise,
+            limits.memoryBytes(),
+            limits.diskBytes());
+    try (var console = new Console(store.url());
+        Node node = Node.start(options, Tunnel.from(console, Remote::serve));
+        var _ = metrics == null ? null : serve(console, address("--metrics", metrics))) {
       Runtime.getRuntime().addShutdownHook(new Thread(node::close));
       Files.writeString(new LocalNode(dir).addressFile(), node.member().address() + "\n");
       node.awaitStop();
@@ -65,15 +83,24 @@ final class NodeCommand implements Callable<Integer> {
     return Exit.OK;
   }
 
-  private InetSocketAddress address() {
-    Matcher parts = HOST_AND_PORT.matcher(listen);
+  private WebServer serve(Console console, InetSocketAddress address) throws IOException {
+    try (Store opened = store.open()) {
+      var server =
+          new WebServer(address, null, ConsoleCommand.metricsToken(opened), console.metricsOnly());
+      LoggerFactory.getLogger(Console.class).info("Serving metrics on port {}", server.port());
+      return server;
+    }
+  }
+
+  private static InetSocketAddress address(String option, String text) {
+    Matcher parts = HOST_AND_PORT.matcher(text);
     if (!parts.matches()) {
       throw new IllegalArgumentException(
-          "--listen takes HOST:PORT, such as 127.0.0.1:7400, not '" + listen + "'");
+          option + " takes HOST:PORT, such as 127.0.0.1:7400, not '" + text + "'");
     }
     var address = new InetSocketAddress(parts.group(1), Integer.parseInt(parts.group(2)));
     if (address.isUnresolved()) {
-      throw new IllegalArgumentException("--listen names the unknown host " + parts.group(1));
+      throw new IllegalArgumentException(option + " names the unknown host " + parts.group(1));
     }
     return address;
   }

@@ -1,6 +1,7 @@
 package dev.reprise.cli;
 
 import dev.reprise.replay.Progress;
+import dev.reprise.replay.bundle.Counts;
 import java.time.Duration;
 
 /** Says how long work is going, every two seconds. Short work says nothing. */
@@ -13,7 +14,7 @@ final class ProgressNotes implements Progress {
   public synchronized void advanced(String what, long doneBytes, long totalBytes) {
     if (System.nanoTime() - lastNanos >= PAUSE_NANOS) {
       lastNanos = System.nanoTime();
-      Terminal.note(what + ": " + Units.size(doneBytes) + " of " + Units.size(totalBytes));
+      Terminal.note(what + ": " + Counts.ofBytes(doneBytes) + " of " + Counts.ofBytes(totalBytes));
     }
   }
 }

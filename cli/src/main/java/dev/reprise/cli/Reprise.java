@@ -44,6 +44,7 @@ public final class Reprise {
           NodesCommand.class,
           SubmitCommand.class,
           StatusCommand.class,
+          ConsoleCommand.class,
           WaitCommand.class,
           CancelCommand.class,
           RescaleCommand.class,

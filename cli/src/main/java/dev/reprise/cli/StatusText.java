@@ -1,6 +1,9 @@
 package dev.reprise.cli;
 
 import dev.reprise.cluster.control.PipelineStatus;
+import dev.reprise.console.Words;
+import dev.reprise.engine.run.Gauge;
+import dev.reprise.replay.bundle.Counts;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Hold;
 import java.time.Instant;
@@ -34,7 +37,10 @@ final class StatusText {
               status.sourceRecords()));
       lines.add(
           "captures  %d listed (%s), gaps: %d"
-              .formatted(status.listed(), Units.size(status.captureBytes()), status.gaps()));
+              .formatted(status.listed(), Counts.ofBytes(status.captureBytes()), status.gaps()));
+    }
+    if (status.state() == PipelineStatus.State.RUNNING) {
+      status.operators().forEach(gauge -> lines.add("operator  " + of(gauge)));
     }
     if (status.lateRecords() > 0) {
       lines.add(
@@ -78,5 +84,16 @@ final class StatusText {
       }
     }
     return String.join("\n  ", lines);
+  }
+
+  private static String of(Gauge gauge) {
+    return "%s: %s, busiest task %s, back-pressured %s, watermark %s%s"
+        .formatted(
+            gauge.operator(),
+            Words.rate(gauge.eventsPerSecond()),
+            Words.percent(gauge.busiest()),
+            Words.percent(gauge.backPressured() / gauge.tasks()),
+            Words.watermark(gauge.watermark()),
+            gauge.behind() ? ", has a backlog" : "");
   }
 }

@@ -29,17 +29,6 @@ public final class Units {
     return new Size(amount(text, bare, BYTES, "a size such as 512M, 20G or 2T"));
   }
 
-  static String size(long bytes) {
-    int unit = Math.min(4, (63 - Long.numberOfLeadingZeros(bytes | 1)) / 10);
-    return unit == 0
-        ? bytes + " B"
-        : String.format(
-            Locale.ROOT,
-            "%.1f %siB",
-            bytes / (double) (1L << (10 * unit)),
-            "KMGT".charAt(unit - 1));
-  }
-
   private static long amount(String typed, String text, Map<String, Long> units, String expected) {
     Matcher quantity = QUANTITY.matcher(text);
     Long unit = quantity.matches() ? units.get(quantity.group(2)) : null;

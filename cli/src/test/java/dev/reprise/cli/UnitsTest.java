@@ -3,6 +3,7 @@ package dev.reprise.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.reprise.replay.bundle.Counts;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,9 +22,9 @@ class UnitsTest {
 
   @Test
   void writesSizes() {
-    assertThat(Units.size(0)).isEqualTo("0 B");
-    assertThat(Units.size(1536)).isEqualTo("1.5 KiB");
-    assertThat(Units.size(3L << 40)).isEqualTo("3.0 TiB");
+    assertThat(Counts.ofBytes(0)).isEqualTo("0 B");
+    assertThat(Counts.ofBytes(1536)).isEqualTo("1.5 KiB");
+    assertThat(Counts.ofBytes(3L << 40)).isEqualTo("3.0 TiB");
   }
 
   @ParameterizedTest

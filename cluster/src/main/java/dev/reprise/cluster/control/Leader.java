@@ -392,6 +392,7 @@ final class Leader {
         now.epochs().stream().filter(epoch -> epoch.status() == Epoch.Status.GAP).count(),
         attempt == null || now.ended() ? List.of() : attempt.recordings().shed(),
         Expiry.captureBytes(now),
+        PipelineStatus.Pace.of(now),
         now.holds(),
         problem,
         now.crashes().isEmpty() ? null : now.crashes().getLast());

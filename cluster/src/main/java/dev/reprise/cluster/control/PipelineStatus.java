@@ -2,6 +2,8 @@ package dev.reprise.cluster.control;
 
 import dev.reprise.engine.run.Gauge;
 import dev.reprise.store.manifest.Crash;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Hold;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param gaps the retained epochs that have none
  * @param shed the operators that are not being recorded because of storage pressure
  * @param captureBytes what captures alone keep in the store
+ * @param pace null while no epoch is retained
  * @param problem what is holding the pipeline up
  * @param crash the last failure of a task
  */
@@ -40,9 +43,38 @@ public record PipelineStatus(
     long gaps,
     List<String> shed,
     long captureBytes,
+    @Nullable Pace pace,
     List<Hold> holds,
     @Nullable String problem,
     @Nullable Crash crash) {
+
+  /**
+   * The last committed epoch.
+   *
+   * @param intervalMillis how long it was meant to last
+   * @param durationMillis from its start to its commit
+   * @param logBytes of the last one whose capture is settled
+   */
+  public record Pace(
+      long intervalMillis, long durationMillis, long commitMillis, long stateBytes, long logBytes) {
+    static @Nullable Pace of(History history) {
+      if (history.epochs().isEmpty()) {
+        return null;
+      }
+      Epoch last = history.epochs().getLast();
+      Epoch settled =
+          history.epochs().reversed().stream()
+              .filter(epoch -> epoch.status() != Epoch.Status.PENDING)
+              .findFirst()
+              .orElse(last);
+      return new Pace(
+          history.version().submission().epochMillis(),
+          last.commitMillis() - last.startMillis(),
+          last.commitMillis(),
+          last.sizes().stateBytes(),
+          settled.sizes().logBytes());
+    }
+  }
 
   public enum State {
     STARTING,

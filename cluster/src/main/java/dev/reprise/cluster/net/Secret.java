@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.HexFormat;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -68,6 +69,11 @@ public final class Secret {
     byte[] bytes = new byte[count];
     RANDOM.nextBytes(bytes);
     return bytes;
+  }
+
+  /** A password for one purpose, from which neither the key nor another can be worked out. */
+  public String token(String purpose) {
+    return HexFormat.of().formatHex(prove("the token for " + purpose, new byte[0], new byte[0]));
   }
 
   /** Shows knowledge of the key, for this claim and these two challenges only. */

@@ -1,0 +1,68 @@
+package dev.reprise.cli;
+
+import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.cluster.net.Secret;
+import dev.reprise.console.Tunnel;
+import dev.reprise.console.WebServer;
+import dev.reprise.store.Store;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "console",
+    description = {
+      "Open the web console: pipelines, their graphs and epochs, search, and bundles.",
+      "It prints a link, and passes your browser's requests to a node until you stop it."
+    },
+    footer = {
+      "",
+      "Examples:",
+      "  reprise console",
+      "  reprise console --metrics-token > /etc/prometheus/reprise.token"
+    })
+final class ConsoleCommand implements Callable<Integer> {
+  @Mixin StoreOption storeOption;
+
+  @Option(names = "--port", paramLabel = "N", description = "The loopback port. Default: any.")
+  int port;
+
+  @Option(
+      names = "--metrics-token",
+      description = "Only print the bearer token for the nodes' --metrics ports.")
+  boolean metricsToken;
+
+  static String metricsToken(Store store) throws IOException {
+    return Secret.read(store).token("metrics");
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (Store store = storeOption.open();
+        var client = ClusterClient.connect(store)) {
+      if (metricsToken) {
+        Terminal.print(metricsToken(store));
+      } else {
+        serve(client);
+      }
+    }
+    return Exit.OK;
+  }
+
+  private void serve(ClusterClient client) throws IOException, InterruptedException {
+    client.overview();
+    // Other users of this machine can reach the port too.
+    String pass = UUID.randomUUID().toString();
+    var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+    try (var server = new WebServer(loopback, null, pass, Tunnel.to(client))) {
+      Terminal.print("http://localhost:" + server.port() + "/?token=" + pass);
+      Terminal.note("Open that link in a browser. It works until you press Ctrl-C.");
+      Thread.currentThread().join();
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package dev.reprise.console;
+
+import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.cluster.control.PipelineStatus;
+import dev.reprise.replay.CannotVerify;
+import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import org.jspecify.annotations.Nullable;
+
+/** The console's pages and the metrics, as a node serves them. It changes nothing. */
+public final class Console implements Site, AutoCloseable {
+  private final String storeUrl;
+  private @Nullable Connected connected;
+
+  private record Connected(Store store, ClusterClient cluster) {}
+
+  /** Connects at the first request, so a node that nobody asks pays nothing. */
+  public Console(String storeUrl) {
+    this.storeUrl = storeUrl;
+  }
+
+  @Override
+  public void get(URI target, Reply reply) throws IOException {
+    try {
+      route(Address.of(target), reply);
+    } catch (IllegalArgumentException e) {
+      refuse(reply, 400, "That can't be shown", e.getMessage());
+    } catch (CannotVerify e) {
+      refuse(reply, 404, "That can't be fetched", e.getMessage());
+    }
+  }
+
+  /** The part that holds no records. */
+  public Site metricsOnly() {
+    return (target, reply) -> {
+      if (target.getPath().equals("/metrics")) {
+        get(target, reply);
+      } else {
+        reply.begin(new Head(404, "text/plain", null));
+      }
+    };
+  }
+
+  private void route(Address address, Reply reply) throws IOException, CannotVerify {
+    Connected to = connect();
+    long now = System.currentTimeMillis();
+    switch (address.path()) {
+      case "/" -> {
+        var page = Overview.of(to.cluster.status(), to.cluster.nodes().size(), now);
+        Pages.send(reply, 200, "overview", new Pages.Frame("Pipelines", "", true), page);
+      }
+      case "/pipeline" -> {
+        PipelineStatus status = to.cluster.status(address.get("name"));
+        var page = PipelinePage.of(to.store, status, address.number("to", Long.MAX_VALUE));
+        Pages.send(
+            reply, 200, "pipeline", new Pages.Frame(status.name(), status.name(), true), page);
+      }
+      case "/find" -> new Forensics(to.store, address, reply).find();
+      case "/key" -> new Forensics(to.store, address, reply).key();
+      case "/bundle" -> new Forensics(to.store, address, reply).bundle();
+      case "/metrics" ->
+          new Metrics(to.cluster.status(), to.cluster.nodes().size(), now).send(reply);
+      case "/console.css" -> {
+        try (InputStream style = Pages.resource("console.css")) {
+          style.transferTo(reply.begin(new Head(200, "text/css", null)));
+        }
+      }
+      default -> refuse(reply, 404, "No such page", address.path());
+    }
+  }
+
+  private static void refuse(Reply reply, int status, String title, @Nullable String why)
+      throws IOException {
+    Pages.send(reply, status, "error", new Pages.Frame(title, "", false), String.valueOf(why));
+  }
+
+  private synchronized Connected connect() throws IOException {
+    if (connected == null) {
+      Store store = Stores.open(storeUrl);
+      try {
+        connected = new Connected(store, ClusterClient.connect(store));
+      } catch (IOException e) {
+        store.close();
+        throw e;
+      }
+    }
+    return connected;
+  }
+
+  @Override
+  public synchronized void close() {
+    if (connected != null) {
+      connected.cluster.close();
+      connected.store.close();
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package dev.reprise.console;
+
+import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.Fetcher;
+import dev.reprise.replay.Finder;
+import dev.reprise.replay.Moments;
+import dev.reprise.replay.Progress;
+import dev.reprise.replay.Selection;
+import dev.reprise.replay.stored.Archive;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Submission;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Answers one request that reads a pipeline's captures: a search, a key's history or a bundle. */
+record Forensics(Store store, Address address, Site.Reply reply) {
+  private static final int MATCHES = 100;
+
+  record Search(String match, String at, List<Hit> hits, String summary) {}
+
+  /** {@code bundle} is a link, or empty if the line's epoch has no capture. */
+  record Hit(Finder.Match found, String bundle) {}
+
+  record Choice(String value, boolean chosen) {}
+
+  record KeyPage(List<Choice> operators, String key, long from, long to, String bundle) {}
+
+  Forensics {
+    String refusal = Submission.refusalOfName(address.get("name"));
+    if (refusal != null) {
+      throw new IllegalArgumentException(refusal);
+    }
+  }
+
+  private String pipeline() {
+    return address.get("name");
+  }
+
+  void find() throws IOException, CannotVerify {
+    String match = address.get("match");
+    String at = address.get("at").strip();
+    List<Hit> hits = new ArrayList<>();
+    String summary = "";
+    if (!match.isEmpty()) {
+      var query =
+          new Finder.Query(
+              match, at.isEmpty() ? null : Moments.parse(at, Clock.systemUTC()), MATCHES);
+      summary = Finder.find(store, pipeline(), query, found -> hits.add(hit(found))).toString();
+    }
+    send("find", "Search", new Search(match, at, hits, summary));
+  }
+
+  private Hit hit(Finder.Match found) {
+    boolean listed = found.status().equals("listed");
+    return new Hit(
+        found, listed ? Address.link("/bundle", "name", pipeline(), "output", found.id()) : "");
+  }
+
+  void key() throws IOException {
+    History history = Archive.open(store, pipeline()).history();
+    String operator = address.get("operator");
+    String key = address.get("key");
+    long to = address.number("to", history.lastEpoch());
+    long from = address.number("from", to);
+    List<Choice> operators =
+        history.version().plan().operators().stream()
+            .filter(it -> it.keySchema() != null)
+            .map(it -> new Choice(it.name(), it.name().equals(operator)))
+            .toList();
+    String bundle =
+        key.isEmpty()
+            ? ""
+            : Address.link(
+                "/bundle",
+                "name",
+                pipeline(),
+                "operator",
+                operator,
+                "key",
+                key,
+                "from",
+                from,
+                "to",
+                to);
+    send("key", "A key's history", new KeyPage(operators, key, from, to, bundle));
+  }
+
+  void bundle() throws IOException, CannotVerify {
+    Path file = Files.createTempFile("reprise-", ".bundle");
+    try {
+      Fetcher.fetch(store, pipeline(), selection(), file, Progress.NONE);
+      var head = new Site.Head(200, "application/octet-stream", pipeline() + ".bundle");
+      Files.copy(file, reply.begin(head));
+    } finally {
+      Files.deleteIfExists(file);
+    }
+  }
+
+  private Selection selection() {
+    if (!address.get("crash").isEmpty()) {
+      return new Selection.Crash();
+    }
+    if (!address.get("output").isEmpty()) {
+      return new Selection.Output(address.get("output"));
+    }
+    return new Selection.Key(
+        address.get("operator"),
+        address.number("from", 0),
+        address.number("to", 0),
+        address.get("key"));
+  }
+
+  private void send(String template, String title, Object model) throws IOException {
+    Pages.send(reply, 200, template, new Pages.Frame(title, pipeline(), false), model);
+  }
+}

@@ -1,0 +1,116 @@
+package dev.reprise.console;
+
+import dev.reprise.cluster.control.PipelineStatus;
+import dev.reprise.engine.run.Gauge;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The whole cluster's metrics, in Prometheus's text format. */
+final class Metrics {
+  private final Map<String, GaugeSnapshot.Builder> gauges = new HashMap<>();
+  private final Map<String, CounterSnapshot.Builder> counters = new HashMap<>();
+  private final long nowMillis;
+
+  Metrics(List<PipelineStatus> pipelines, int nodes, long nowMillis) {
+    this.nowMillis = nowMillis;
+    gauge("nodes", "Live nodes.", Labels.EMPTY, nodes);
+    pipelines.forEach(this::add);
+  }
+
+  private void add(PipelineStatus status) {
+    Labels of = Labels.of("pipeline", status.name());
+    gauge(
+        "pipeline_state",
+        "1, labelled with the pipeline's state.",
+        of.add("state", Words.lowerCase(status.state())),
+        1);
+    gauge(
+        "pipeline_problem",
+        "Whether status names a problem.",
+        of,
+        status.problem() == null ? 0 : 1);
+    counter("attempts", "Starts, restarts included.", of, status.attempt());
+    counter("epochs", "Committed epochs.", of, status.epoch());
+    counter("source_records", "Input records in committed epochs.", of, status.sourceRecords());
+    counter("late_records", "Late records in committed epochs.", of, status.lateRecords());
+    gauge(
+        "unpublished_epochs",
+        "Committed epochs whose output is not published.",
+        of,
+        status.epoch() - status.published());
+    gauge("listed_epochs", "Retained epochs that have a capture.", of, status.listed());
+    gauge("gap_epochs", "Retained epochs that have no capture.", of, status.gaps());
+    gauge("shed_operators", "Operators left unrecorded under pressure.", of, status.shed().size());
+    gauge("capture_bytes", "What captures alone keep in the store.", of, status.captureBytes());
+    PipelineStatus.Pace pace = status.pace();
+    if (pace != null) {
+      gauge(
+          "epoch_interval_seconds", "The time between barriers.", of, pace.intervalMillis() / 1e3);
+      gauge(
+          "epoch_duration_seconds",
+          "From the last epoch's start to its commit.",
+          of,
+          pace.durationMillis() / 1e3);
+      gauge(
+          "last_commit_timestamp_seconds",
+          "When the last epoch committed.",
+          of,
+          pace.commitMillis() / 1e3);
+      gauge("recorded_bytes", "The logs of the last settled epoch.", of, pace.logBytes());
+      gauge("state_bytes", "The last snapshot.", of, pace.stateBytes());
+    }
+    status.operators().forEach(it -> add(it, of.add("operator", it.operator())));
+  }
+
+  private void add(Gauge it, Labels of) {
+    counter("operator_events", "Records and timers handled in this attempt.", of, it.events());
+    gauge(
+        "operator_busy_ratio",
+        "The share of its time that the busiest task worked.",
+        of,
+        it.busiest());
+    gauge(
+        "operator_back_pressure_ratio",
+        "The share of their time that tasks waited to send.",
+        of,
+        it.backPressured() / it.tasks());
+    gauge("operator_backlog", "Whether a source has input waiting.", of, it.behind() ? 1 : 0);
+    if (it.watermark() != Long.MIN_VALUE && it.watermark() != Long.MAX_VALUE) {
+      gauge(
+          "operator_lag_seconds",
+          "How far the watermark is behind the clock.",
+          of,
+          (nowMillis - it.watermark()) / 1e3);
+    }
+  }
+
+  private void gauge(String name, String help, Labels labels, Number value) {
+    gauges
+        .computeIfAbsent(name, _ -> GaugeSnapshot.builder().name("reprise_" + name).help(help))
+        .dataPoint(
+            GaugeDataPointSnapshot.builder().labels(labels).value(value.doubleValue()).build());
+  }
+
+  private void counter(String name, String help, Labels labels, long value) {
+    counters
+        .computeIfAbsent(name, _ -> CounterSnapshot.builder().name("reprise_" + name).help(help))
+        .dataPoint(CounterDataPointSnapshot.builder().labels(labels).value((double) value).build());
+  }
+
+  void send(Site.Reply reply) throws IOException {
+    var all = MetricSnapshots.builder();
+    gauges.values().forEach(gauge -> all.metricSnapshot(gauge.build()));
+    counters.values().forEach(counter -> all.metricSnapshot(counter.build()));
+    var format = PrometheusTextFormatWriter.create();
+    format.write(reply.begin(new Site.Head(200, format.getContentType(), null)), all.build());
+  }
+}

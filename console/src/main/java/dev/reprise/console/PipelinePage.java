@@ -1,0 +1,36 @@
+package dev.reprise.console;
+
+import dev.reprise.cluster.control.PipelineStatus;
+import dev.reprise.replay.bundle.Counts;
+import dev.reprise.replay.stored.Archive;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Crash;
+import dev.reprise.store.manifest.History;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The page of one pipeline. */
+record PipelinePage(
+    String state,
+    String summary,
+    List<String> troubles,
+    @Nullable Crash crash,
+    Graph graph,
+    Timeline timeline) {
+  static PipelinePage of(Store store, PipelineStatus status, long upToEpoch) throws IOException {
+    History history = Archive.open(store, status.name()).history();
+    return new PipelinePage(
+        Words.lowerCase(status.state()),
+        "%s an operator on %s, %s, %s of captures"
+            .formatted(
+                Counts.of(status.parallelism(), "task"),
+                Counts.of(status.nodes().stream().distinct().count(), "node"),
+                Counts.of(status.sourceRecords(), "input record"),
+                Counts.ofBytes(status.captureBytes())),
+        Troubles.of(status),
+        status.crash(),
+        Graph.of(history.version().plan(), status.operators(), history.snapshots()),
+        Timeline.of(status.name(), history, upToEpoch));
+  }
+}

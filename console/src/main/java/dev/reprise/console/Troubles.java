@@ -1,0 +1,21 @@
+package dev.reprise.console;
+
+import dev.reprise.cluster.control.PipelineStatus;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What needs somebody's attention. */
+final class Troubles {
+  private Troubles() {}
+
+  static List<String> of(PipelineStatus status) {
+    List<String> troubles = new ArrayList<>();
+    if (status.problem() != null) {
+      troubles.add(status.problem());
+    }
+    if (!status.shed().isEmpty()) {
+      troubles.add("not recording " + String.join(", ", status.shed()));
+    }
+    return troubles;
+  }
+}

@@ -1,0 +1,41 @@
+package dev.reprise.console;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.cluster.node.Node;
+import dev.reprise.store.Json;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.net.URI;
+
+/** Carries a browser's requests to a node, over the cluster's own authenticated connections. */
+public final class Tunnel {
+  private Tunnel() {}
+
+  /** The site that the cluster's nodes serve. */
+  public static Site to(ClusterClient cluster) {
+    return (target, reply) -> {
+      try (var answer = new DataInputStream(cluster.query(target.toString().getBytes(UTF_8)))) {
+        Site.Head head = Json.parse(answer.readUTF().getBytes(UTF_8), Site.Head.class);
+        answer.transferTo(reply.begin(head));
+      }
+    };
+  }
+
+  /** A node's end. A query that is a path goes to the site, and any other to {@code others}. */
+  public static Node.Service from(Site site, Node.Service others) {
+    return (store, request, out) -> {
+      if (request.length == 0 || request[0] != '/') {
+        others.serve(store, request, out);
+        return;
+      }
+      site.get(
+          URI.create(new String(request, UTF_8)),
+          head -> {
+            new DataOutputStream(out).writeUTF(new String(Json.bytes(head), UTF_8));
+            return out;
+          });
+    };
+  }
+}

@@ -1,0 +1,152 @@
+package dev.reprise.console;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import dev.reprise.engine.Threads;
+import io.netty.handler.codec.http.cookie.ServerCookieDecoder;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.security.MessageDigest;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** Serves a site over HTTP to those who hold a token, as a bearer or in a cookie. */
+public final class WebServer implements AutoCloseable {
+  /** Pages hold production's text, so nothing in them may run, or load from elsewhere. */
+  private static final String POLICY =
+      "default-src 'none'; style-src 'self'; form-action 'self'; frame-ancestors 'none'";
+
+  private static final int THREADS = 8;
+
+  private final HttpServer server;
+  private final Site site;
+  private final String token;
+
+  /** Platform threads, so that busy tasks can't keep a scrape waiting. */
+  private final ExecutorService threads =
+      Executors.newFixedThreadPool(THREADS, Threads.shared("reprise-http"));
+
+  /** Starts serving, with TLS if there is a context for it. */
+  public WebServer(InetSocketAddress listen, @Nullable SSLContext tls, String token, Site site)
+      throws IOException {
+    this.site = site;
+    this.token = token;
+    // The JDK's server would otherwise wait for ever for a request that never ends.
+    System.setProperty("sun.net.httpserver.maxReqTime", "10");
+    server = tls == null ? HttpServer.create() : secure(tls);
+    try {
+      server.bind(listen, 0);
+    } catch (BindException e) {
+      throw new IOException("can't serve HTTP on " + listen + ": " + e.getMessage(), e);
+    }
+    server.setExecutor(threads);
+    server.createContext("/", this::handle);
+    server.start();
+  }
+
+  private static HttpServer secure(SSLContext tls) throws IOException {
+    HttpsServer server = HttpsServer.create();
+    server.setHttpsConfigurator(new HttpsConfigurator(tls));
+    return server;
+  }
+
+  public int port() {
+    return server.getAddress().getPort();
+  }
+
+  /** An exception that leaves here drops the connection, so a short body never looks whole. */
+  private void handle(HttpExchange exchange) throws IOException {
+    URI target = exchange.getRequestURI();
+    Address address = Address.of(target);
+    if (!exchange.getRequestMethod().equals("GET")) {
+      exchange.getResponseHeaders().set("Allow", "GET");
+      say(exchange, 405, "The console only reads.");
+    } else if (address.path().equals("/healthz")) {
+      say(exchange, 200, "ok");
+    } else if (same(address.get("token"), token)) {
+      signIn(exchange);
+    } else if (holdsToken(exchange)) {
+      serve(exchange, target);
+    } else {
+      exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
+      say(exchange, 401, "This needs a token; see `reprise console --help`.");
+    }
+    exchange.close();
+  }
+
+  private void serve(HttpExchange exchange, URI target) throws IOException {
+    try {
+      site.get(target, head -> begin(exchange, head));
+    } catch (IOException e) {
+      if (exchange.getResponseCode() > 0) {
+        throw e;
+      }
+      say(exchange, 502, "The cluster did not answer: " + e.getMessage());
+    }
+  }
+
+  /** Moves the token from the address, where it would be seen and shared, into a cookie. */
+  private void signIn(HttpExchange exchange) throws IOException {
+    var headers = exchange.getResponseHeaders();
+    headers.set("Set-Cookie", cookie() + "=" + token + "; Path=/; HttpOnly; SameSite=Lax");
+    headers.set("Location", "/");
+    say(exchange, 303, "Signed in.");
+  }
+
+  /** A host's ports share their cookies. */
+  private String cookie() {
+    return "reprise-" + port();
+  }
+
+  private boolean holdsToken(HttpExchange exchange) {
+    return values(exchange, "Authorization").anyMatch(value -> same(value, "Bearer " + token))
+        || values(exchange, "Cookie")
+            .flatMap(value -> ServerCookieDecoder.LAX.decodeAll(value).stream())
+            .anyMatch(it -> it.name().equals(cookie()) && same(it.value(), token));
+  }
+
+  private static Stream<String> values(HttpExchange exchange, String header) {
+    return exchange.getRequestHeaders().getOrDefault(header, List.of()).stream();
+  }
+
+  private static boolean same(String given, String token) {
+    return MessageDigest.isEqual(token.getBytes(UTF_8), given.getBytes(UTF_8));
+  }
+
+  private static void say(HttpExchange exchange, int status, String text) throws IOException {
+    begin(exchange, new Site.Head(status, "text/plain; charset=utf-8", null))
+        .write((text + "\n").getBytes(UTF_8));
+  }
+
+  private static OutputStream begin(HttpExchange exchange, Site.Head head) throws IOException {
+    var headers = exchange.getResponseHeaders();
+    headers.set("Content-Type", head.contentType());
+    headers.set("Content-Security-Policy", POLICY);
+    headers.set("X-Content-Type-Options", "nosniff");
+    headers.set("Referrer-Policy", "no-referrer");
+    headers.set("Cache-Control", "no-store");
+    if (head.download() != null) {
+      String name = head.download().replaceAll("[^A-Za-z0-9._-]", "_");
+      headers.set("Content-Disposition", "attachment; filename=\"" + name + "\"");
+    }
+    exchange.sendResponseHeaders(head.status(), 0);
+    return exchange.getResponseBody();
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+    threads.shutdownNow();
+  }
+}
