@@ -1,19 +1,15 @@
 package dev.reprise.replay;
 
-import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.replay.bundle.Counts;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.store.Ahead;
 import dev.reprise.store.Store;
-import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Epoch;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -73,7 +69,7 @@ public final class Auditor {
   private final Archive archive;
   private final Scratch scratch;
   private final ExecutorService cores;
-  private final Map<StoredObject, PipelineCode> jars = new HashMap<>();
+  private final Jars jars;
   private long identical;
   private long diverged;
   private long unverified;
@@ -83,6 +79,7 @@ public final class Auditor {
     this.archive = archive;
     this.scratch = scratch;
     this.cores = cores;
+    this.jars = new Jars(scratch);
   }
 
   /** Passes on each task's verdict, in order of epoch and on the calling thread. */
@@ -111,9 +108,7 @@ public final class Auditor {
     while (!running.isEmpty()) {
       count(running.remove().get(), each);
     }
-    for (PipelineCode code : jars.values()) {
-      code.close();
-    }
+    jars.close();
     Verdict.Outcome worst =
         diverged > 0
             ? Verdict.Outcome.DIVERGED
@@ -146,7 +141,7 @@ public final class Auditor {
     Exception failure;
     try {
       Capture capture = Capture.read(archive, epoch);
-      return new EpochAudit(archive, capture, code(capture), scratch, cores).run();
+      return new EpochAudit(archive, capture, jars.of(capture), scratch, cores).run();
     } catch (NoSuchFileException e) {
       failure = archive.explain(e, epoch.number(), epoch.operators().getFirst());
     } catch (IOException | RuntimeException e) {
@@ -154,15 +149,5 @@ public final class Auditor {
     }
     String scope = "every task in %s, epoch %s".formatted(archive.pipeline(), epoch.number());
     return List.of(Verdict.cannotVerify(scope, new CannotVerify(failure)));
-  }
-
-  private synchronized PipelineCode code(Capture capture) throws IOException {
-    StoredObject jar = capture.version().submission().code();
-    PipelineCode code = jars.get(jar);
-    if (code == null) {
-      code = Code.of(capture.code(), scratch);
-      jars.put(jar, code);
-    }
-    return code;
   }
 }

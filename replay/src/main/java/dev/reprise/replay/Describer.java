@@ -55,6 +55,14 @@ final class Describer {
         text -> new Schema.Parser().parse(text));
   }
 
+  /** A type in words, such as "the fields depot, dest". */
+  static String shape(Schema schema) {
+    return schema.getType() == Schema.Type.RECORD
+        ? "the fields "
+            + String.join(", ", schema.getFields().stream().map(Schema.Field::name).toList())
+        : "values of type " + schema.getName();
+  }
+
   String key(Bytes key) {
     return print(operator.keySchema(), key.array(), key.from(), key.to());
   }

@@ -161,12 +161,7 @@ public final class Fetcher {
   }
 
   private Contents output(OutputId id) throws IOException, CannotVerify {
-    var committed = archive.history().epoch(id.epoch());
-    if (committed.isPresent() && committed.get().attempt() != id.attempt()) {
-      throw new CannotVerify(
-          "%s is from attempt %s, which was rolled back; attempt %s ran epoch %s again. Find the line again"
-              .formatted(id, id.attempt(), committed.get().attempt(), id.epoch()));
-    }
+    archive.checkCommitted(id.toString(), id.attempt(), id.epoch());
     List<Capture> capture = captures(id.operator(), id.epoch(), id.epoch());
     return new SliceFetch(archive.pipeline(), operator, capture, progress).output(id, file);
   }

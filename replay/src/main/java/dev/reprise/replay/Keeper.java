@@ -19,7 +19,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
-import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** Turns an incident and its fix into a JUnit test of a project's current code. */
@@ -145,7 +144,7 @@ public final class Keeper {
     try (Tape tape = small.tape()) {
       if (tape.next() instanceof Frame.Opening opening) {
         var task = new Describer(opening.plan(), opening.task());
-        String fields = fields(task.schema(task.operator().inputSchema()));
+        String fields = Describer.shape(task.schema(task.operator().inputSchema()));
         if (contents.key() == null) {
           data.add(
               Counts.of(contents.events(), "whole line")
@@ -156,7 +155,9 @@ public final class Keeper {
           data.add(
               "%s of key %s, with %s"
                   .formatted(Counts.of(contents.events(), "event"), contents.key(), fields));
-          data.add("that key's state, with " + fields(task.schema(task.operator().stateSchema())));
+          data.add(
+              "that key's state, with "
+                  + Describer.shape(task.schema(task.operator().stateSchema())));
         }
         data.add("their outputs in production, and " + Counts.of(approvedLines, "approved line"));
         var parameters = new TreeSet<>(opening.header().parameters().keySet());
@@ -167,16 +168,6 @@ public final class Keeper {
       }
     }
     return data;
-  }
-
-  private static String fields(Schema schema) {
-    return switch (schema.getType()) {
-      case RECORD ->
-          "the fields "
-              + String.join(", ", schema.getFields().stream().map(Schema.Field::name).toList());
-
-      default -> "values of type " + schema.getName();
-    };
   }
 
   private static List<String> todo(Path project) throws IOException {

@@ -7,13 +7,14 @@ import dev.reprise.replay.bundle.Step;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 
 /**
- * Writes one key's part of an epoch's steps. Of the steps between the key's own, only their effect
- * on the watermarks is kept: that is all that the key's code can see of them.
+ * Writes some keys' part of an epoch's steps. Of the steps between their own, only the effect on
+ * the watermarks is kept: that is all that a key's code can see of them.
  */
 final class KeySlice {
-  private final Bytes key;
+
   private final List<Plan.Route> routes;
   private final BundleWriter out;
 
@@ -24,8 +25,8 @@ final class KeySlice {
   private long keptEmitted;
   private long nextEvent;
 
-  KeySlice(byte[] key, Frame.Opening opening, BundleWriter out) throws IOException {
-    this.key = Bytes.of(key);
+  KeySlice(Frame.Opening opening, BundleWriter out) throws IOException {
+
     this.routes = opening.plan().routes(opening.task());
     this.out = out;
     this.input = keptInput = opening.header().watermark();
@@ -33,11 +34,11 @@ final class KeySlice {
     out.add(opening);
   }
 
-  /** Takes a whole step. */
-  void cut(Step step) throws IOException {
+  /** Takes a whole step, and keeps the events of these keys. */
+  void cut(Step step, Set<Bytes> keys) throws IOException {
     add(
-        step.has(key)
-            ? step.only(step.split(routes).stream().filter(it -> it.key().equals(key)).toList())
+        step.has(keys)
+            ? step.only(step.split(routes).stream().filter(it -> keys.contains(it.key())).toList())
             : step.withoutEvents());
   }
 

@@ -1,5 +1,10 @@
 package dev.reprise.replay;
 
+import dev.reprise.replay.stored.Capture;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.StagedPart;
+import java.io.IOException;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -26,6 +31,17 @@ public record OutputId(String operator, int task, long attempt, long epoch, int 
         Long.parseLong(parts.group(4)),
         Integer.parseInt(parts.group(5)),
         Long.parseLong(parts.group(6)));
+  }
+
+  /** The task that wrote this output, or a refusal if the capture has no such output. */
+  Plan.Task task(Capture capture, String pipeline) throws IOException {
+    List<Plan.Task> tasks = capture.plan().tasks(operator);
+    if (task >= tasks.size()
+        || line
+            >= capture.staged(tasks.get(task), route).stream().mapToLong(StagedPart::lines).sum()) {
+      throw new IllegalArgumentException(pipeline + " has no output " + this);
+    }
+    return tasks.get(task);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.reprise.replay;
 
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.json.SchemaJson;
+import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.state.Cell;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.BundleWriter;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -138,9 +140,9 @@ record Shrinker(
       while (tape.next() instanceof Frame.Opening opening) {
         var task = new Describer(opening.plan(), opening.task());
         key = SchemaJson.encode(task.schema(task.operator().keySchema()), keyJson);
-        var slice = new KeySlice(key, opening, out);
+        var slice = new KeySlice(opening, out);
         while (tape.next() instanceof Step step) {
-          slice.cut(step);
+          slice.cut(step, Set.of(Bytes.of(key)));
         }
         slice.close(Frame.Closing.EARLY);
       }

@@ -16,11 +16,11 @@ import dev.reprise.replay.stored.SliceReader.Segment;
 import dev.reprise.store.Ahead;
 import dev.reprise.store.ReadAhead;
 import dev.reprise.store.manifest.Plan;
-import dev.reprise.store.manifest.StagedPart;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches what happened to one key, or the part of that which led to one output. */
@@ -42,14 +42,28 @@ final class SliceFetch {
   private final String operator;
   private final List<Capture> captures;
   private final Progress progress;
-  private final Ahead<byte[]> code;
+  private final @Nullable Ahead<byte[]> code;
 
   SliceFetch(String pipeline, String operator, List<Capture> captures, Progress progress) {
+    this(pipeline, operator, captures, progress, Ahead.of(captures.getFirst()::code));
+  }
+
+  /** Without {@code code}, the bundles lack production's jar. */
+  SliceFetch(
+      String pipeline,
+      String operator,
+      List<Capture> captures,
+      Progress progress,
+      @Nullable Ahead<byte[]> code) {
     this.pipeline = pipeline;
     this.operator = operator;
     this.captures = captures;
     this.progress = progress;
-    this.code = Ahead.of(captures.getFirst()::code);
+    this.code = code;
+  }
+
+  private byte @Nullable [] jar() throws IOException {
+    return code == null ? null : code.get();
   }
 
   /** Every event of the key in the captures. */
@@ -61,7 +75,7 @@ final class SliceFetch {
         var after = Ahead.of(() -> capture.closingCell(operator, key));
         var reader = new SliceReader(capture, capture.owner(operator, key));
         List<Integer> segments = reader.candidates(key);
-        var slice = new KeySlice(key, reader.opening(), out);
+        var slice = new KeySlice(reader.opening(), out);
         var steps = ReadAhead.of(segments, SEGMENTS_AT_ONCE, it -> reader.ofKey(it, key).steps());
         for (int done = 1; steps.hasNext(); done++) {
           slice.add(steps.next());
@@ -80,7 +94,7 @@ final class SliceFetch {
             "there is nothing to replay for %s: it had no events, and held %s"
                 .formatted(contents.scope(), describer(key).cell(before.get())));
       }
-      out.commit(contents, code.get());
+      out.commit(contents, jar());
       return contents;
     }
   }
@@ -103,12 +117,7 @@ final class SliceFetch {
 
   Contents output(OutputId id, Path file) throws IOException, CannotVerify {
     Capture capture = captures.getFirst();
-    List<Plan.Task> tasks = capture.plan().tasks(operator);
-    if (id.task() >= tasks.size()
-        || id.line() >= lines(capture, tasks.get(id.task()), id.route())) {
-      throw new IllegalArgumentException(pipeline + " has no output " + id);
-    }
-    Plan.Task task = tasks.get(id.task());
+    Plan.Task task = id.task(capture, pipeline);
     var reader = new SliceReader(capture, task);
     Segment segment = reader.ofOutput(id.route(), id.line());
     Event event = segment.events().getFirst();
@@ -116,38 +125,43 @@ final class SliceFetch {
     if (event.kind() == Event.Kind.LINE) {
       return line(reader.opening(), segment, whole(task).fetchedFor(focus), file);
     }
-    byte[] key = event.key().toArray();
-    List<Integer> segments = reader.candidates(key);
     try (var scratch = new Scratch();
-        PipelineCode production = Code.of(code.get(), scratch)) {
-      if (segments.size() > SEGMENTS_OF_A_RARE_KEY) {
-        var upToIt = segments.stream().filter(number -> number <= segment.number()).toList();
-        Path recent = recent(reader, upToIt, key, focus, scratch.file(".bundle"));
-        Contents shrunk = recent == null ? null : shrink(recent, production, scratch, file);
-        if (shrunk != null) {
-          return shrunk;
-        }
-      }
-      Path all = scratch.file(".bundle");
-      Contents contents = key(key, focus, all);
-      Contents shrunk =
-          contents.events() > EVENTS_BEFORE_AN_OUTPUT
-              ? shrink(all, production, scratch, file)
-              : null;
-      if (shrunk != null) {
-        return shrunk;
-      }
-      return copy(all, file);
+        PipelineCode production = Code.of(Objects.requireNonNull(jar()), scratch)) {
+      return leadingTo(reader, segment, focus, production, scratch, file);
     }
   }
 
-  private static long lines(Capture capture, Plan.Task task, int route) throws IOException {
-    return capture.staged(task, route).stream().mapToLong(StagedPart::lines).sum();
+  /**
+   * The epoch of the key whose event ends {@code segment}; of a busy key, what came just before.
+   */
+  Contents leadingTo(
+      SliceReader reader,
+      Segment segment,
+      Contents.Focus focus,
+      PipelineCode production,
+      Scratch scratch,
+      Path file)
+      throws IOException, CannotVerify {
+    byte[] key = segment.events().getLast().key().toArray();
+    List<Integer> segments = reader.candidates(key);
+    if (segments.size() > SEGMENTS_OF_A_RARE_KEY) {
+      var upToIt = segments.stream().filter(number -> number <= segment.number()).toList();
+      Path recent = recent(reader, upToIt, key, focus, scratch.file(".bundle"));
+      Contents shrunk = recent == null ? null : shrink(recent, production, scratch, file);
+      if (shrunk != null) {
+        return shrunk;
+      }
+    }
+    Path all = scratch.file(".bundle");
+    Contents contents = key(key, focus, all);
+    Contents shrunk =
+        contents.events() > EVENTS_BEFORE_AN_OUTPUT ? shrink(all, production, scratch, file) : null;
+    return shrunk != null ? shrunk : copy(all, file);
   }
 
   private Contents copy(Path from, Path file) throws IOException {
     try (Bundle bundle = Bundle.open(from)) {
-      bundle.copyTo(file, code.get());
+      bundle.copyTo(file, jar());
       return bundle.contents();
     }
   }
@@ -164,7 +178,7 @@ final class SliceFetch {
       }
       out.add(Frame.Closing.EARLY);
       Contents contents = task.part(null, Contents.Cut.SOME_EVENTS, 1);
-      out.commit(contents, code.get());
+      out.commit(contents, jar());
       return contents;
     }
   }
@@ -194,7 +208,7 @@ final class SliceFetch {
     }
     List<Segment> segments = newestFirst.reversed();
     try (var out = new BundleWriter(file)) {
-      var slice = new KeySlice(key, reader.opening(), out);
+      var slice = new KeySlice(reader.opening(), out);
       for (var steps = ReadAhead.of(segments, SEGMENTS_AT_ONCE, Segment::steps);
           steps.hasNext(); ) {
         slice.add(steps.next());
@@ -218,7 +232,7 @@ final class SliceFetch {
       }
       long last = Trimmer.placeOfOutput(bundle);
       long first = last + 1 - EVENTS_BEFORE_AN_OUTPUT;
-      return Trimmer.trim(bundle, production, scratch, first, last, code.get(), file);
+      return Trimmer.trim(bundle, production, scratch, first, last, jar(), file);
     }
   }
 }

@@ -2,8 +2,6 @@ package dev.reprise.replay;
 
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.graph.PipelineCode;
-import dev.reprise.engine.log.LogEntry;
-import dev.reprise.engine.record.Records;
 import dev.reprise.replay.Divergence.Side;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Event;
@@ -75,12 +73,7 @@ final class StateDiff {
             .filter(it -> it.number() <= number)
             .toList();
     Event last = events.getLast();
-    Step upToIt = step.only(events);
-    if (last.kind() == Event.Kind.TIMER) {
-      Records timer = Event.first(last.input());
-      var cursor = new LogEntry.Timers(timer.time(), last.key(), upToIt.inputs());
-      upToIt = new Step(step.firstEvent(), 0, List.of(), cursor, step.effects(), List.of());
-    }
+    Step upToIt = step.only(events).stoppingAt(last);
     List<Event> played = player.play(upToIt).step().split(player.replay.routes());
     return played.size() == events.size()
             && Comparison.fingerprint(played.getLast()).equals(fingerprint)

@@ -100,7 +100,8 @@ final class Verifier implements AutoCloseable {
 
   private void open(Frame.Opening opening) throws IOException, CannotVerify {
     long expected = player == null ? contents.firstEpoch() : player.opening.header().epoch() + 1;
-    if (opening.header().epoch() != expected) {
+    boolean maySkip = player != null && contents.cut() == Contents.Cut.SOME_EVENTS;
+    if (maySkip ? opening.header().epoch() < expected : opening.header().epoch() != expected) {
       throw new CannotVerify("epoch " + expected + " is not in this bundle");
     }
     boolean first = state == null;

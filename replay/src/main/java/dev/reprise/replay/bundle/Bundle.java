@@ -5,9 +5,12 @@ import dev.reprise.store.Damaged;
 import dev.reprise.store.Json;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An open bundle, whose every byte has been checked. Reading it runs none of its code. */
@@ -58,6 +61,17 @@ public final class Bundle implements Closeable {
   /** Starts at the first frame. */
   public Tape tape() throws IOException {
     return new BundleTape(file.read(Section.STEPS));
+  }
+
+  /** Writes each bundle that a chain is made of to a new file, upstream first. */
+  public List<Path> unpack(Supplier<Path> newFile) throws IOException {
+    List<Path> parts = new ArrayList<>();
+    try (var frames = file.read(Section.STEPS)) {
+      for (byte[] frame; (frame = frames.next()) != null; ) {
+        parts.add(Files.write(newFile.get(), frame));
+      }
+    }
+    return parts;
   }
 
   /** Writes the same bundle with other code, or none. */

@@ -5,6 +5,7 @@ import dev.reprise.engine.state.Cell;
 import dev.reprise.store.Json;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,12 @@ public final class BundleWriter implements Closeable {
     buffer.clear();
     FrameCodec.write(cell, buffer);
     write(Section.STATE, buffer.array(), buffer.size());
+  }
+
+  /** Adds a bundle without code to a chain, which has these in place of frames and cells. */
+  public void add(Path part) throws IOException {
+    byte[] bytes = Files.readAllBytes(part);
+    write(Section.STEPS, bytes, bytes.length);
   }
 
   /** The events in the steps so far. */

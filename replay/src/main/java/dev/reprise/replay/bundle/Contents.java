@@ -1,6 +1,7 @@
 package dev.reprise.replay.bundle;
 
 import dev.reprise.store.manifest.Plan;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param events how many the bundle has
  * @param output the one that the bundle was fetched for
  * @param crash what the only event threw, in an epoch that never committed
+ * @param chain set if the bundle is made of others, and then the operator is that of its output
+ * @param edits how events or their data were changed after production, whose code then gave the
+ *     outputs and states again
  */
 public record Contents(
     String pipeline,
@@ -23,7 +27,44 @@ public record Contents(
     Cut cut,
     long events,
     @Nullable Focus output,
-    @Nullable Thrown crash) {
+    @Nullable Thrown crash,
+    @Nullable Chain chain,
+    @Nullable String edits) {
+
+  /** One operator's events, as production recorded them. */
+  public Contents(
+      String pipeline,
+      String operator,
+      int task,
+      long firstEpoch,
+      long lastEpoch,
+      @Nullable String key,
+      Cut cut,
+      long events,
+      @Nullable Focus output,
+      @Nullable Thrown crash) {
+    this(
+        pipeline,
+        operator,
+        task,
+        firstEpoch,
+        lastEpoch,
+        key,
+        cut,
+        events,
+        output,
+        crash,
+        null,
+        null);
+  }
+
+  /**
+   * A bundle of several operators.
+   *
+   * @param operators each comes after those that feed it
+   * @param limits where the chain stops short, and why
+   */
+  public record Chain(List<String> operators, List<String> limits) {}
 
   /** Which events of the task or key the bundle has. */
   public enum Cut {
@@ -69,12 +110,41 @@ public record Contents(
         newCut,
         eventsLeft,
         output,
-        crash);
+        crash,
+        chain,
+        edits);
   }
 
   public Contents fetchedFor(@Nullable Focus focus) {
     return new Contents(
-        pipeline, operator, task, firstEpoch, lastEpoch, key, cut, events, focus, crash);
+        pipeline,
+        operator,
+        task,
+        firstEpoch,
+        lastEpoch,
+        key,
+        cut,
+        events,
+        focus,
+        crash,
+        chain,
+        edits);
+  }
+
+  public Contents edited(@Nullable String how) {
+    return new Contents(
+        pipeline,
+        operator,
+        task,
+        firstEpoch,
+        lastEpoch,
+        key,
+        cut,
+        events,
+        output,
+        crash,
+        chain,
+        how);
   }
 
   /** Whether the bundle has all that a task consumed, and so can check its watermarks. */
@@ -83,10 +153,14 @@ public record Contents(
   }
 
   public String scope() {
-    String subject = key == null ? operator + "[" + task + "]" : "key " + key + " of " + operator;
+    String subject =
+        chain != null
+            ? String.join(", ", chain.operators)
+            : key == null ? operator + "[" + task + "]" : "key " + key + " of " + operator;
     String epochs =
         firstEpoch == lastEpoch ? "epoch " + lastEpoch : "epochs " + firstEpoch + ".." + lastEpoch;
-    String scope = subject + " in " + pipeline + ", " + epochs;
+    String scope =
+        subject + " in " + pipeline + ", " + epochs + (edits == null ? "" : " (" + edits + ")");
     if (crash != null) {
       return "the crash of " + scope + ", which never committed";
     }

@@ -1,5 +1,6 @@
 package dev.reprise.replay.bundle;
 
+import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.Records;
@@ -37,5 +38,19 @@ public record Event(
     Records cursor = new Records().reset(records.array(), records.from(), records.to());
     cursor.next();
     return cursor;
+  }
+
+  /** The value of the record that a cursor stands on. */
+  public static Bytes value(Records record) {
+    return new Bytes(record.array(), record.valueOffset(), record.end());
+  }
+
+  /** Encodes one keyed record. */
+  public static Bytes record(Bytes key, long time, byte[] value) {
+    var out = new ByteWriter();
+    int valueOffset = Records.begin(out, key.array(), key.from(), key.length(), time);
+    out.write(value);
+    Records.finish(out, valueOffset);
+    return Bytes.of(out);
   }
 }

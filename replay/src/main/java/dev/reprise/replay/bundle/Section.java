@@ -8,6 +8,6 @@ public enum Section {
   CODE,
   /** The keys' state before the first event. */
   STATE,
-  /** What the task consumed, and what it did in production. */
+  /** What the task consumed, and what it did in production. In a chain, whole bundles. */
   STEPS
 }

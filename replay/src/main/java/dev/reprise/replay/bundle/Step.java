@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 
@@ -40,6 +41,26 @@ public record Step(
         new LogEntry.Input(0, input, input, Bytes.EMPTY),
         new LogEntry.Effects(emitted, Bytes.EMPTY),
         List.of());
+  }
+
+  /** A step that feeds one record which production never had, and so has no outputs for. */
+  public static Step ofRecord(long number, int channel, Bytes record) {
+    var trace = new ByteWriter();
+    Trace.writeEnd(trace, 0);
+    return new Step(
+        number,
+        1,
+        List.of(),
+        new LogEntry.Input(channel, Long.MIN_VALUE, Long.MIN_VALUE, record),
+        new LogEntry.Effects(Long.MIN_VALUE, Bytes.of(trace)),
+        List.of());
+  }
+
+  /** This step of one record, with another in its place. */
+  public Step reading(Bytes record, List<Plan.Route> routes) {
+    Event was = split(routes).getFirst();
+    return only(
+        List.of(new Event(was.number(), was.kind(), record, was.outputs(), was.fingerprint())));
   }
 
   /** The number of this step's event at {@code index}, or of the one that would follow its last. */
@@ -108,12 +129,12 @@ public record Step(
         && (kind() != Event.Kind.TIMER || inputs().equals(other.inputs()));
   }
 
-  /** Whether one of a keyed step's events is this key's. */
-  public boolean has(Bytes key) {
+  /** Whether one of a keyed step's events is one of these keys'. */
+  public boolean has(Set<Bytes> keys) {
     Bytes records = inputs();
     for (var all = new Records().reset(records.array(), records.from(), records.to());
         all.next(); ) {
-      if (key.equals(Event.key(all))) {
+      if (keys.contains(Event.key(all))) {
         return true;
       }
     }
@@ -147,6 +168,26 @@ public record Step(
         sent.entrySet().stream()
             .map(route -> new LogEntry.Output(route.getKey(), Bytes.of(route.getValue())))
             .toList());
+  }
+
+  /** A step for each of this one's events. Only the last of them raises the watermarks. */
+  public List<Step> singly(List<Plan.Route> routes) {
+    List<Step> steps = new ArrayList<>();
+    for (Event event : split(routes)) {
+      Step one = only(List.of(event));
+      steps.add(steps.size() == events - 1 ? one : one.stoppingAt(event));
+    }
+    return events == 0 ? List.of(this) : steps;
+  }
+
+  /** This step, without the timers and watermarks that came after its last event. */
+  public Step stoppingAt(Event last) {
+    LogEntry.Cause upToIt =
+        cause instanceof LogEntry.Timers timers
+            ? new LogEntry.Timers(Event.first(last.input()).time(), last.key(), timers.fired())
+            : cause;
+    return new Step(firstEvent, events, numbers, upToIt, effects, outputs)
+        .ending(Long.MIN_VALUE, Long.MIN_VALUE);
   }
 
   private LogEntry.Cause causeOf(Event first, Bytes inputs) {

@@ -42,7 +42,18 @@ public record Archive(Store store, String pipeline, Manifest manifest, History h
             .formatted(number, pipeline, whyNone(number, operator), nearest(number, operator)));
   }
 
-  private String whyNone(long number, String operator) {
+  /** Refuses an id from an attempt whose run of an epoch did not count. */
+  public void checkCommitted(String id, long attempt, long number) throws IOException {
+    var committed = history.epoch(number);
+    if (committed.isPresent() && committed.get().attempt() != attempt) {
+      throw new IOException(
+          "%s is from attempt %s, which was rolled back; attempt %s ran epoch %s again. Find the line again"
+              .formatted(id, attempt, committed.get().attempt(), number));
+    }
+  }
+
+  /** Why an operator has no capture of an epoch, to follow "epoch 7". */
+  public String whyNone(long number, String operator) {
     if (number < 1 || number > history.lastEpoch()) {
       return "has not been committed";
     }

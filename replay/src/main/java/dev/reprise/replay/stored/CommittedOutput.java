@@ -101,7 +101,7 @@ public final class CommittedOutput implements AutoCloseable {
 
   private static List<Lines> mayHave(Capture capture, Plan.Task task, long hash)
       throws IOException {
-    var log = new IndexedLog(capture.store(), capture.log(task));
+    var log = new IndexedLog(capture, task);
     List<Plan.Route> routes = capture.plan().routes(task);
     List<Lines> found = new ArrayList<>();
     List<Integer> segments = new ArrayList<>(log.filtered(hash));

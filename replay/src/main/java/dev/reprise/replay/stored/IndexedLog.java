@@ -13,6 +13,7 @@ import dev.reprise.store.Checked;
 import dev.reprise.store.Extent;
 import dev.reprise.store.ReadAhead;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.TaskLog;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -37,11 +38,13 @@ final class IndexedLog {
   private final NavigableMap<Long, LogIndex.Block> blocks = new TreeMap<>();
   private final LinkedHashMap<Long, Ahead<byte[]>> recent = new LinkedHashMap<>(16, 0.75f, true);
 
-  IndexedLog(Store store, TaskLog log) throws IOException {
-    LogIndex index = LogIndex.decode(Checked.read(store, log.index()));
+  IndexedLog(Capture capture, Plan.Task task) throws IOException {
+    TaskLog log = capture.log(task);
+    LogIndex index = LogIndex.decode(Checked.read(capture.store(), log.index()));
+    boolean unmarked = index.marks().length() == 0 && task.operator().kind() == Plan.Kind.SOURCE;
 
-    this.store = store;
-    this.marks = index.decodeMarks();
+    this.store = capture.store();
+    this.marks = unmarked ? SourceMarks.read(capture, task) : index.decodeMarks();
     this.filters = index.filters();
     long offset = 0;
     for (LogIndex.Block block : index.entries()) {

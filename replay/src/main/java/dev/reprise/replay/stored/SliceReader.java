@@ -20,15 +20,29 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Picks events, with production's outputs for them, out of one task's epoch by ranged reads. */
 public final class SliceReader {
-  /** An event whose outputs have yet to be read, and each one's place on its route. */
-  private record Placed(Event event, List<Long> places) {}
+  /**
+   * An event whose outputs have yet to be read.
+   *
+   * @param channel the one that a record came on, or else -1
+   * @param arrival how many records had come on that channel before it
+   * @param places each output's place on its route
+   */
+  public record Placed(Event event, int channel, long arrival, List<Long> places) {
+    /** Whether the output at this place on a route is one of the event's. */
+    public boolean gave(int route, Predicate<Long> place) {
+      return IntStream.range(0, places.size())
+          .anyMatch(i -> event.outputs().get(i).route() == route && place.test(places.get(i)));
+    }
+  }
 
   /** A step and those of its events that are wanted, which may be none. */
   private record Picked(Step step, List<Placed> events) {}
@@ -44,7 +58,7 @@ public final class SliceReader {
     this.capture = capture;
     this.task = task;
     this.routes = capture.plan().routes(task);
-    IndexedLog own = new IndexedLog(capture.store(), capture.log(task));
+    IndexedLog own = new IndexedLog(capture, task);
     this.log = own;
     this.opening = Ahead.of(() -> StepReader.opening(own.header(), capture, task));
   }
@@ -70,28 +84,57 @@ public final class SliceReader {
         .toList();
   }
 
+  /** How many segments the log has. */
+  public int segments() {
+    return log.segments();
+  }
+
+  /** A segment's length before compression. */
+  public long bytes(int segment) {
+    return log.mark(segment + 1).offset() - log.mark(segment).offset();
+  }
+
   public Segment ofKey(int segment, byte[] key) throws IOException {
-    Bytes wanted = Bytes.of(key);
-    return new Segment(segment, step -> step.has(wanted), it -> it.event.key().equals(wanted));
+    return ofKeys(segment, Set.of(Bytes.of(key)));
+  }
+
+  public Segment ofKeys(int segment, Set<Bytes> keys) throws IOException {
+    return new Segment(segment, step -> step.has(keys), it -> keys.contains(it.event.key()));
+  }
+
+  /** The events of a segment that {@code wanted} accepts. */
+  public Segment pick(int segment, Predicate<Placed> wanted) throws IOException {
+    return new Segment(segment, _ -> true, wanted);
+  }
+
+  /** The segment that has the event which gave the output at a place on a route. */
+  public int segmentOfOutput(int route, long place) {
+    return log.segmentOf(place, mark -> mark.sent().get(route).records());
   }
 
   /** The one event that gave an output. */
   public Segment ofOutput(int route, long line) throws IOException {
-    int segment = log.segmentOf(line, mark -> mark.sent().get(route).records());
-    Segment found = new Segment(segment, _ -> true, it -> gave(it, route, line));
-    if (found.events().isEmpty()) {
-      throw new Malformed("no event in the log of " + task + " gave its output " + line);
-    }
-    return found;
+    return one(segmentOfOutput(route, line), it -> it.gave(route, place -> place == line));
   }
 
-  private static boolean gave(Placed placed, int route, long line) {
-    for (int i = 0; i < placed.places.size(); i++) {
-      if (placed.event.outputs().get(i).route() == route && placed.places.get(i) == line) {
-        return true;
-      }
+  /** The one event that was a record at a place on a channel. */
+  public Segment ofArrival(int channel, long place) throws IOException {
+    return one(
+        log.segmentOf(place, mark -> mark.received().get(channel)),
+        it -> it.channel == channel && it.arrival == place);
+  }
+
+  /** The event that so many came before. */
+  public Segment ofEvent(long number) throws IOException {
+    return one(log.segmentOf(number, Mark::events), it -> it.event.number() == number);
+  }
+
+  private Segment one(int segment, Predicate<Placed> wanted) throws IOException {
+    Segment found = pick(segment, wanted);
+    if (found.events().isEmpty()) {
+      throw new Malformed("the log of " + task + " lacks an event that its index counts");
     }
-    return false;
+    return found;
   }
 
   /** Some events of one segment. Their outputs are read only when {@link #steps} is called. */
@@ -107,25 +150,33 @@ public final class SliceReader {
       Mark start = log.mark(number);
       long events = start.events();
       long[] sent = start.sent().stream().mapToLong(Mark.Sent::records).toArray();
+      long[] received = start.received().stream().mapToLong(Long::longValue).toArray();
       for (Iterator<LogEntry> all = entries.iterator(); all.hasNext(); ) {
         if (all.next() instanceof LogEntry.Cause cause) {
           long[] before = sent.clone();
           Step step = StepReader.step(events, cause, all.hasNext() ? all.next() : null, sent);
           events += step.events();
-          picked.add(
-              new Picked(step, worthSplitting.test(step) ? pick(step, before, wanted) : List.of()));
+          int channel =
+              cause instanceof LogEntry.Input input && step.events() > 0 ? input.channel() : -1;
+          if (channel >= received.length) {
+            throw new Malformed("the log of " + task + " has a channel that its index lacks");
+          }
+          long arrival = channel < 0 ? 0 : (received[channel] += step.events()) - step.events();
+          List<Placed> some =
+              worthSplitting.test(step) ? place(step, channel, arrival, before) : List.of();
+          picked.add(new Picked(step, some.stream().filter(wanted).toList()));
         }
       }
     }
 
-    private static List<Placed> pick(Step step, long[] sent, Predicate<Placed> wanted) {
+    private static List<Placed> place(Step step, int channel, long arrival, long[] sent) {
       List<Placed> all = new ArrayList<>();
       for (Event event : step.split(_ -> Bytes.EMPTY)) {
         List<Long> places = new ArrayList<>();
         event.outputs().forEach(output -> places.add(sent[output.route()]++));
-        all.add(new Placed(event, places));
+        all.add(new Placed(event, channel, arrival + all.size(), places));
       }
-      return all.stream().filter(wanted).toList();
+      return all;
     }
 
     public int number() {
@@ -134,7 +185,11 @@ public final class SliceReader {
 
     /** The events, without their outputs' bytes. */
     public List<Event> events() {
-      return picked.stream().flatMap(it -> it.events.stream()).map(Placed::event).toList();
+      return placed().stream().map(Placed::event).toList();
+    }
+
+    public List<Placed> placed() {
+      return picked.stream().flatMap(it -> it.events.stream()).toList();
     }
 
     /** The key's state before its first event here, if production noted it. */
@@ -194,8 +249,7 @@ public final class SliceReader {
       IndexedLog other =
           consumers
               .computeIfAbsent(
-                  consumer.id(),
-                  _ -> Ahead.of(() -> new IndexedLog(capture.store(), capture.log(consumer))))
+                  consumer.id(), _ -> Ahead.of(() -> new IndexedLog(capture, consumer)))
               .get();
       int segment = other.segmentOf(place, mark -> mark.received().get(channel));
       return new Outputs(

@@ -1,0 +1,50 @@
+package dev.reprise.replay;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event in production, with its key's state on either side and its outputs.
+ *
+ * @param id as {@code trace} and {@code fetch --chain} take it
+ * @param kind line, record or timer
+ * @param key as JSON; a source's line has none
+ * @param time the event time of a record or timer
+ * @param input the line, the record as JSON, or words for a timer
+ * @param before JSON with the key's state and timer. Null for a line, and where production's code
+ *     did not replay to the state that production had
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record Moment(
+    String id,
+    String operator,
+    long epoch,
+    String kind,
+    @Nullable String key,
+    @Nullable Long time,
+    String input,
+    @Nullable String before,
+    @Nullable String after,
+    List<Output> outputs) {
+
+  /**
+   * One output.
+   *
+   * @param to the name of an output or an operator
+   * @param json a sink's line, or else an object with the record's key, time and value
+   */
+  public record Output(String to, String json) {}
+
+  @Override
+  public String toString() {
+    var text = new StringBuilder(id + "  epoch " + epoch + (key == null ? "" : ", key " + key));
+    text.append("\n  %-7s %s".formatted(kind + ":", input));
+    if (before != null && after != null) {
+      text.append("\n  before: ").append(before);
+      text.append("\n  after:  ").append(after.equals(before) ? "the same" : after);
+    }
+    outputs.forEach(it -> text.append("\n  to %s: %s".formatted(it.to, it.json)));
+    return outputs.isEmpty() ? text + "\n  no output" : text.toString();
+  }
+}

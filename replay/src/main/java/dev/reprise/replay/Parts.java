@@ -1,0 +1,99 @@
+package dev.reprise.replay;
+
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.BundleWriter;
+import dev.reprise.replay.bundle.Contents;
+import dev.reprise.store.Damaged;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The bundles of one operator each that a chain is made of. Any other bundle is its only part. */
+final class Parts implements Closeable {
+  private final List<Bundle> all = new ArrayList<>();
+  private final List<Bundle> opened = new ArrayList<>();
+
+  private Parts() {}
+
+  /** {@code bundle} stays the caller's to close. */
+  static Parts of(Bundle bundle, Scratch scratch) throws IOException {
+    if (bundle.contents().chain() == null) {
+      var parts = new Parts();
+      parts.all.add(bundle);
+      return parts;
+    }
+    Parts parts = open(bundle.unpack(() -> scratch.file(".bundle")));
+    if (parts.all.isEmpty() || parts.events() != bundle.contents().events()) {
+      parts.close();
+      throw new Damaged("the bundle ends before all that it says it holds");
+    }
+    return parts;
+  }
+
+  static Parts open(List<Path> files) throws IOException {
+    var parts = new Parts();
+    try {
+      for (Path file : files) {
+        parts.opened.add(Bundle.open(file));
+      }
+    } catch (IOException | RuntimeException e) {
+      parts.close();
+      throw e;
+    }
+    parts.all.addAll(parts.opened);
+    return parts;
+  }
+
+  /** Writes a chain of {@code files}, in which each operator comes after those that feed it. */
+  static Contents chain(
+      List<Path> files,
+      Contents.@Nullable Focus focus,
+      List<String> limits,
+      byte @Nullable [] jar,
+      Path file)
+      throws IOException {
+    try (Parts parts = open(files);
+        var out = new BundleWriter(file)) {
+      List<Contents> each = parts.all.stream().map(Bundle::contents).toList();
+      Contents last = each.getLast();
+      var contents =
+          new Contents(
+              last.pipeline(),
+              last.operator(),
+              last.task(),
+              each.stream().mapToLong(Contents::firstEpoch).min().orElseThrow(),
+              each.stream().mapToLong(Contents::lastEpoch).max().orElseThrow(),
+              null,
+              Contents.Cut.SOME_EVENTS,
+              parts.events(),
+              focus,
+              null,
+              new Contents.Chain(each.stream().map(Contents::operator).distinct().toList(), limits),
+              last.edits());
+      for (Path part : files) {
+        out.add(part);
+      }
+      out.commit(contents, jar);
+      return contents;
+    }
+  }
+
+  /** Upstream first. */
+  List<Bundle> all() {
+    return all;
+  }
+
+  long events() {
+    return all.stream().mapToLong(part -> part.contents().events()).sum();
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Bundle part : opened) {
+      part.close();
+    }
+  }
+}

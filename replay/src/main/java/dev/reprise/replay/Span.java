@@ -1,0 +1,108 @@
+package dev.reprise.replay;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.reprise.replay.bundle.Counts;
+import dev.reprise.replay.stored.Archive;
+import dev.reprise.store.manifest.Epoch;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which epochs to search.
+ *
+ * @param atMillis those near this moment; null for all that are retained
+ * @param withinMillis how near
+ */
+public record Span(@Nullable Long atMillis, long withinMillis) {
+  /** How rough a time may be, unless the user says. */
+  public static final Duration AROUND = Duration.ofMinutes(5);
+
+  public static final Span ALL = around(null, AROUND);
+
+  public static Span around(@Nullable Instant at, Duration within) {
+    return new Span(at == null ? null : at.toEpochMilli(), within.toMillis());
+  }
+
+  /** Nearest first, or else newest first. Says in {@code notes} if the moment has no capture. */
+  List<Epoch> epochs(Archive archive, List<String> notes) throws CannotVerify {
+    List<Epoch> all = archive.history().epochs().reversed();
+    List<Epoch> retained = all.stream().filter(it -> it.status() != Epoch.Status.EXPIRED).toList();
+    if (atMillis == null) {
+      return retained;
+    }
+    long at = atMillis;
+    Instant moment = Instant.ofEpochMilli(at);
+    boolean expired =
+        all.stream().anyMatch(it -> it.status() == Epoch.Status.EXPIRED && it.overlaps(at, at));
+    boolean maybeExpired =
+        all.isEmpty()
+            ? archive.history().lastEpoch() > 0
+            : all.getLast().number() > 1 && at < all.getLast().startMillis();
+    String why =
+        expired
+            ? "it has expired"
+            : maybeExpired
+                ? "it has expired, or the pipeline was not running"
+                : "the pipeline was not running";
+    List<Epoch> near =
+        retained.stream()
+            .filter(epoch -> distance(epoch, at) <= withinMillis)
+            .sorted(Comparator.comparingLong(epoch -> distance(epoch, at)))
+            .toList();
+    if (near.isEmpty()) {
+      throw new CannotVerify(
+          "%s has no epoch within %s of %s: %s. %s"
+              .formatted(
+                  archive.pipeline(),
+                  Counts.of(Math.ceilDiv(withinMillis, 60_000), "minute"),
+                  moment,
+                  why,
+                  archive.nearest(moment)));
+    }
+    Epoch nearest = near.getFirst();
+    if (nearest.overlaps(at, at) && !nearest.gaps().isEmpty()) {
+      String operator = new TreeSet<>(nearest.gaps().keySet()).first();
+      notes.add(
+          "%s is in epoch %s, which %s. %s"
+              .formatted(
+                  moment,
+                  nearest.number(),
+                  archive.whyNone(nearest.number(), operator),
+                  archive.nearest(nearest.number(), operator)));
+    } else if (expired || maybeExpired) {
+      notes.add("There is no epoch at %s: %s. %s".formatted(moment, why, archive.nearest(moment)));
+    }
+    return near;
+  }
+
+  private static long distance(Epoch epoch, long millis) {
+    return Math.max(0, Math.max(epoch.startMillis() - millis, millis - epoch.commitMillis()));
+  }
+
+  /** Says which of the epochs lack a capture of an operator, if any does. */
+  static Optional<String> gaps(List<Epoch> epochs, Predicate<String> operator) {
+    List<Long> numbers =
+        epochs.stream()
+            .filter(it ->
+                it.status() == Epoch.Status.PENDING
+                    || it.gaps().keySet().stream().anyMatch(operator))
+            .map(Epoch::number)
+            .sorted()
+            .toList();
+    String some = numbers.stream().limit(10).map(String::valueOf).collect(joining(", "));
+    return numbers.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "Not searched, for lack of a capture: %s (%s). `reprise captures` says why."
+                .formatted(
+                    Counts.of(numbers.size(), "epoch"),
+                    some + (numbers.size() > 10 ? ", ..." : "")));
+  }
+}

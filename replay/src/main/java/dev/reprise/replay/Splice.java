@@ -1,0 +1,254 @@
+package dev.reprise.replay;
+
+import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Event;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.store.manifest.Plan;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts what changed code sends from one part of a chain into the recorded order of a later part.
+ *
+ * <p>An event's records for one key are paired, in order, with those that it sent in production.
+ *
+ * <ul>
+ *   <li>A paired record takes the place of production's.
+ *   <li>A record that is no longer sent leaves its place empty.
+ *   <li>An added record comes after those sent before it on its channel, and just before the first
+ *       of: the next sent on its channel, a record of a later event time, a watermark that reaches
+ *       its time, and the end of the epoch.
+ * </ul>
+ *
+ * Watermarks, and records from events outside the chain, stay as production had them.
+ */
+final class Splice {
+  /** A frame to play; {@code added} if its record is one that production never sent. */
+  record Fed(Frame frame, boolean added) {}
+
+  private record Key(String operator, Bytes key) {}
+
+  private record Lane(Key key, int channel) {}
+
+  private record Link(int channel, Bytes record) {}
+
+  /** One record between two parts. {@code order} sorts those of one channel and epoch. */
+  private record Edit(
+      long epoch, long order, int channel, @Nullable Bytes was, @Nullable Bytes is) {}
+
+  private final List<Bundle> parts;
+  private final Map<Key, Integer> partOf = new HashMap<>();
+  private final Map<Integer, NavigableMap<Long, List<Edit>>> edits = new HashMap<>();
+
+  /** The type of each operator's input in the code that is running. */
+  private final Map<String, String> schemas = new HashMap<>();
+
+  Splice(List<Bundle> parts) throws IOException {
+    this.parts = parts;
+    for (int i = 0; i < parts.size(); i++) {
+      int part = i;
+      String operator = parts.get(part).contents().operator();
+      parts
+          .get(part)
+          .forEachCell(cell -> partOf.put(new Key(operator, Bytes.of(cell.key())), part));
+    }
+  }
+
+  /** Notes what one part's epoch sent in production and on replay. */
+  void sent(List<Handled> recorded, List<Handled> played) {
+    Map<Handled.Identity, Queue<Handled>> unpaired = new HashMap<>();
+    recorded.forEach(
+        it -> unpaired.computeIfAbsent(it.identity(), _ -> new ArrayDeque<>(1)).add(it));
+    for (Handled is : played) {
+      Queue<Handled> same = unpaired.get(is.identity());
+      pair(same == null ? null : same.poll(), is);
+    }
+    unpaired.values().forEach(gone -> gone.forEach(was -> pair(was, null)));
+  }
+
+  private void pair(@Nullable Handled was, @Nullable Handled is) {
+    Handled event = Objects.requireNonNull(was == null ? is : was);
+    long epoch = event.log().epoch();
+    // An event that production lacks has the number of the one that it comes before.
+    long order = 2 * event.event().number() + (was == null ? 0 : 1);
+    Map<Lane, Queue<Bytes>> old = new LinkedHashMap<>();
+    if (was != null) {
+      forEachSent(
+          was, (lane, record) -> old.computeIfAbsent(lane, _ -> new ArrayDeque<>(1)).add(record));
+    }
+    if (is != null) {
+      is.writes().consumers().forEach(it -> schemas.put(it.name(), it.inputSchema()));
+      forEachSent(
+          is,
+          (lane, record) -> {
+            Queue<Bytes> left = old.get(lane);
+            add(
+                lane,
+                new Edit(epoch, order, lane.channel, left == null ? null : left.poll(), record));
+          });
+    }
+    old.forEach((lane, left) ->
+        left.forEach(it -> add(lane, new Edit(epoch, order, lane.channel, it, null))));
+  }
+
+  private void forEachSent(Handled event, BiConsumer<Lane, Bytes> action) {
+    for (LogEntry.Output output : event.event().outputs()) {
+      Plan.Route route = event.route(output);
+      if (route.consumer() != null) {
+        var key = new Key(route.target(), Event.key(Event.first(output.records())));
+        if (partOf.containsKey(key)) {
+          action.accept(new Lane(key, route.channel()), output.records());
+        }
+      }
+    }
+  }
+
+  private void add(Lane lane, Edit edit) {
+    int part = Objects.requireNonNull(partOf.get(lane.key));
+    if (edit.epoch >= parts.get(part).contents().firstEpoch()) {
+      edits
+          .computeIfAbsent(part, _ -> new TreeMap<>())
+          .computeIfAbsent(edit.epoch, _ -> new ArrayList<>())
+          .add(edit);
+    }
+  }
+
+  /** One epoch of a part, an event a step, as the code upstream would have fed it. */
+  List<Fed> feed(int part, List<Frame> frames) throws CannotVerify {
+    if (!(frames.getFirst() instanceof Frame.Opening opening
+        && frames.getLast() instanceof Frame.Closing)) {
+      throw new CannotVerify("the bundle's frames are out of order");
+    }
+    List<Plan.Route> routes = opening.plan().routes(opening.task());
+    List<Step> steps = new ArrayList<>();
+    for (Frame frame : frames) {
+      steps.addAll(frame instanceof Step step ? step.singly(routes) : List.of());
+    }
+    List<Edit> due = takeDue(part, opening.header().epoch());
+    @Nullable Edit[] replacing = match(steps, due);
+    Map<Integer, List<Edit>> added = place(steps, due, replacing);
+    var input = new Retyped(opening, schemas.get(opening.header().operator()));
+
+    List<Fed> fed = new ArrayList<>(List.of(new Fed(input.opening(), false)));
+    long next = 0;
+    for (int i = 0; i <= steps.size(); i++) {
+      next = i < steps.size() ? steps.get(i).firstEvent() : next;
+      for (Edit edit : added.getOrDefault(i, List.of())) {
+        fed.add(new Fed(Step.ofRecord(next, edit.channel, Objects.requireNonNull(edit.is)), true));
+      }
+      if (i < steps.size()) {
+        Step step = steps.get(i);
+        Edit edit = replacing[i];
+        Bytes record =
+            edit != null ? edit.is : isRecord(step) ? input.convert(step.inputs()) : step.inputs();
+        fed.add(
+            new Fed(
+                record == null
+                    ? step.withoutEvents()
+                    : isRecord(step) ? step.reading(record, routes) : step,
+                false));
+        next = step.number(step.events());
+      }
+    }
+    fed.add(new Fed(frames.getLast(), false));
+    return fed;
+  }
+
+  /** This epoch's edits in order, after the records added in earlier epochs that the part skips. */
+  private List<Edit> takeDue(int part, long epoch) {
+    var due = edits.computeIfAbsent(part, _ -> new TreeMap<>()).headMap(epoch, true);
+    List<Edit> taken =
+        due.values().stream()
+            .flatMap(List::stream)
+            .filter(it -> it.epoch == epoch || it.was == null)
+            .sorted(Comparator.comparingLong(Edit::epoch).thenComparingLong(Edit::order))
+            .toList();
+    due.clear();
+    return taken;
+  }
+
+  /** The edit of each step whose record came from the chain. Equal records go in order. */
+  private static @Nullable Edit[] match(List<Step> steps, List<Edit> due) {
+    Map<Link, Queue<Edit>> links = new HashMap<>();
+    for (Edit edit : due) {
+      if (edit.was != null) {
+        links.computeIfAbsent(new Link(edit.channel, edit.was), _ -> new ArrayDeque<>(1)).add(edit);
+      }
+    }
+    @Nullable Edit[] replacing = new Edit[steps.size()];
+    for (int i = 0; i < steps.size(); i++) {
+      if (steps.get(i).cause() instanceof LogEntry.Input input) {
+        Queue<Edit> same = links.get(new Link(input.channel(), input.records()));
+        replacing[i] = same == null ? null : same.poll();
+      }
+    }
+    return replacing;
+  }
+
+  /** The added records, by the index of the step that they come before. */
+  private static Map<Integer, List<Edit>> place(
+      List<Step> steps, List<Edit> due, @Nullable Edit[] replacing) {
+    var places = new IdentityHashMap<@Nullable Edit, Integer>();
+    for (int i = 0; i < replacing.length; i++) {
+      places.put(replacing[i], i);
+    }
+    Map<Integer, Integer> limit = new HashMap<>();
+    var latest = new IdentityHashMap<Edit, Integer>();
+    for (Edit edit : due.reversed()) {
+      latest.put(
+          edit, limit.merge(edit.channel, places.getOrDefault(edit, steps.size()), Math::min));
+    }
+    Map<Integer, Integer> earliest = new HashMap<>();
+    Map<Integer, List<Edit>> added = new HashMap<>();
+    for (Edit edit : due) {
+      int at = earliest.getOrDefault(edit.channel, 0);
+      if (edit.was == null) {
+        long time = Event.first(Objects.requireNonNull(edit.is)).time();
+        while (at < Objects.requireNonNull(latest.get(edit)) && !isLater(steps.get(at), time)) {
+          at++;
+        }
+        added.computeIfAbsent(at, _ -> new ArrayList<>()).add(edit);
+      }
+      earliest.put(edit.channel, Math.max(at, places.getOrDefault(edit, -1) + 1));
+    }
+    added.values().forEach(Splice::interleave);
+    return added;
+  }
+
+  /** Records of several channels that meet in one place go by event time, each channel in order. */
+  private static void interleave(List<Edit> some) {
+    Map<Integer, Long> reached = new HashMap<>();
+    var times = new IdentityHashMap<Edit, Long>();
+    some.forEach(it ->
+        times.put(
+            it,
+            reached.merge(
+                it.channel, Event.first(Objects.requireNonNull(it.is)).time(), Math::max)));
+    some.sort(Comparator.comparing(it -> Objects.requireNonNull(times.get(it))));
+  }
+
+  private static boolean isLater(Step step, long time) {
+    return step.inputWatermark() >= time
+        || (isRecord(step) && Event.first(step.inputs()).time() > time);
+  }
+
+  private static boolean isRecord(Step step) {
+    return step.events() > 0 && step.kind() == Event.Kind.RECORD;
+  }
+}
