@@ -18,6 +18,18 @@ public interface Flow<T> {
   /** Keeps one case of a sealed type, which is how an operator has several outputs. */
   <S extends T> Flow<S> only(Class<S> type);
 
+  /**
+   * The records of both flows, in the order that they arrive. The next operator's watermark is the
+   * lower of the two.
+   */
+  Flow<T> union(Flow<? extends T> other);
+
+  /**
+   * Starts an operator with no state, so that the steps behind it are recorded, fetched and
+   * replayed on their own. Each task takes the records of the same task before it, in order.
+   */
+  Flow<T> operator(String name);
+
   /** Sends records with the same key to the same task. Keys are equal if their bytes are. */
   <K> KeyedFlow<K, T> keyBy(Class<K> keyType, Function<? super T, ? extends K> key);
 

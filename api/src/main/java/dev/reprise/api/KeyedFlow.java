@@ -56,4 +56,25 @@ public interface KeyedFlow<K, T> {
   }
 
   WindowedFlow<K, T> window(Windows windows);
+
+  /** Divides each key's records into sessions, which end {@code gap} after their last record. */
+  WindowedFlow<K, T> sessions(Duration gap);
+
+  /** Divides each key's records into sessions, which each record keeps open for its own gap. */
+  WindowedFlow<K, T> sessions(Function<? super T, Duration> gap);
+
+  /** Brings two flows with one kind of key to the next operator, where they share its state. */
+  <B> KeyedFlow<K, Either<T, B>> connect(KeyedFlow<K, B> right);
+
+  /**
+   * Pairs each record with those of {@code right} that have its key, and a time from {@code lower}
+   * to {@code upper} after its own. Both bounds are included, and may be negative.
+   */
+  <B> JoinedFlow<T, B> join(KeyedFlow<K, B> right, Duration lower, Duration upper);
+
+  /** Pairs each record with those of {@code right} that have its key, in each window they share. */
+  <B> JoinedFlow<T, B> join(KeyedFlow<K, B> right, Windows windows);
+
+  /** Starts an operator with no state, which spreads the steps behind it over all tasks by key. */
+  Flow<T> operator(String name);
 }

@@ -1,11 +1,16 @@
 package dev.reprise.api;
 
+import java.time.Duration;
+import java.util.function.Consumer;
+
 /**
  * A keyed stream divided into windows. Each non-empty window gives one result, at the time {@code
  * end - 1}, once the watermark has reached that time.
  *
  * <p>A record that arrives after one of its windows has closed still counts in those that are open.
- * It is also counted as late in the pipeline's status, and goes to {@link #lateTo}.
+ * It is also counted as late in the pipeline's status, and goes to {@link #lateTo}. For sessions, a
+ * record at or before the watermark is late unless it lies inside one that is still open, since it
+ * might belong to one that has closed.
  */
 public interface WindowedFlow<K, T> {
   @FunctionalInterface
@@ -18,8 +23,19 @@ public interface WindowedFlow<K, T> {
     R of(K key, Window window, A first, B second);
   }
 
+  /**
+   * Keeps each window open this much longer after its result. A record that arrives in that time
+   * gives the window's result again, with the new total.
+   */
+  WindowedFlow<K, T> allowLateness(Duration lateness);
+
+  /** Attaches steps to the records that missed a window. */
+  WindowedFlow<K, T> lateTo(Consumer<Flow<T>> steps);
+
   /** Writes each record that missed a window to the output called {@code output}. */
-  WindowedFlow<K, T> lateTo(String output);
+  default WindowedFlow<K, T> lateTo(String output) {
+    return lateTo(late -> late.writeTo(output));
+  }
 
   <A, R> Flow<R> aggregate(
       String name, Class<R> resultType, Aggregate<T, A> aggregate, Result<K, A, R> result);

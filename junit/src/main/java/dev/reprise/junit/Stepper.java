@@ -55,7 +55,9 @@ final class Stepper implements AutoCloseable {
       String name = operator.name();
       if (operator.kind() == Plan.Kind.SOURCE) {
         int count = partitions.getOrDefault(name, 1);
-        inputs.put(name, new TestInput(name, dataflow.stage(name).logic().inputType(), count));
+        inputs.put(
+            name,
+            new TestInput(name, dataflow.stage(name).logic().input().classes().getFirst(), count));
         files.put(
             name,
             IntStream.range(0, count)

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
+import java.util.List;
 import java.util.function.UnaryOperator;
 import org.apache.avro.Schema;
 
@@ -37,6 +38,11 @@ public final class Codecs {
   @SuppressWarnings("unchecked")
   public static <T> Codec<T> of(Class<T> type) {
     return (Codec<T>) CODECS.get(type);
+  }
+
+  /** The types' schemas, with names that don't clash when they are parts of one schema. */
+  public static List<Schema> schemasOf(List<? extends Class<?>> types) {
+    return Schemas.deriveTogether(types);
   }
 
   /**

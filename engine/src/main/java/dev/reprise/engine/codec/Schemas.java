@@ -47,6 +47,11 @@ final class Schemas {
     return new Schemas().ofClass(type, type.getSimpleName());
   }
 
+  static List<Schema> deriveTogether(List<? extends Class<?>> types) {
+    var schemas = new Schemas();
+    return types.stream().map(type -> schemas.ofClass(type, type.getSimpleName())).toList();
+  }
+
   static Kind kindOf(Schema schema) {
     String marked = schema.getProp(KIND);
     if (marked != null) {

@@ -63,6 +63,19 @@ public final class PartTree {
     in.position(end);
   }
 
+  /** Becomes the tree that {@link #writeOptional} wrote, or with null an empty one. */
+  public void loadOptional(@Nullable ByteReader in) {
+    load(in != null && in.readZigzag() != 0 ? in : null);
+  }
+
+  /** Writes it as {@link TreeSchemas#optionalTree} says. */
+  public void writeOptional(ByteWriter out) {
+    out.writeZigzag(size == 0 ? 0 : 1);
+    if (size > 0) {
+      write(out);
+    }
+  }
+
   /** Writes it as Avro bytes. */
   public void write(ByteWriter out) {
     var counts = new ByteWriter(32);
@@ -115,9 +128,13 @@ public final class PartTree {
 
   /** Goes through the entries in order, and carries on from its place after a change. */
   final class Cursor {
-    private byte[] from = NOTHING;
+    private byte[] from;
     private @Nullable TreeNode leaf;
     private long changesSeen;
+
+    Cursor(byte[] from) {
+      this.from = from;
+    }
 
     @Nullable Found next() {
       TreeNode at = leaf;
@@ -135,13 +152,13 @@ public final class PartTree {
     }
   }
 
-  /** Adds an entry after all that were added this way. */
-  void append(long time, byte[] value) {
+  /** Adds an entry after all that were added this way with the same prefix. */
+  void append(byte[] prefix, long time, byte[] value) {
     int length = Math.ceilDiv(64 - Long.numberOfLeadingZeros(appended), 8);
-    var key = new byte[1 + length];
-    key[0] = (byte) length;
+    byte[] key = Arrays.copyOf(prefix, prefix.length + 1 + length);
+    key[prefix.length] = (byte) length;
     for (int i = 0; i < length; i++) {
-      key[length - i] = (byte) (appended >>> (8 * i));
+      key[key.length - 1 - i] = (byte) (appended >>> (8 * i));
     }
     put(key, time, value);
     appended++;

@@ -1,5 +1,6 @@
 package dev.reprise.engine.collection;
 
+import dev.reprise.api.Aggregate;
 import dev.reprise.api.StateField;
 import dev.reprise.engine.codec.Codecs;
 import java.util.List;
@@ -27,6 +28,30 @@ public final class TreeSchemas {
             .requiredBytes("entries_of_type_%08x".formatted(Long.hashCode(fingerprint)))
             .endRecord();
     return Schema.createUnion(Schema.create(Schema.Type.NULL), tree);
+  }
+
+  /** Adds a field for each aggregate's total. */
+  public static SchemaBuilder.FieldAssembler<Schema> withTotals(
+      SchemaBuilder.FieldAssembler<Schema> fields, List<? extends Aggregate<?, ?>> aggregates) {
+    List<Schema> totals = Codecs.schemasOf(aggregates.stream().map(Aggregate::type).toList());
+    for (int i = 0; i < totals.size(); i++) {
+      fields.name("total" + i).type(totals.get(i)).noDefault();
+    }
+    return fields;
+  }
+
+  /** Null, or a tree whose entries hold the aggregates' totals, with the id of its next part. */
+  public static Schema optionalTotals(
+      String name, String treeName, List<? extends Aggregate<?, ?>> aggregates) {
+    Schema some =
+        SchemaBuilder.record("dev.reprise." + name)
+            .fields()
+            .requiredLong("next_part")
+            .name("tree")
+            .type(optionalTree(treeName, aggregates.stream().map(Aggregate::type).toList()))
+            .noDefault()
+            .endRecord();
+    return Schema.createUnion(Schema.create(Schema.Type.NULL), some);
   }
 
   /** The value of a key whose operator keeps fields or expires its state. */

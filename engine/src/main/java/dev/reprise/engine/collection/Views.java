@@ -51,7 +51,7 @@ public final class Views {
   }
 
   private <T> Iterator<T> iterate(Function<PartTree.Found, T> decoder) {
-    PartTree.Cursor cursor = tree.new Cursor();
+    PartTree.Cursor cursor = tree.new Cursor(LOWEST_KEY);
     return new Iterator<>() {
       private PartTree.@Nullable Found ahead;
 
@@ -84,7 +84,7 @@ public final class Views {
 
     @Override
     public void add(E element) {
-      tree.append(time.getAsLong(), encode(codec, element));
+      tree.append(LOWEST_KEY, time.getAsLong(), encode(codec, element));
     }
 
     @Override

@@ -9,10 +9,13 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
-/** A point in a stage's tree of steps, to which the pipeline's code attaches more. */
-record Branch<T>(DataflowBuilder builder, Stage stage, Class<T> type, List<Step> steps)
-    implements Flow<T> {
+/** Where the pipeline's code attaches more steps: one point, or after a union several. */
+record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points) implements Flow<T> {
+  /** A place in a stage's tree of steps. */
+  record Point(Stage stage, List<Step> steps) {}
+
   @Override
   public <R> Flow<R> map(Class<R> resultType, Function<? super T, ? extends R> function) {
     return then(resultType, next -> new Step.Mapped<T, R>(function, next));
@@ -34,20 +37,45 @@ record Branch<T>(DataflowBuilder builder, Stage stage, Class<T> type, List<Step>
   }
 
   @Override
+  public Flow<T> union(Flow<? extends T> other) {
+    List<Point> more = ((Branch<?>) other).points;
+    return new Branch<>(builder, type, Stream.concat(points.stream(), more.stream()).toList());
+  }
+
+  @Override
+  public Flow<T> operator(String name) {
+    var carried = new Carried.One<>(type);
+    for (Point point : points) {
+      point.steps.add(new Step.Forwarded<>(point.stage.portTo(name), carried));
+    }
+    return builder.add(name, Logic.Processed.passing(Long.class, carried), type);
+  }
+
+  @Override
   public <K> KeyedFlow<K, T> keyBy(Class<K> keyType, Function<? super T, ? extends K> key) {
-    var keying = new Step.Keying<T, K, T>(keyType, key, type, Function.identity());
-    return new KeyedBranch<>(this, keying, List.of(), 0);
+    var keying = new Step.Keying<T, K, T>(keyType, key, new Carried.One<>(type), it -> it);
+    return KeyedBranch.of(builder, points, keying);
   }
 
   @Override
   public void writeTo(String output) {
     JsonLines.writer(type); // Refuses an unsupported type now, rather than on a node.
-    steps.add(new Step.ToSink<>(stage.addPort(true, output), type));
+    for (Point point : points) {
+      point.steps.add(new Step.ToSink<>(point.stage.addPort(true, output), type));
+    }
+  }
+
+  /** Another flow out of this one's operator, such as its late records. */
+  <S> Branch<S> beside(Class<S> otherType, List<Step> steps) {
+    return new Branch<>(builder, otherType, List.of(new Point(points.getFirst().stage, steps)));
   }
 
   private <R> Branch<R> then(Class<R> resultType, Function<List<Step>, Step> step) {
-    List<Step> next = new ArrayList<>();
-    steps.add(step.apply(next));
-    return new Branch<>(builder, stage, resultType, next);
+    List<Point> after = new ArrayList<>();
+    for (Point point : points) {
+      after.add(new Point(point.stage, new ArrayList<>()));
+      point.steps.add(step.apply(after.getLast().steps));
+    }
+    return new Branch<>(builder, resultType, after);
   }
 }

@@ -74,7 +74,7 @@ final class DataflowBuilder implements Pipeline {
     }
     var stage = new Stage(name, logic);
     stages.add(stage);
-    return new Branch<>(this, stage, resultType, stage.steps());
+    return new Branch<>(this, resultType, List.of(new Branch.Point(stage, stage.steps())));
   }
 
   List<Stage> finish() {

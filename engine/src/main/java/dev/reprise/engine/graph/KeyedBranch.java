@@ -1,6 +1,8 @@
 package dev.reprise.engine.graph;
 
+import dev.reprise.api.Either;
 import dev.reprise.api.Flow;
+import dev.reprise.api.JoinedFlow;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.StateField;
 import dev.reprise.api.WindowedFlow;
@@ -10,17 +12,23 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 
 /** A branch with a key, which becomes an edge once an operator is put behind it. */
-record KeyedBranch<K, T>(
-    Branch<?> from, Step.Keying<?, K, T> keying, List<StateField<?>> fields, long lifetimeMillis)
+record KeyedBranch<K, T>(Feeds<K, T> feeds, List<StateField<?>> fields, long lifetimeMillis)
     implements KeyedFlow<K, T> {
   private static final Pattern FIELD_NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_]*");
 
+  static <K, T> KeyedBranch<K, T> of(
+      DataflowBuilder builder, List<Branch.Point> points, Step.Keying<?, K, T> keying) {
+    var feeds = points.stream().map(point -> new Feeds.Feed<>(point, keying)).toList();
+    return new KeyedBranch<>(new Feeds<>(builder, feeds), List.of(), 0);
+  }
+
   @Override
   public <R> KeyedFlow<K, R> mapValues(Class<R> type, Function<? super T, ? extends R> function) {
-    return new KeyedBranch<>(from, keying.then(type, function), fields, lifetimeMillis);
+    return new KeyedBranch<>(feeds.then(new Carried.One<>(type), function), fields, lifetimeMillis);
   }
 
   @Override
@@ -39,16 +47,12 @@ record KeyedBranch<K, T>(
     }
     // So that the order in which they are declared does not change the state's bytes.
     all.sort(Comparator.comparing(StateField::name));
-    return new KeyedBranch<>(from, keying, List.copyOf(all), lifetimeMillis);
+    return new KeyedBranch<>(feeds, List.copyOf(all), lifetimeMillis);
   }
 
   @Override
   public KeyedFlow<K, T> expireAfter(Duration lifetime) {
-    if (lifetime.compareTo(Duration.ofMillis(1)) < 0
-        || lifetime.compareTo(Duration.ofMillis(Logic.MAX_TIME)) > 0) {
-      throw new IllegalArgumentException("state can't expire after " + lifetime);
-    }
-    return new KeyedBranch<>(from, keying, fields, lifetime.toMillis());
+    return new KeyedBranch<>(feeds, fields, Logic.millis("the lifetime of state", lifetime, 1));
   }
 
   @Override
@@ -58,26 +62,88 @@ record KeyedBranch<K, T>(
       Class<R> resultType,
       OnRecord<T, S, R> onRecord,
       OnTimer<K, S, R> onTimer) {
-    return feed(
+    return feeds.into(
         name,
         new Logic.Processed<>(
-            keying.keyType(), keying.type(), stateType, fields, lifetimeMillis, onRecord, onTimer),
+            feeds.keyType(), feeds.type(), stateType, fields, lifetimeMillis, onRecord, onTimer),
         resultType);
   }
 
   @Override
+  public Flow<T> operator(String name) {
+    var logic = Logic.Processed.passing(feeds.keyType(), feeds.type());
+    return bare("operator").into(name, logic, feeds.recordClass());
+  }
+
+  @Override
   public WindowedFlow<K, T> window(Windows windows) {
-    if (!fields.isEmpty() || lifetimeMillis != 0) {
-      throw new IllegalArgumentException("keeping and expireAfter are for process, not window");
-    }
+    checkSize(windows);
+    return new WindowedBranch<>(
+        bare("window"),
+        (aggregates, result, lateness, late) ->
+            new Logic.Windowed<>(
+                feeds.keyType(), feeds.type(), windows, lateness, aggregates, result, late),
+        0,
+        _ -> {});
+  }
+
+  @Override
+  public WindowedFlow<K, T> sessions(Duration gap) {
+    long millis = Logic.millis("a session's gap", gap, 1);
+    return sessionsOf(_ -> millis);
+  }
+
+  @Override
+  public WindowedFlow<K, T> sessions(Function<? super T, Duration> gap) {
+    return sessionsOf(record -> Logic.millis("a session's gap", gap.apply(record), 1));
+  }
+
+  private WindowedFlow<K, T> sessionsOf(ToLongFunction<T> gapMillis) {
+    return new WindowedBranch<>(
+        bare("sessions"),
+        (aggregates, result, lateness, late) ->
+            new Sessions<>(
+                feeds.keyType(), feeds.type(), gapMillis, lateness, aggregates, result, late),
+        0,
+        _ -> {});
+  }
+
+  @Override
+  public <B> KeyedFlow<K, Either<T, B>> connect(KeyedFlow<K, B> right) {
+    return new KeyedBranch<>(
+        bare("connect").connect(((KeyedBranch<K, B>) right).bare("connect")), List.of(), 0);
+  }
+
+  @Override
+  public <B> JoinedFlow<T, B> join(KeyedFlow<K, B> right, Duration lower, Duration upper) {
+    long least = Logic.millis("an interval's lower bound", lower, -Logic.MAX_TIME);
+    return join(
+        right, new Joined.Interval(least, Logic.millis("an interval's upper bound", upper, least)));
+  }
+
+  @Override
+  public <B> JoinedFlow<T, B> join(KeyedFlow<K, B> right, Windows windows) {
+    checkSize(windows);
+    return join(right, new Joined.InWindows(windows));
+  }
+
+  private <B> JoinedFlow<T, B> join(KeyedFlow<K, B> right, Joined.Reach reach) {
+    return new JoinedBranch<>(
+        bare("join"), ((KeyedBranch<K, B>) right).bare("join"), reach, 0, _ -> {}, _ -> {});
+  }
+
+  private static void checkSize(Windows windows) {
     if (windows.sizeMillis() > Logic.MAX_TIME) {
       throw new IllegalArgumentException("a window can't be " + windows.sizeMillis() + " ms long");
     }
-    return new WindowedBranch<>(this, windows, null);
   }
 
-  <R> Branch<R> feed(String name, Logic logic, Class<R> resultType) {
-    from.steps().add(new Step.ToEdge(from.stage().addPort(false, name), keying));
-    return from.builder().add(name, logic, resultType);
+  /** The feeds, for a step that would otherwise ignore what was said about state. */
+  private Feeds<K, T> bare(String step) {
+    if (!fields.isEmpty() || lifetimeMillis != 0) {
+      throw new IllegalArgumentException(
+          "keeping and expireAfter go just before process, not before " + step);
+    }
+    return feeds;
   }
 }

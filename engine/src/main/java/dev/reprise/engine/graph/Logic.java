@@ -7,6 +7,7 @@ import dev.reprise.api.WindowedFlow;
 import dev.reprise.api.Windows;
 import dev.reprise.engine.codec.Codecs;
 import dev.reprise.engine.collection.TreeSchemas;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.apache.avro.Schema;
@@ -18,13 +19,28 @@ public sealed interface Logic {
   /** The furthest that an event time can be from 0, so that sums of times can't overflow. */
   long MAX_TIME = 1L << 60;
 
-  Class<?> inputType();
+  Carried<?> input();
+
+  /** A length of time in milliseconds, which must be at least {@code least}. */
+  static long millis(String what, Duration length, long least) {
+    if (length.compareTo(Duration.ofMillis(least)) < 0
+        || length.compareTo(Duration.ofMillis(MAX_TIME)) > 0) {
+      throw new IllegalArgumentException(
+          "%s must be from %d to %d ms, not %s".formatted(what, least, MAX_TIME, length));
+    }
+    return length.toMillis();
+  }
 
   record EventTime<T>(ToLongFunction<? super T> timeMillis, long lagMillis) {}
 
-  record Source<T>(Class<T> inputType, @Nullable EventTime<T> eventTime) implements Logic {}
+  record Source<T>(Class<T> inputType, @Nullable EventTime<T> eventTime) implements Logic {
+    @Override
+    public Carried<T> input() {
+      return new Carried.One<>(inputType);
+    }
+  }
 
-  sealed interface Keyed extends Logic {
+  sealed interface Keyed extends Logic permits Processed, Windowed, Sessions, Joined {
     Class<?> keyType();
 
     Schema stateSchema();
@@ -33,13 +49,25 @@ public sealed interface Logic {
   /** Calls functions. A {@code lifetimeMillis} of 0 means that state never expires. */
   record Processed<K, T, S, R>(
       Class<K> keyType,
-      Class<T> inputType,
+      Carried<T> input,
       Class<S> stateType,
       List<StateField<?>> fields,
       long lifetimeMillis,
       KeyedFlow.OnRecord<T, S, R> onRecord,
       KeyedFlow.OnTimer<K, S, R> onTimer)
       implements Keyed {
+    /** Passes each record on, and keeps nothing. */
+    static <K, T> Processed<K, T, Boolean, T> passing(Class<K> keyType, Carried<T> input) {
+      return new Processed<>(
+          keyType,
+          input,
+          Boolean.class,
+          List.of(),
+          0,
+          (record, _, out) -> out.emit(record),
+          (_, _, _) -> {});
+    }
+
     @Override
     public Schema stateSchema() {
       return isPlain() ? Codecs.of(stateType).schema() : TreeSchemas.withFields(stateType, fields);
@@ -64,8 +92,9 @@ public sealed interface Logic {
    */
   record Windowed<K, T, R>(
       Class<K> keyType,
-      Class<T> inputType,
+      Carried<T> input,
       Windows windows,
+      long latenessMillis,
       List<Aggregate<T, ?>> aggregates,
       WindowedFlow.Result<K, List<Object>, R> result,
       List<Step> lateSteps)
@@ -74,26 +103,13 @@ public sealed interface Logic {
     @Override
     public Schema stateSchema() {
       var pane = SchemaBuilder.record("dev.reprise.Pane").fields().requiredLong("start");
-      for (int i = 0; i < aggregates.size(); i++) {
-        pane.name("total" + i).type(Codecs.of(aggregates.get(i).type()).schema()).noDefault();
-      }
-      Schema tree =
-          TreeSchemas.optionalTree("panes", aggregates.stream().map(Aggregate::type).toList());
-      Schema many =
-          SchemaBuilder.record("dev.reprise.ManyPanes")
-              .fields()
-              .requiredLong("next_part")
-              .name("tree")
-              .type(tree)
-              .noDefault()
-              .endRecord();
       return SchemaBuilder.record("dev.reprise.Panes")
           .fields()
           .name("panes")
-          .type(Schema.createArray(pane.endRecord()))
+          .type(Schema.createArray(TreeSchemas.withTotals(pane, aggregates).endRecord()))
           .noDefault()
           .name("many")
-          .type(Schema.createUnion(Schema.create(Schema.Type.NULL), many))
+          .type(TreeSchemas.optionalTotals("ManyPanes", "panes", aggregates))
           .noDefault()
           .endRecord();
     }

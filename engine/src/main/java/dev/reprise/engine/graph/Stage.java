@@ -37,6 +37,12 @@ public final class Stage {
     return ports.size() - 1;
   }
 
+  /** The port to an operator. All that a stage sends to one shares it, and so stays in order. */
+  int portTo(String operator) {
+    int port = ports.indexOf(new Plan.Port(false, operator));
+    return port < 0 ? addPort(false, operator) : port;
+  }
+
   Plan.Operator describe(int parallelism, List<Plan.Partition> partitions) {
     Logic.Keyed keyed = logic instanceof Logic.Keyed it ? it : null;
     return new Plan.Operator(
@@ -45,9 +51,11 @@ public final class Stage {
           case Logic.Source<?> _ -> Plan.Kind.SOURCE;
           case Logic.Processed<?, ?, ?, ?> _ -> Plan.Kind.PROCESS;
           case Logic.Windowed<?, ?, ?> _ -> Plan.Kind.WINDOW;
+          case Sessions<?, ?, ?> _ -> Plan.Kind.SESSION;
+          case Joined<?, ?, ?, ?> _ -> Plan.Kind.JOIN;
         },
         parallelism,
-        Codecs.of(logic.inputType()).schema().toString(),
+        logic.input().schema().toString(),
         keyed == null ? null : Codecs.of(keyed.keyType()).schema().toString(),
         keyed == null ? null : keyed.stateSchema().toString(),
         List.copyOf(ports),

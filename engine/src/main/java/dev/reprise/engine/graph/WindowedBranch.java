@@ -3,17 +3,33 @@ package dev.reprise.engine.graph;
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Flow;
 import dev.reprise.api.WindowedFlow;
-import dev.reprise.api.Windows;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /** A keyed branch with windows, which becomes an operator once it is aggregated. */
-record WindowedBranch<K, T>(KeyedBranch<K, T> keyed, Windows windows, @Nullable String lateOutput)
+record WindowedBranch<K, T>(
+    Feeds<K, T> feeds, Division<K, T> division, long latenessMillis, Consumer<Flow<T>> late)
     implements WindowedFlow<K, T> {
+  /** Makes the logic of one kind of window. */
+  interface Division<K, T> {
+    Logic of(
+        List<Aggregate<T, ?>> aggregates,
+        Result<K, List<Object>, Object> result,
+        long latenessMillis,
+        List<Step> lateSteps);
+  }
+
   @Override
-  public WindowedFlow<K, T> lateTo(String output) {
-    return new WindowedBranch<>(keyed, windows, output);
+  public WindowedFlow<K, T> allowLateness(Duration lateness) {
+    long millis = Logic.millis("an allowed lateness", lateness, 0);
+    return new WindowedBranch<>(feeds, division, millis, late);
+  }
+
+  @Override
+  public WindowedFlow<K, T> lateTo(Consumer<Flow<T>> steps) {
+    return new WindowedBranch<>(feeds, division, latenessMillis, steps);
   }
 
   @Override
@@ -46,16 +62,11 @@ record WindowedBranch<K, T>(KeyedBranch<K, T> keyed, Windows windows, @Nullable 
       String name,
       Class<R> resultType,
       List<Aggregate<T, ?>> aggregates,
-      Result<K, List<Object>, R> result) {
-    Class<T> type = keyed.keying().type();
+      Result<K, List<Object>, Object> result) {
     List<Step> lateSteps = new ArrayList<>();
-    var logic =
-        new Logic.Windowed<>(
-            keyed.keying().keyType(), type, windows, aggregates, result, lateSteps);
-    Branch<R> results = keyed.feed(name, logic, resultType);
-    if (lateOutput != null) {
-      new Branch<>(results.builder(), results.stage(), type, lateSteps).writeTo(lateOutput);
-    }
+    Branch<R> results =
+        feeds.into(name, division.of(aggregates, result, latenessMillis, lateSteps), resultType);
+    feeds.late(results, lateSteps, late);
     return results;
   }
 }

@@ -1,11 +1,13 @@
 package dev.reprise.engine.task;
 
 import dev.reprise.api.Emitter;
+import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Stage;
 import dev.reprise.engine.graph.Step;
 import dev.reprise.engine.json.JsonLines;
 import dev.reprise.engine.log.LogHeader;
+import dev.reprise.engine.record.Keys;
 import dev.reprise.store.manifest.Plan;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,7 @@ final class Chain {
   final Outbox outbox;
   final Specialized specialized;
   private final int keyGroups;
+  private final int taskIndex;
 
   Chain(Dataflow dataflow, Plan recorded, LogHeader start) {
     Plan plan = dataflow.plan(recorded.operator(start.operator()).parallelism(), Map.of());
@@ -23,6 +26,7 @@ final class Chain {
     this.outbox = new Outbox(plan.routes(plan.tasks(stage.name()).get(start.task())));
     this.specialized = new Specialized(dataflow.definedBy(), stage.name());
     this.keyGroups = recorded.keyGroups();
+    this.taskIndex = start.task();
   }
 
   /** An emitter that passes each record to all of the steps, in order. */
@@ -50,12 +54,32 @@ final class Chain {
               edge.keying(),
               outbox,
               firstRoute(edge.port()),
-              firstRoute(edge.port() + 1) - firstRoute(edge.port()),
+              consumers(edge.port()),
               keyGroups);
+      case Step.Forwarded<?> forward -> link(new Step.ToEdge(forward.port(), ownKey(forward)));
       case Step.ToSink<?> sink ->
           specialized.create(
               SinkWriter.class, JsonLines.writer(sink.type()), outbox, firstRoute(sink.port()));
     };
+  }
+
+  /** Gives every record the lowest number that belongs to the consumer with this task's index. */
+  private <T> Step.Keying<T, Long, T> ownKey(Step.Forwarded<T> forward) {
+    int consumers = consumers(forward.port());
+    var bytes = new ByteWriter();
+    for (long number = 0; ; number++) {
+      bytes.clear();
+      bytes.writeZigzag(number);
+      int group = Keys.group(Keys.hash(bytes.array(), 0, bytes.size()), keyGroups);
+      if (Keys.owner(group, keyGroups, consumers) == taskIndex % consumers) {
+        Long key = number;
+        return new Step.Keying<>(Long.class, _ -> key, forward.type(), record -> record);
+      }
+    }
+  }
+
+  private int consumers(int port) {
+    return firstRoute(port + 1) - firstRoute(port);
   }
 
   private int firstRoute(int port) {

@@ -25,7 +25,7 @@ final class EdgeWriter<S, K, T> implements Emitter<S> {
     this.keyOf = keying.key();
     this.valueOf = keying.value();
     this.keyCodec = Codecs.of(keying.keyType());
-    this.codec = Codecs.of(keying.type());
+    this.codec = keying.type().codec();
     this.outbox = outbox;
     this.routeOfGroup = new int[keyGroups];
     for (int group = 0; group < keyGroups; group++) {

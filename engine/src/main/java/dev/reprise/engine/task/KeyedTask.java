@@ -8,7 +8,9 @@ import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.codec.Codec;
 import dev.reprise.engine.codec.Codecs;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.Joined;
 import dev.reprise.engine.graph.Logic;
+import dev.reprise.engine.graph.Sessions;
 import dev.reprise.engine.json.SchemaJson;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.LogHeader;
@@ -62,7 +64,7 @@ public final class KeyedTask implements Task {
     this.outbox = chain.outbox;
     this.inputSchema = new Schema.Parser().parse(plan.operator(start.operator()).inputSchema());
     this.keySchema = Codecs.of(keyed.keyType()).schema();
-    this.logic = link(chain, keyed, Codecs.reading(keyed.inputType(), inputSchema));
+    this.logic = link(chain, keyed, keyed.input().reading(inputSchema));
     this.slot.watermark = start.watermark();
     this.emittedWatermark = start.emittedWatermark();
   }
@@ -83,6 +85,17 @@ public final class KeyedTask implements Task {
               outbox,
               out,
               chain.link(windowed.lateSteps()));
+      case Sessions<?, ?, ?> sessions ->
+          chain.specialized.create(
+              SessionLogic.class,
+              sessions,
+              input,
+              slot,
+              outbox,
+              out,
+              chain.link(sessions.lateSteps()));
+      case Joined<?, ?, ?, ?> join ->
+          JoinLogic.of(join, new JoinLogic.Setting(chain, inputSchema, slot, out));
     };
   }
 

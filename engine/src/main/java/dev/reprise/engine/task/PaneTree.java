@@ -3,8 +3,6 @@ package dev.reprise.engine.task;
 import dev.reprise.api.Aggregate;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.codec.Codec;
-import dev.reprise.engine.codec.Codecs;
 import dev.reprise.engine.collection.PartTree;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -19,19 +17,17 @@ import org.jspecify.annotations.Nullable;
  * <p>An entry's key is its level and its number at that level, and its time is where it starts.
  */
 final class PaneTree<T> {
+  static final long NO_PANE = Long.MAX_VALUE;
   private static final int LEVEL_BITS = 2;
 
-  private final List<Aggregate<T, Object>> aggregates;
-  private final List<Codec<Object>> codecs;
+  private final Totals<T> each;
   private final long paneSize;
   private final int topLevel;
   private final SlotParts parts;
   private final PartTree tree;
 
-  @SuppressWarnings("unchecked")
   PaneTree(List<Aggregate<T, ?>> aggregates, long windowSize, long paneSize, SlotParts parts) {
-    this.aggregates = aggregates.stream().map(it -> (Aggregate<T, Object>) it).toList();
-    this.codecs = this.aggregates.stream().map(it -> Codecs.of(it.type())).toList();
+    this.each = new Totals<>(aggregates);
     this.paneSize = paneSize;
     this.topLevel = (63 - Long.numberOfLeadingZeros(windowSize / paneSize)) / LEVEL_BITS;
     this.parts = parts;
@@ -50,7 +46,7 @@ final class PaneTree<T> {
     parts.nextId = 0;
     tree.load(null);
     for (long i = 0; i < count; i++) {
-      put(0, value.readZigzag() / paneSize, decode(value));
+      put(0, value.readZigzag() / paneSize, each.read(value));
     }
   }
 
@@ -65,17 +61,17 @@ final class PaneTree<T> {
   void add(T record, long paneStart, long watermark) {
     long pane = paneStart / paneSize;
     ByteReader stored = tree.get(key(0, pane));
-    Object[] one = aggregates.stream().map(it -> it.ofOne().apply(record)).toArray();
-    put(0, pane, merge(stored == null ? null : decode(stored), one));
+    Object[] one = each.of(record);
+    put(0, pane, each.merge(stored == null ? null : each.read(stored), one));
     // Only windows that have closed leave blocks behind.
     for (int level = 1; paneStart <= watermark && level <= topLevel; level++) {
       tree.remove(key(level, pane >> (LEVEL_BITS * level)));
     }
   }
 
-  /** The totals of a window, which must have a pane. */
-  Object[] totals(long start, long end) {
-    return totals(start / paneSize, end / paneSize, topLevel);
+  /** The totals of a window, or null if it has no pane. */
+  Object @Nullable [] totals(long start, long end) {
+    return firstFrom(start) >= end ? null : totals(start / paneSize, end / paneSize, topLevel);
   }
 
   private Object[] totals(long firstPane, long endPane, int highestLevel) {
@@ -91,9 +87,9 @@ final class PaneTree<T> {
         shift -= LEVEL_BITS;
       }
       totals =
-          merge(
+          each.merge(
               totals,
-              shift == 0 ? decode(found.value()) : block(shift / LEVEL_BITS, pane >> shift));
+              shift == 0 ? each.read(found.value()) : block(shift / LEVEL_BITS, pane >> shift));
       from = ((pane >> shift) + 1) << shift;
     }
     return Objects.requireNonNull(totals);
@@ -102,7 +98,7 @@ final class PaneTree<T> {
   private Object[] block(int level, long number) {
     ByteReader stored = tree.get(key(level, number));
     if (stored != null) {
-      return decode(stored);
+      return each.read(stored);
     }
     int shift = LEVEL_BITS * level;
     Object[] totals = totals(number << shift, (number + 1) << shift, level - 1);
@@ -110,11 +106,16 @@ final class PaneTree<T> {
     return totals;
   }
 
-  /** Drops what starts before {@code start}, and returns where the first pane left starts. */
-  @Nullable Long keepFrom(long start) {
+  /** Drops what starts before {@code start}, and says whether anything is left. */
+  boolean keepFrom(long start) {
     tree.expire(start - 1);
-    PartTree.Found first = tree.ceiling(new byte[0]);
-    return first == null ? null : number(first) * paneSize;
+    return tree.size() > 0;
+  }
+
+  /** Where the first pane at or after {@code start} starts, or {@link #NO_PANE}. */
+  long firstFrom(long start) {
+    PartTree.Found first = tree.ceiling(key(0, start / paneSize));
+    return first == null || first.key()[0] != 0 ? NO_PANE : number(first) * paneSize;
   }
 
   private static byte[] key(int level, long number) {
@@ -127,24 +128,7 @@ final class PaneTree<T> {
 
   private void put(int level, long number, Object[] totals) {
     var value = new ByteWriter();
-    for (int i = 0; i < totals.length; i++) {
-      codecs.get(i).write(totals[i], value);
-    }
+    each.write(totals, value);
     tree.put(key(level, number), (number << (LEVEL_BITS * level)) * paneSize, value.toArray());
-  }
-
-  private Object[] decode(ByteReader value) {
-    var totals = new Object[codecs.size()];
-    for (int i = 0; i < totals.length; i++) {
-      totals[i] = codecs.get(i).read(value);
-    }
-    return totals;
-  }
-
-  private Object[] merge(Object @Nullable [] earlier, Object[] later) {
-    for (int i = 0; earlier != null && i < later.length; i++) {
-      later[i] = aggregates.get(i).merge().apply(earlier[i], later[i]);
-    }
-    return later;
   }
 }

@@ -1,9 +1,12 @@
 package dev.reprise.engine.task;
 
+import static dev.reprise.engine.task.PaneTree.NO_PANE;
+
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Emitter;
 import dev.reprise.api.Window;
 import dev.reprise.api.WindowedFlow;
+import dev.reprise.api.Windows;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.codec.Codec;
@@ -20,11 +23,14 @@ import org.jspecify.annotations.Nullable;
  * Aggregates by pane, the longest span that no window's edge divides, so that a record updates one
  * total however many windows hold it. A key's value is its panes, newest first, as an Avro array,
  * until it has so many that they move to a {@link PaneTree}; its timer is the last instant of its
- * first window that has yet to fire.
+ * first window that has yet to fire. With an allowed lateness, panes linger for some slides more.
  */
 final class WindowLogic<K, T, R> implements KeyedLogic {
   private static final int MOST_INLINE_PANES = 24;
 
+  private final Windows windows;
+  private final long lateness;
+  private final long linger;
   private final long size;
   private final long slide;
   private final long paneSize;
@@ -55,6 +61,9 @@ final class WindowLogic<K, T, R> implements KeyedLogic {
       Emitter<T> late) {
     this.size = windowed.windows().sizeMillis();
     this.slide = windowed.windows().slideMillis();
+    this.windows = windowed.windows();
+    this.lateness = windowed.latenessMillis();
+    this.linger = Math.ceilDiv(lateness, slide) * slide;
     this.paneSize = BigInteger.valueOf(size).gcd(BigInteger.valueOf(slide)).longValue();
     int count = windowed.aggregates().size();
     this.totalBytes = new TotalBytes[count];
@@ -80,10 +89,7 @@ final class WindowLogic<K, T, R> implements KeyedLogic {
     T record = inputCodec.read(bytes);
     long time = outbox.time();
     if (time < paneStart || time >= paneStart + paneSize) {
-      if (time > Logic.MAX_TIME || time < -Logic.MAX_TIME) {
-        throw new IllegalArgumentException("no window can hold the event time " + time);
-      }
-      paneStart = Math.floorDiv(time, paneSize) * paneSize;
+      paneStart = Math.floorDiv(EventTimes.checked(time), paneSize) * paneSize;
       paneFirstEnd = firstEndAfter(time);
     }
     ByteReader panes = slot.hadValue() ? slot.stored() : null;
@@ -95,37 +101,49 @@ final class WindowLogic<K, T, R> implements KeyedLogic {
     slot.wake = Math.min(slot.wake, paneFirstEnd - 1);
   }
 
-  /** Closed windows that have yet to fire do so first, so that they never count the record. */
+  /**
+   * Closed windows that have yet to fire do so first, so that their first result lacks the record.
+   */
   private void onLate(T record, long time, @Nullable ByteReader panes) {
     while (panes != null && slot.wake <= slot.watermark) {
       ByteWriter left = fire(slot.wake + 1, panes);
       panes = left == null ? null : new ByteReader(left.toArray());
     }
     outbox.time(time);
-    outbox.countLate();
-    late.emit(record);
-    long lastEnd = Math.floorDiv(time, slide) * slide + size;
-    if (lastEnd - 1 > slot.watermark) {
-      add(record, panes);
-      slot.wake = Math.min(slot.wake, firstEndAfter(slot.watermark + 1) - 1);
+    if (paneFirstEnd - 1 + lateness <= slot.watermark) {
+      outbox.countLate();
+      late.emit(record);
     }
+    long lastEnd = EventTimes.lastEnd(windows, time);
+    if (lastEnd - 1 + lateness <= slot.watermark) {
+      return;
+    }
+    ByteWriter added = add(record, panes);
+    long unfiredEnd = firstEndAfter(slot.watermark + 1);
+    long wake = Math.min(slot.wake, unfiredEnd - 1);
+    for (long end = Math.max(paneFirstEnd, firstEndAfter(slot.watermark + 1 - lateness));
+        added != null && end <= lastEnd && end < unfiredEnd;
+        end += slide) {
+      added = fire(end, new ByteReader(added.toArray()));
+    }
+    slot.wake = wake;
   }
 
   /** Rewrites the panes with the record in its own, copying the others' bytes. */
-  private void add(T record, @Nullable ByteReader panes) {
+  private ByteWriter add(T record, @Nullable ByteReader panes) {
     ByteWriter to = slot.replace();
     if (panes == null) {
       to.writeZigzag(1);
       writePane(record, null, to);
       endInline(to);
-      return;
+      return to;
     }
     long count = panes.readZigzag();
     if (count == 0 || count > MOST_INLINE_PANES) {
       PaneTree<T> tree = tree(count, panes);
       tree.add(record, paneStart, slot.watermark);
       tree.write(to);
-      return;
+      return to;
     }
     int first = panes.position();
     int own = first;
@@ -144,6 +162,7 @@ final class WindowLogic<K, T, R> implements KeyedLogic {
     writePane(record, exists ? panes : null, to);
     int rest = exists ? panes.position() : own;
     to.write(panes.array(), rest, panes.limit() - rest);
+    return to;
   }
 
   /** Ends the array of panes, and says that there is no tree. */
@@ -188,27 +207,27 @@ final class WindowLogic<K, T, R> implements KeyedLogic {
     Object[] totals = new Object[totalBytes.length];
     int keptEnd = first;
     long kept = 0;
-    long oldestKept = 0;
+    long oldestToCome = NO_PANE;
     for (long i = 0; i < count; i++) {
       long start = panes.readZigzag();
       for (int t = 0; t < totals.length; t++) {
         Object earlier = totalCodecs[t].read(panes);
-        if (start < end) {
+        if (start < end && start >= end - size) {
           totals[t] = totals[t] == null ? earlier : merge[t].apply(earlier, totals[t]);
         }
       }
-      if (start >= end - size + slide) {
+      if (start >= end - size + slide - linger) {
         kept++;
         keptEnd = panes.position();
-        oldestKept = start;
+        oldestToCome = start >= end - size + slide ? start : oldestToCome;
       }
     }
-    emit(end, totals);
+    emit(end, totals[0] == null ? null : totals);
     if (kept == 0) {
       clear();
       return null;
     }
-    ByteWriter to = keep(end, oldestKept);
+    ByteWriter to = keep(end, oldestToCome);
     to.writeZigzag(kept);
     to.write(panes.array(), first, keptEnd - first);
     endInline(to);
@@ -217,17 +236,19 @@ final class WindowLogic<K, T, R> implements KeyedLogic {
 
   private @Nullable ByteWriter fire(long end, PaneTree<T> tree) {
     emit(end, tree.totals(end - size, end));
-    Long oldestKept = tree.keepFrom(end - size + slide);
-    if (oldestKept == null) {
+    if (!tree.keepFrom(end - size + slide - linger)) {
       clear();
       return null;
     }
-    ByteWriter to = keep(end, oldestKept);
+    ByteWriter to = keep(end, tree.firstFrom(end - size + slide));
     tree.write(to);
     return to;
   }
 
-  private void emit(long end, Object[] totals) {
+  private void emit(long end, Object @Nullable [] totals) {
+    if (totals == null) {
+      return; // The timer was only for panes that lingered.
+    }
     outbox.time(end - 1);
     K key = keyCodec.read(slot.key());
     out.emit(result.of(key, new Window(end - size, end), Arrays.asList(totals)));
@@ -239,13 +260,16 @@ final class WindowLogic<K, T, R> implements KeyedLogic {
   }
 
   /** Sets the timer for the next window that has a pane, and returns a writer for the panes. */
-  private ByteWriter keep(long firedEnd, long oldestKept) {
-    slot.wake = Math.max(firedEnd + slide, firstEndAfter(oldestKept)) - 1;
+  private ByteWriter keep(long firedEnd, long oldestToCome) {
+    slot.wake =
+        oldestToCome == NO_PANE
+            ? firedEnd + linger - 1
+            : Math.max(firedEnd + slide, firstEndAfter(oldestToCome)) - 1;
     return slot.replace();
   }
 
   /** The end of the first window that holds {@code time}. */
   private long firstEndAfter(long time) {
-    return (Math.floorDiv(time - size, slide) + 1) * slide + size;
+    return EventTimes.firstEnd(windows, time);
   }
 }

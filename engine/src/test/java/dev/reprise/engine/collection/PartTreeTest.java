@@ -61,7 +61,7 @@ class PartTreeTest {
   void matchesASortedMap(long seed, int keys, int keyBytes, int valueBytes) {
     var random = new Random(seed);
     var model = new TreeMap<byte[], Written>(Arrays::compareUnsigned);
-    PartTree.Cursor cursor = tree.new Cursor();
+    PartTree.Cursor cursor = tree.new Cursor(new byte[0]);
     byte[] last = null;
     for (int step = 0; step < 40_000; step++) {
       var source = new Random(random.nextInt(keys) * 0x9E3779B97F4A7C15L);
@@ -85,7 +85,7 @@ class PartTreeTest {
         assertArrayEquals(
             expected == null ? null : expected.getKey(), found == null ? null : found.key());
         last = found == null ? null : found.key();
-        cursor = found == null ? tree.new Cursor() : cursor;
+        cursor = found == null ? tree.new Cursor(new byte[0]) : cursor;
       } else if (choice < 19_960) {
         var stored = new ByteWriter();
         tree.write(stored);
@@ -112,7 +112,7 @@ class PartTreeTest {
   void appendingToAHugeListTouchesAFewKilobytesAndLeavesFullNodes() {
     for (int i = 0; i < 300_000; i++) {
       parts.bytesMoved = 0;
-      tree.append(i, new byte[20]);
+      tree.append(new byte[0], i, new byte[20]);
       assertThat(parts.bytesMoved).isLessThan(12_000);
     }
     assertThat(parts.parts.values().stream().mapToInt(part -> part.length).average().orElseThrow())

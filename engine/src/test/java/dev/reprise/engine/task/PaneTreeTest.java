@@ -53,11 +53,12 @@ class PaneTreeTest {
         assertThat(tree.totals(end - SIZE, end))
             .containsExactly(model.values().stream().reduce(Digest::then).orElseThrow());
         model.headMap(end - SIZE + PANE).clear();
-        assertThat(tree.keepFrom(end - SIZE + PANE)).isEqualTo(model.firstKey());
+        assertThat(tree.keepFrom(end - SIZE + PANE)).isTrue();
+        assertThat(tree.firstFrom(-SIZE * 2)).isEqualTo(model.firstKey());
         parts.commit();
       }
       assertThat(merges / windows).isLessThan(40);
-      assertThat(tree.keepFrom(SIZE * 2)).isNull();
+      assertThat(tree.keepFrom(SIZE * 2)).isFalse();
       parts.commit();
       assertThat(state.cell(Long.MAX_VALUE).parts()).isEmpty();
     }

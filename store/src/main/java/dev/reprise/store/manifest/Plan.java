@@ -21,7 +21,9 @@ public record Plan(int keyGroups, List<Operator> operators) {
   public enum Kind {
     SOURCE,
     PROCESS,
-    WINDOW
+    WINDOW,
+    SESSION,
+    JOIN
   }
 
   /**

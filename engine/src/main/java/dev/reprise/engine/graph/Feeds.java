@@ -1,0 +1,54 @@
+package dev.reprise.engine.graph;
+
+import dev.reprise.api.Either;
+import dev.reprise.api.Flow;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The points that will send keyed records to the next operator, and how each one keys them. */
+record Feeds<K, T>(DataflowBuilder builder, List<Feed<K, T>> all) {
+  record Feed<K, T>(Branch.Point point, Step.Keying<?, K, T> keying) {}
+
+  Class<K> keyType() {
+    return all.getFirst().keying.keyType();
+  }
+
+  Carried<T> type() {
+    return all.getFirst().keying.type();
+  }
+
+  <R> Feeds<K, R> then(Carried<R> type, Function<? super T, ? extends R> function) {
+    return new Feeds<>(
+        builder,
+        all.stream().map(it -> new Feed<K, R>(it.point, it.keying.then(type, function))).toList());
+  }
+
+  <B> Feeds<K, Either<T, B>> connect(Feeds<K, B> other) {
+    var type = new Carried.Two<>(type(), other.type());
+    var left = this.<Either<T, B>>then(type, Either.Left::new);
+    var right = other.<Either<T, B>>then(type, Either.Right::new);
+    return new Feeds<>(builder, Stream.concat(left.all.stream(), right.all.stream()).toList());
+  }
+
+  /** Adds the operator that they feed, and returns its results. */
+  <R> Branch<R> into(String name, Logic logic, Class<R> resultType) {
+    for (Feed<K, T> feed : all) {
+      feed.point.steps().add(new Step.ToEdge(feed.point.stage().portTo(name), feed.keying));
+    }
+    return builder.add(name, logic, resultType);
+  }
+
+  /**
+   * Lets {@code attach} add to {@code steps}, which get these records that an operator found late.
+   */
+  void late(Branch<?> results, List<Step> steps, Consumer<Flow<T>> attach) {
+    attach.accept(results.beside(recordClass(), steps));
+  }
+
+  @SuppressWarnings("unchecked") // Steps can take an Either apart; only writing one is refused.
+  Class<T> recordClass() {
+    return type() instanceof Carried.One<T> one ? one.type() : (Class<T>) (Class<?>) Either.class;
+  }
+}

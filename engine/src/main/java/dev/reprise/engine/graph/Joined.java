@@ -1,0 +1,49 @@
+package dev.reprise.engine.graph;
+
+import dev.reprise.api.JoinedFlow;
+import dev.reprise.api.Windows;
+import dev.reprise.engine.collection.TreeSchemas;
+import java.util.List;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pairs the records of two inputs.
+ *
+ * @param outer whether a left record with no partner gives a result too
+ */
+public record Joined<K, A, B, R>(
+    Class<K> keyType,
+    Carried.Two<A, B> input,
+    Reach reach,
+    long latenessMillis,
+    boolean outer,
+    JoinedFlow.Result<A, @Nullable B, R> result,
+    List<Step> lateLeft,
+    List<Step> lateRight)
+    implements Logic.Keyed {
+
+  /** Which times make a pair. */
+  public sealed interface Reach {}
+
+  /** The right record's time less the left one's, with both bounds included. */
+  public record Interval(long lowerMillis, long upperMillis) implements Reach {}
+
+  public record InWindows(Windows windows) implements Reach {}
+
+  /** Each side's waiting records, in order of time. */
+  @Override
+  public Schema stateSchema() {
+    return SchemaBuilder.record("dev.reprise.Join")
+        .fields()
+        .requiredLong("next_part")
+        .name("left")
+        .type(TreeSchemas.optionalTree("left", input.left().classes()))
+        .noDefault()
+        .name("right")
+        .type(TreeSchemas.optionalTree("right", input.right().classes()))
+        .noDefault()
+        .endRecord();
+  }
+}

@@ -1,0 +1,41 @@
+package dev.reprise.engine.graph;
+
+import dev.reprise.api.Aggregate;
+import dev.reprise.api.WindowedFlow;
+import dev.reprise.engine.collection.TreeSchemas;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
+
+/**
+ * Aggregates by session.
+ *
+ * @param gapMillis how long a session stays open after a record
+ * @param result takes the totals in order
+ */
+public record Sessions<K, T, R>(
+    Class<K> keyType,
+    Carried<T> input,
+    ToLongFunction<? super T> gapMillis,
+    long latenessMillis,
+    List<Aggregate<T, ?>> aggregates,
+    WindowedFlow.Result<K, List<Object>, R> result,
+    List<Step> lateSteps)
+    implements Logic.Keyed {
+
+  /** A key's newest session, and a tree of the older ones if it has any. */
+  @Override
+  public Schema stateSchema() {
+    var newest =
+        SchemaBuilder.record("dev.reprise.Sessions")
+            .fields()
+            .requiredLong("start")
+            .requiredLong("end");
+    return TreeSchemas.withTotals(newest, aggregates)
+        .name("older")
+        .type(TreeSchemas.optionalTotals("OlderSessions", "sessions", aggregates))
+        .noDefault()
+        .endRecord();
+  }
+}
