@@ -1,6 +1,13 @@
-# Sourced by the commands of this repository. Sets $root and $java, and builds what is out of date.
+# Sourced by the commands of this repository. Sets $root, $build and $java, and builds what is out of date.
 
 root=$(dirname "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")")
+
+# A release comes built, and may be read-only, so what it makes for this JDK goes in the user's cache.
+is_release() {
+  [[ -f $root/lib/reprise.jar ]]
+}
+build=$root/.build
+! is_release || build=${XDG_CACHE_HOME:-~/.cache}/reprise/$(cksum <<<"$root" | cut -d ' ' -f 1)
 
 # Exits with the code that the reprise command gives when it could not do its work.
 fail() {
@@ -31,13 +38,13 @@ java=$JAVA_HOME/bin/java
 fingerprint() {
   cd "$root"
   find . "$JAVA_HOME/release" \( -name target -o -name '.?*' -o -path '*/src/test' \) -prune -o \
-    -type f \( -name pom.xml -o -name release -o -path '*/src/main/*' -o -path './scripts/*' \) \
+    -type f \( -name pom.xml -o -name release -o -path '*/src/main/*' -o -path './scripts/*' -o -path './lib/*' \) \
     -printf '%p %s %T@\n' | cksum
 }
 
 # is_built NAME FILE...
 is_built() {
-  local stamp=$root/.build/$1.stamp file
+  local stamp=$build/$1.stamp file
   for file in "$stamp" "${@:2}"; do
     [[ -f $file ]] || return 1
   done
@@ -48,40 +55,55 @@ is_built() {
 # Callers that come together take turns, and only the first builds.
 ensure_built() {
   is_built "$@" && return
-  mkdir -p "$root/.build"
+  mkdir -p "$build"
   (
     flock 9
     is_built "$@" && exit
     local sources
     sources=$(fingerprint)
-    rm -f "$root/.build/$1.stamp"
-    echo "reprise: building; the first time, this downloads libraries..." >&2
+    rm -f "$build/$1.stamp"
     "build_$1" 9>&- </dev/null >&2
-    echo "$sources" >"$root/.build/$1.stamp"
-  ) 9>"$root/.build/lock"
+    echo "$sources" >"$build/$1.stamp"
+  ) 9>"$build/lock"
 }
 
-# package MAVEN_OPTION...
-package() {
-  local log=$root/.build/maven.log
-  command -v mvn >/dev/null || fail "building needs Maven. Install it, so that mvn is on the PATH."
-  mvn -B -q -f "$root/pom.xml" -T1C -Dquick -DskipTests -am "$@" package >"$log" 2>&1 && return
+need_maven() {
+  command -v mvn >/dev/null || fail "this needs Maven. Install it, so that mvn is on the PATH."
+}
+
+# maven OPTION... PHASE: builds without checks or tests.
+maven() {
+  local log=$build/maven.log
+  need_maven
+  echo "reprise: building; the first time, this downloads libraries..." >&2
+  mvn -B -q -f "$root/pom.xml" -T1C -Dquick -DskipTests -am "$@" >"$log" 2>&1 && return
   sed -n "/Help 1/q; /ERROR/p" "$log" | head -n 20 || true
   fail "the build failed. All of Maven's output is in $log."
 }
 
+# package MAVEN_OPTION...
+package() {
+  maven "$@" package
+}
+
 build_reprise() {
-  package -pl cli,bench/runner,bench/profiles
+  local jar=$root/lib/reprise.jar
+  if is_release; then
+    echo "reprise: preparing to start quickly on this JDK, which is needed only once..."
+  else
+    package -pl cli,bench/runner,bench/profiles
+    jar=$root/cli/target/reprise.jar
+  fi
   # Programs run from a copy that is replaced, never rewritten, so a build leaves running nodes alone.
-  cp "$root/cli/target/reprise.jar" "$root/.build/reprise.jar.new"
-  mv "$root/.build/reprise.jar.new" "$root/.build/reprise.jar"
-  cache_classes >>"$root/.build/maven.log" 2>&1 ||
-    echo "reprise: commands will start slowly, as their rehearsal failed; see $root/.build/maven.log."
+  cp "$jar" "$build/reprise.jar.new"
+  mv "$build/reprise.jar.new" "$build/reprise.jar"
+  cache_classes >>"$build/maven.log" 2>&1 ||
+    echo "reprise: commands will start slowly, as their rehearsal failed; see $build/maven.log."
 }
 
 # Makes the cache of loaded classes that commands start from.
 cache_classes() (
-  local scratch=$root/.build/rehearsal
+  local scratch=$build/rehearsal
   rm -rf "$scratch" "$REPRISE_JAR.aot"
   mkdir "$scratch" && cd "$scratch" &&
     timeout 120 "$java" -XX:+UseSerialGC -XX:AOTCacheOutput=cache \
@@ -92,7 +114,7 @@ cache_classes() (
 # Sets REPRISE_JAR, building the command and the examples unless it is set already.
 ensure_reprise() {
   [[ -z ${REPRISE_JAR:-} ]] || return 0
-  export REPRISE_JAR=$root/.build/reprise.jar
+  export REPRISE_JAR=$build/reprise.jar
   ensure_built reprise "$REPRISE_JAR" "$root/examples/parcel-eta/target/parcel-eta.jar" \
     "$root/bench/referee/target/reprise-referee.jar"
 }

@@ -24,14 +24,7 @@ final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Path work =
-        dir == null ? Files.createTempDirectory("reprise-demo-") : Files.createDirectories(dir);
-    try (var entries = Files.list(work)) {
-      if (entries.findAny().isPresent()) {
-        throw new IllegalArgumentException(
-            work + " is not empty; give an empty folder, or leave --dir out");
-      }
-    }
+    Path work = dir == null ? Files.createTempDirectory("reprise-demo-") : EmptyFolder.create(dir);
     Process script =
         new ProcessBuilder(Reprise.inHome("examples/demo").toString())
             .directory(work.toFile())

@@ -39,6 +39,7 @@ public final class Reprise {
   private static final List<Class<?>> COMMANDS =
       List.of(
           DemoCommand.class,
+          NewCommand.class,
           ClusterCommand.class,
           NodeCommand.class,
           NodesCommand.class,
@@ -110,7 +111,7 @@ public final class Reprise {
     return line;
   }
 
-  /** A file of the checkout that this command was started from. */
+  /** A file of the checkout or release that this command was started from. */
   static Path inHome(String name) {
     String home = System.getProperty("reprise.home");
     if (home == null) {
