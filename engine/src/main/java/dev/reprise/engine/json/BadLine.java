@@ -1,6 +1,8 @@
 package dev.reprise.engine.json;
 
-/** A line can't be decoded. The message names the field; the source adds file and line. */
+/**
+ * A record of input can't be decoded. The message names the field; the source adds file and line.
+ */
 public final class BadLine extends RuntimeException {
   private static final long serialVersionUID = 1;
   private static final int MAX_PATH_CHARS = 200;
@@ -12,7 +14,7 @@ public final class BadLine extends RuntimeException {
     this("", message);
   }
 
-  BadLine(String message, Throwable cause) {
+  public BadLine(String message, Throwable cause) {
     this(message);
     initCause(cause);
   }
@@ -23,8 +25,12 @@ public final class BadLine extends RuntimeException {
     this.problem = problem;
   }
 
+  public static BadLine missing() {
+    return new BadLine("it is missing; if it may be, declare it @Nullable or Optional");
+  }
+
   /** The same problem, seen from the object that has this field. */
-  BadLine inField(String name) {
+  public BadLine inField(String name) {
     if (path.length() > MAX_PATH_CHARS) {
       return path.startsWith("...") ? this : new BadLine("..." + path, problem);
     }

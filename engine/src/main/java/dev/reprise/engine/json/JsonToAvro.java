@@ -35,10 +35,6 @@ final class JsonToAvro {
     return new JsonToAvro().step(shape);
   }
 
-  static BadLine missing() {
-    return new BadLine("it is missing; if it may be, declare it @Nullable or Optional");
-  }
-
   static BadLine repeated() {
     return new BadLine("it appears twice");
   }
@@ -193,7 +189,7 @@ final class JsonToAvro {
         } else if (shapes.get(i).kind() == Kind.NULLABLE) {
           Scalars.writeIndex(shapes.get(i).nullBranch(), out);
         } else {
-          throw missing().inField(names.get(i));
+          throw BadLine.missing().inField(names.get(i));
         }
         second = i == 0 ? out.size() : second;
       }

@@ -194,7 +194,7 @@ final class RecordReader {
 
   static void require(long seen, long required, Names names) {
     if ((required & ~seen) != 0) {
-      throw blame(JsonToAvro.missing(), Long.numberOfTrailingZeros(required & ~seen), names);
+      throw blame(BadLine.missing(), Long.numberOfTrailingZeros(required & ~seen), names);
     }
   }
 

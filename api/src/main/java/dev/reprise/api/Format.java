@@ -1,0 +1,97 @@
+package dev.reprise.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How an input's or an output's records are written down. It is part of the pipeline's code, so a
+ * replay decodes what production did.
+ *
+ * @param <T> the records that it suits; those that suit any are formats of {@code Object}
+ */
+public sealed interface Format<T> {
+  /** A JSON value a record, and in files JSON Lines. */
+  static Format<Object> json() {
+    return new Json();
+  }
+
+  /** RFC 4180 in UTF-8. A file starts with a header, whose names choose the record's fields. */
+  static Csv csv() {
+    return new Csv(',', true);
+  }
+
+  /** Avro container files; and as messages, bare values in the schema of the record's class. */
+  static Format<Object> avro() {
+    return new Avro();
+  }
+
+  /** Avro messages that each start with the id of their schema in the registry at {@code url}. */
+  static RegistryAvro avro(String url) {
+    return new RegistryAvro(url, null);
+  }
+
+  /** A string a record, in UTF-8; and in files, a line. */
+  static Format<String> text() {
+    return new Text();
+  }
+
+  /** A record's bytes as they are; and in files, each after its length as a varint. */
+  static Format<byte[]> bytes() {
+    return new Custom<>() {
+      @Override
+      public byte[] decode(byte[] bytes) {
+        return bytes;
+      }
+
+      @Override
+      public byte[] encode(byte[] record) {
+        return record;
+      }
+    };
+  }
+
+  record Json() implements Format<Object> {}
+
+  record Text() implements Format<String> {}
+
+  record Avro() implements Format<Object> {}
+
+  /** Without a header, as in a message, columns are in the order of the record's fields. */
+  record Csv(char separator, boolean header) implements Format<Object> {
+    public Csv {
+      if (separator > '~' || "\"\r\n".indexOf(separator) >= 0) {
+        throw new IllegalArgumentException(
+            "CSV needs an ASCII separator that is no quote or line end");
+      }
+    }
+
+    public Csv separatedBy(char newSeparator) {
+      return new Csv(newSeparator, header);
+    }
+
+    public Csv withoutHeader() {
+      return new Csv(separator, false);
+    }
+  }
+
+  /** An output's schema is registered under {@code subject}, or else as {@code OUTPUT-value}. */
+  record RegistryAvro(String url, @Nullable String subject) implements Format<Object> {
+    public RegistryAvro subject(String newSubject) {
+      return new RegistryAvro(url, newSubject);
+    }
+  }
+
+  /**
+   * A format of your own. As with any function of a pipeline, equal input must give equal output.
+   */
+  non-sealed interface Custom<T> extends Format<T> {
+    /** Returns null to pass over the bytes, and throws if they are not a record. */
+    @Nullable T decode(byte[] bytes) throws Exception;
+
+    byte[] encode(T record) throws Exception;
+
+    /** Whether a file has a record a line. If not, each follows its length as a varint. */
+    default boolean isLines() {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package dev.reprise.engine.format;
+
+import dev.reprise.api.Format;
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.codec.Codec;
+import dev.reprise.engine.codec.Shape;
+import dev.reprise.engine.json.BadLine;
+import dev.reprise.engine.record.Bytes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a row of CSV. Its context is its file's header, or nothing if columns go by position. */
+final class CsvDecoder<T> implements Decoder<T> {
+  private static final int ABSENT = -1;
+
+  private final Codec<T> codec;
+  private final List<CsvColumn> columns;
+  private final boolean emptyRowIsRecord;
+  private final CsvRows rows;
+  private final ByteWriter encoded = new ByteWriter();
+  private Bytes context = Bytes.EMPTY;
+
+  /** For each field, its cell. Null until the header has been found good. */
+  private int @Nullable [] cellOf;
+
+  private int width;
+  private @Nullable String header;
+
+  CsvDecoder(Format.Csv format, Codec<T> codec) {
+    this.codec = codec;
+    this.columns = CsvColumn.of(codec);
+    this.emptyRowIsRecord = columns.stream().allMatch(CsvColumn::mayBeEmpty);
+    this.rows = new CsvRows(format.separator());
+  }
+
+  @Override
+  public void context(Bytes next) {
+    if (!next.equals(context)) {
+      context = Bytes.of(next.toArray());
+      cellOf = null;
+    }
+  }
+
+  @Override
+  public @Nullable T decode(Bytes bytes) {
+    String row = Texts.line(bytes);
+    if (row.isEmpty() || (row.isBlank() && !emptyRowIsRecord)) {
+      return null;
+    }
+    if (cellOf == null) {
+      cellOf = readHeader();
+    }
+    if (row.equals(header)) {
+      throw new BadLine("it repeats the header; give each table a file of its own");
+    }
+    List<@Nullable String> cells = rows.split(row);
+    if (cells.getFirst() == null && !emptyRowIsRecord && cells.stream().allMatch(Objects::isNull)) {
+      return null;
+    }
+    if (cells.size() != width) {
+      throw new BadLine(
+          "it has %d cells, but the %s has %d"
+              .formatted(cells.size(), header == null ? "record" : "header", width));
+    }
+    encoded.clear();
+    for (int i = 0; i < cellOf.length; i++) {
+      try {
+        columns.get(i).parse(cellOf[i] == ABSENT ? null : cells.get(cellOf[i]), encoded);
+      } catch (BadLine e) {
+        throw e.inField(columns.get(i).field.jsonName());
+      }
+    }
+    return Canonical.read(codec, encoded);
+  }
+
+  private int[] readHeader() {
+    header = context.length() == 0 ? null : Texts.line(context);
+    if (header == null) {
+      width = columns.size();
+      return IntStream.range(0, width).toArray();
+    }
+    List<String> names = new ArrayList<>();
+    rows.split(header).forEach(name -> names.add(name == null ? "" : name));
+    width = names.size();
+    int[] found = columns.stream().mapToInt(column -> find(column.field, names)).toArray();
+    boolean none = Arrays.stream(found).allMatch(cell -> cell == ABSENT);
+    for (int i = 0; i < found.length; i++) {
+      if (found[i] == ABSENT && (none || !columns.get(i).nullable())) {
+        throw new BadLine(
+            "the header has no column %s, only %.300s%s"
+                .formatted(
+                    columns.get(i).field.jsonName(),
+                    names,
+                    none
+                        ? ". It must be the file's first row; for other files, see Format.csv()"
+                            + ".separatedBy(..) and .withoutHeader()"
+                        : ""));
+      }
+    }
+    return found;
+  }
+
+  /** "Scan ID" is the column of {@code scanId}, unless another has exactly that field's name. */
+  private static int find(Shape.Member field, List<String> names) {
+    int exact = only(field, names, field.jsonName()::equals);
+    return exact != ABSENT
+        ? exact
+        : only(field, names, name -> plain(name).equals(plain(field.jsonName())));
+  }
+
+  private static int only(Shape.Member field, List<String> names, Predicate<String> matches) {
+    int[] found =
+        IntStream.range(0, names.size()).filter(i -> matches.test(names.get(i))).toArray();
+    if (found.length > 1) {
+      throw new BadLine("the header has the column " + field.jsonName() + " twice");
+    }
+    return found.length == 0 ? ABSENT : found[0];
+  }
+
+  private static String plain(String name) {
+    return name.replaceAll("[\\h_-]", "").toLowerCase(Locale.ROOT);
+  }
+}

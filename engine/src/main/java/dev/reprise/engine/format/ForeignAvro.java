@@ -1,0 +1,212 @@
+package dev.reprise.engine.format;
+
+import dev.reprise.engine.bytes.ByteReader;
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.codec.Items;
+import dev.reprise.engine.codec.Kind;
+import dev.reprise.engine.codec.Scalars;
+import dev.reprise.engine.codec.Shape;
+import dev.reprise.engine.json.BadLine;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.avro.Schema;
+
+/**
+ * Rewrites Avro that anyone wrote as a shape's own bytes. Names match as they do in JSON. What does
+ * not fit fails the value that has it, so a union or an enum may have cases that never come.
+ */
+final class ForeignAvro {
+  interface Step {
+    void copy(ByteReader in, ByteWriter out, int depth);
+  }
+
+  private final Map<Shape, Map<Schema, Step>> records = new HashMap<>();
+
+  private ForeignAvro() {}
+
+  static Step of(Schema written, Shape wanted) {
+    return new ForeignAvro().step(written, wanted);
+  }
+
+  static Step refusal(String why) {
+    return (_, _, _) -> {
+      throw new BadLine(why);
+    };
+  }
+
+  static Step mismatch(Schema written, Shape wanted) {
+    String logical = written.getProp("logicalType");
+    return refusal(
+        "expected %s, but found Avro's %s"
+            .formatted(wanted, logical == null ? written.getName() : logical));
+  }
+
+  private Step step(Schema written, Shape wanted) {
+    if (written.isUnion()) {
+      Step[] branches =
+          written.getTypes().stream().map(it -> step(it, wanted)).toArray(Step[]::new);
+      return (in, out, depth) ->
+          branches[Scalars.readIndex(in, branches.length)].copy(in, out, depth);
+    }
+    Schema.Type type = written.getType();
+    return switch (wanted.kind()) {
+      case NULLABLE -> {
+        if (type == Schema.Type.NULL) {
+          yield (_, out, _) -> Scalars.writeIndex(wanted.nullBranch(), out);
+        }
+        Step held = step(written, wanted.element());
+        yield wanted.nullBranch() == 0 ? branch(1, held) : held;
+      }
+      case SEALED -> {
+        int index = indexOf(written.getName(), wanted);
+        yield index < 0
+            ? mismatch(written, wanted)
+            : branch(index, step(written, wanted.member(index).shape()));
+      }
+      case RECORD ->
+          type == Schema.Type.RECORD ? record(written, wanted) : mismatch(written, wanted);
+      case LIST, SET ->
+          type == Schema.Type.ARRAY
+              ? items(wanted, step(written.getElementType(), wanted.element()), (_, _, _) -> {})
+              : mismatch(written, wanted);
+      case MAP -> map(written, wanted);
+      default -> ForeignScalars.of(written, wanted);
+    };
+  }
+
+  private static Step branch(int index, Step body) {
+    return (in, out, depth) -> {
+      Scalars.writeIndex(index, out);
+      body.copy(in, out, depth);
+    };
+  }
+
+  /** Finds a member by its Java name, or else by its JSON name. */
+  static int indexOf(String name, Shape of) {
+    int index = of.members().stream().map(Shape.Member::name).toList().indexOf(name);
+    return index >= 0
+        ? index
+        : of.members().stream().map(Shape.Member::jsonName).toList().indexOf(name);
+  }
+
+  private Step map(Schema written, Shape wanted) {
+    if (written.getType() == Schema.Type.MAP) {
+      Step key = step(Schema.create(Schema.Type.STRING), wanted.key());
+      return items(wanted, key, step(written.getValueType(), wanted.element()));
+    }
+    Schema entry = written.getType() == Schema.Type.ARRAY ? written.getElementType() : written;
+    if (entry.equals(written)
+        || entry.getType() != Schema.Type.RECORD
+        || !entry.getFields().stream()
+            .map(Schema.Field::name)
+            .toList()
+            .equals(List.of("key", "value"))) {
+      return mismatch(written, wanted);
+    }
+    return items(
+        wanted,
+        step(entry.getField("key").schema(), wanted.key()),
+        step(entry.getField("value").schema(), wanted.element()));
+  }
+
+  private static Step items(Shape wanted, Step key, Step value) {
+    return (in, out, depth) -> {
+      var items = new Items(wanted, out);
+      for (int left = Items.readCount(in); left > 0; left = Items.next(left, in)) {
+        items.beginKey();
+        key.copy(in, out, depth);
+        items.endKey(out.size());
+        value.copy(in, out, depth);
+      }
+      if (!items.finish()) {
+        throw new BadLine("it has the same key twice");
+      }
+    };
+  }
+
+  private Step record(Schema written, Shape wanted) {
+    Map<Schema, Step> known = records.computeIfAbsent(wanted, _ -> new IdentityHashMap<>());
+    if (!known.containsKey(written)) {
+      var fields = new Fields(written, wanted);
+      known.put(written, fields); // Before its fields, which may hold another.
+      for (Schema.Field field : written.getFields()) {
+        int index = indexOf(field.name(), wanted);
+        fields.steps.add(
+            index < 0
+                ? (in, _, depth) -> AvroSkip.skip(field.schema(), in, depth)
+                : step(field.schema(), wanted.member(index).shape()));
+      }
+    }
+    return Objects.requireNonNull(known.get(written));
+  }
+
+  private static final class Fields implements Step {
+    private static final int ABSENT = -1;
+
+    final List<Step> steps = new ArrayList<>();
+    private final Schema written;
+    private final Shape wanted;
+
+    /** For each wanted field, the written one. */
+    private final int[] sources;
+
+    private final boolean inOrder;
+
+    Fields(Schema written, Shape wanted) {
+      this.written = written;
+      this.wanted = wanted;
+      sources = new int[wanted.memberCount()];
+      Arrays.fill(sources, ABSENT);
+      int next = 0;
+      boolean sorted = true;
+      for (Schema.Field field : written.getFields()) {
+        int index = indexOf(field.name(), wanted);
+        if (index >= 0) {
+          sources[index] = field.pos();
+          sorted &= index == next++;
+        }
+      }
+      inOrder = sorted && next == sources.length;
+    }
+
+    @Override
+    public void copy(ByteReader in, ByteWriter out, int depth) {
+      int inside = Shape.deeper(depth);
+      int start = out.size();
+      int[] bounds = new int[inOrder ? 0 : steps.size() + 1];
+      for (int i = 0; i < steps.size(); i++) {
+        try {
+          steps.get(i).copy(in, out, inside);
+        } catch (BadLine e) {
+          throw e.inField(written.getFields().get(i).name());
+        }
+        if (!inOrder) {
+          bounds[i + 1] = out.size() - start;
+        }
+      }
+      if (!inOrder) {
+        reorder(bounds, start, out);
+      }
+    }
+
+    private void reorder(int[] bounds, int start, ByteWriter out) {
+      byte[] values = Arrays.copyOfRange(out.array(), start, out.size());
+      out.size(start);
+      for (int i = 0; i < sources.length; i++) {
+        Shape.Member field = wanted.member(i);
+        if (sources[i] != ABSENT) {
+          out.write(values, bounds[sources[i]], bounds[sources[i] + 1] - bounds[sources[i]]);
+        } else if (field.shape().kind() == Kind.NULLABLE) {
+          Scalars.writeIndex(field.shape().nullBranch(), out);
+        } else {
+          throw BadLine.missing().inField(field.name());
+        }
+      }
+    }
+  }
+}

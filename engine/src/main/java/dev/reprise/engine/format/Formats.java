@@ -1,0 +1,93 @@
+package dev.reprise.engine.format;
+
+import dev.reprise.api.Format;
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.Utf8;
+import dev.reprise.engine.codec.Codecs;
+import dev.reprise.engine.json.JsonLines;
+import dev.reprise.engine.json.LineWriter;
+import dev.reprise.engine.record.Records;
+import dev.reprise.store.manifest.Encoding;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the code for each {@link Format}. A type that a format can't hold is refused at once. */
+public final class Formats {
+  private Formats() {}
+
+  public static <T> Decoder<T> decoder(Format<? super T> format, Class<T> type) {
+    return switch ((Format<?>) format) {
+      case Format.Json _ -> new JsonDecoder<>(JsonLines.reader(type));
+      case Format.Text _ -> bytes -> type.cast(Texts.line(bytes));
+      case Format.Csv csv -> new CsvDecoder<>(csv, Codecs.of(type));
+      case Format.Avro _ -> new AvroDecoder<>(Codecs.of(type), false);
+      case Format.RegistryAvro _ -> new AvroDecoder<>(Codecs.of(type), true);
+      case Format.Custom<?> custom -> new CustomFormat<>(custom, type);
+    };
+  }
+
+  /**
+   * Gives the bytes that a sink stages. Avro is staged as JSON, which people can search and review,
+   * and which needs no registry; {@link Outgoing} finishes it.
+   */
+  public static <T> Encoder<T> encoder(Format<? super T> format, Class<T> type) {
+    return switch ((Format<?>) format) {
+      case Format.Json _, Format.Avro _, Format.RegistryAvro _ -> {
+        LineWriter<T> json = JsonLines.writer(type);
+        yield (value, out) -> {
+          json.write(value, out);
+          out.size(out.size() - 1);
+        };
+      }
+      case Format.Text _ -> (value, out) -> Utf8.encode(Texts.oneLine((String) value), out);
+      case Format.Csv csv -> new CsvEncoder<>(csv, Codecs.of(type));
+      case Format.Custom<?> custom -> new CustomFormat<>(custom, type);
+    };
+  }
+
+  /** Writes each value as the line that a sink stages: its text if it can, and else a message. */
+  public static <T> LineWriter<T> writer(Format<? super T> format, Class<T> type) {
+    if (isStagedAsJson(format)) {
+      return JsonLines.writer(type);
+    }
+    Encoder<T> encoder = encoder(format, type);
+    var bytes = new ByteWriter();
+    return (value, out) -> {
+      bytes.clear();
+      encoder.encode(value, bytes);
+      if (bytes.size() > Records.MAX_BYTES) {
+        throw new IllegalArgumentException(
+            "a record takes " + bytes.size() + " bytes, and the limit is " + Records.MAX_BYTES);
+      }
+      Texts.writeLine(bytes.array(), 0, bytes.size(), out);
+    };
+  }
+
+  public static boolean isStagedAsJson(Format<?> format) {
+    return format instanceof Format.Json
+        || format instanceof Format.Avro
+        || format instanceof Format.RegistryAvro;
+  }
+
+  /** What readers and publishers need to know of a format without the code; null for JSON. */
+  public static @Nullable Encoding describe(Format<?> format, Class<?> type, String name) {
+    return switch (format) {
+      case Format.Json _ -> null;
+      case Format.Text _ -> new Encoding.Lines();
+      case Format.Csv csv ->
+          new Encoding.Csv(
+              csv.separator(),
+              csv.header() ? new CsvEncoder<>(csv, Codecs.of(type)).header() : null);
+      case Format.Avro _ -> new Encoding.Avro(Codecs.of(type).schema().toString());
+      case Format.RegistryAvro avro -> {
+        var _ = new SchemaRegistry(avro.url()); // Refuses a password before it is stored.
+        yield new Encoding.RegistryAvro(
+            Codecs.of(type).schema().toString(),
+            avro.url(),
+            Objects.requireNonNullElse(avro.subject(), name + "-value"));
+      }
+      case Format.Custom<?> custom ->
+          custom.isLines() ? new Encoding.Lines() : new Encoding.Delimited();
+    };
+  }
+}

@@ -1,0 +1,57 @@
+package dev.reprise.engine.format;
+
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.Malformed;
+import dev.reprise.engine.bytes.Utf8;
+import dev.reprise.engine.json.BadLine;
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.record.MessageLines;
+
+/** Records that are lines of UTF-8. */
+final class Texts {
+  private Texts() {}
+
+  /** A record's text, without the byte order mark and the carriage return that Windows adds. */
+  static String line(Bytes bytes) {
+    boolean crlf = bytes.length() > 0 && bytes.array()[bytes.to() - 1] == '\r';
+    try {
+      String text = Utf8.decode(bytes.array(), bytes.from(), bytes.length() - (crlf ? 1 : 0));
+      return text.startsWith("\uFEFF") ? text.substring(1) : text;
+    } catch (Malformed e) {
+      throw new BadLine("it is not UTF-8; save the input in that encoding");
+    }
+  }
+
+  /** Writes a record as a line of its own text if it can be one, and else as a message. */
+  static void writeLine(byte[] array, int from, int to, ByteWriter out) {
+    if (isPlain(array, from, to)) {
+      out.write(array, from, to - from);
+      out.writeByte('\n');
+    } else {
+      MessageLines.writeValue(array, from, to, out);
+    }
+  }
+
+  private static boolean isPlain(byte[] array, int from, int to) {
+    for (int at = from; at < to; ) {
+      int point = array[at] >= 0 ? array[at] : Utf8.codePointAt(array, at, to);
+      if ((point < ' ' && point != '\t') || Utf8.isSurrogate(point)) {
+        return false;
+      }
+      at += Utf8.width(point);
+    }
+    return true;
+  }
+
+  static String oneLine(String text) {
+    if (text.indexOf('\n') >= 0) {
+      throw notOneLine();
+    }
+    return text;
+  }
+
+  static IllegalArgumentException notOneLine() {
+    return new IllegalArgumentException(
+        "a record has a line feed in it, but its format has a record a line");
+  }
+}
