@@ -24,7 +24,8 @@ final class SteppedSource extends SteppedTask {
   }
 
   private SourceTask open(List<Position> positions) {
-    return new SourceTask(stepper.define(), stepper.plan, header(Long.MIN_VALUE, positions));
+    long watermark = positions.isEmpty() ? Long.MAX_VALUE : Long.MIN_VALUE;
+    return new SourceTask(stepper.define(), stepper.plan, header(watermark, positions));
   }
 
   private List<Position> readable() {

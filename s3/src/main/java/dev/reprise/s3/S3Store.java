@@ -180,6 +180,11 @@ final class S3Store implements Store {
   }
 
   @Override
+  public String version(String name) throws IOException {
+    return call(name, () -> client.headObject(r -> r.bucket(url.bucket()).key(key(name)))).eTag();
+  }
+
+  @Override
   public List<Listed> list(String prefix, String startAfter) throws IOException {
     var request = listRequest(prefix);
     // Not every server takes a start that lies outside the prefix.

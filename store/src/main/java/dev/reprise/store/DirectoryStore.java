@@ -25,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -150,6 +151,11 @@ public final class DirectoryStore implements Renaming {
     try (var channel = FileChannel.open(path(name))) {
       return FileContent.read(channel, offset, into);
     }
+  }
+
+  @Override
+  public String version(String name) throws IOException {
+    return new TreeMap<>(Files.readAttributes(path(name), "unix:ctime,size")).toString();
   }
 
   @Override

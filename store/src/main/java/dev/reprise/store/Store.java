@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * Named objects that appear whole or not at all, and are durable once a write returns.
@@ -50,6 +51,13 @@ public interface Store extends AutoCloseable {
    * The objects whose names start with {@code prefix} and sort after {@code startAfter}, in order.
    */
   List<Listed> list(String prefix, String startAfter) throws IOException;
+
+  /**
+   * Text that differs once the object has been written to. A store that can't tell never repeats.
+   */
+  default String version(String name) throws IOException {
+    return UUID.randomUUID().toString();
+  }
 
   /** The names, without the slash, of the folders directly under {@code folder}, in order. */
   List<String> folders(String folder) throws IOException;

@@ -12,7 +12,7 @@ import dev.reprise.cluster.control.PipelineStatus.State;
 import dev.reprise.cluster.pipelines.Counting;
 import dev.reprise.cluster.pipelines.Versions;
 import dev.reprise.cluster.pipelines.Watched;
-import dev.reprise.engine.source.InputUrl;
+import dev.reprise.engine.connect.FolderUrl;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -167,7 +167,7 @@ class ClusterTest {
   @Test
   void anOutputInsideAnInputOrAmongTheStoresObjectsIsRefused() throws Exception {
     Job job = cluster.job("words", counting, 1, 4, 1);
-    String input = InputUrl.parse(job.inputs().get("words")).folder();
+    String input = FolderUrl.parse(job.inputs().get("words")).folder();
 
     for (String output : List.of(input, input + "/counts")) {
       assertThatIllegalArgumentException()

@@ -8,4 +8,7 @@ package dev.reprise.engine.exchange;
  */
 @SuppressWarnings("ArrayRecordComponent") // Batches are passed on, never compared.
 public record Batch(
-    byte[] records, long watermark, @org.jspecify.annotations.Nullable Barrier barrier) {}
+    byte[] records, long watermark, @org.jspecify.annotations.Nullable Barrier barrier) {
+  /** In place of a watermark: the producer has no input for now, so nobody should wait for it. */
+  public static final long IDLE = Long.MAX_VALUE - 1;
+}

@@ -24,7 +24,7 @@ public final class Inbox {
   private final IntFunction<Peer> peers;
   private final int grantBytes;
   private final int[] owedBytes;
-  private final long[] watermarks;
+  private final Watermarks watermarks;
   private final boolean[] aligned;
 
   /** Arrivals of the next epoch, from channels that are aligned. */
@@ -32,7 +32,6 @@ public final class Inbox {
 
   private final ArrayDeque<Arrival> released = new ArrayDeque<>();
   private int alignedCount;
-  private long watermark;
 
   /** The merged watermark starts at {@code watermark}, and never falls. */
   public Inbox(List<Plan.Channel> channels, IntFunction<Peer> peers, long watermark) {
@@ -41,9 +40,7 @@ public final class Inbox {
     this.grantBytes = Credit.window(channels.size()) / 2;
     this.owedBytes = new int[channels.size()];
     this.aligned = new boolean[channels.size()];
-    this.watermarks = new long[channels.size()];
-    this.watermark = watermark;
-    Arrays.fill(watermarks, watermark);
+    this.watermarks = new Watermarks(channels.size(), watermark);
   }
 
   public void add(int channel, Batch batch) {
@@ -66,13 +63,8 @@ public final class Inbox {
   }
 
   private void take(int channel, Batch batch) {
-    long before = watermarks[channel];
-    if (batch.watermark() > before) {
-      watermarks[channel] = batch.watermark();
-      if (before == watermark) {
-        watermark = lowestWatermark();
-      }
-    }
+    long before = watermarks.of(channel);
+    watermarks.take(channel, batch.watermark(), System::nanoTime);
     if (batch.barrier() != null) {
       aligned[channel] = true;
       alignedCount++;
@@ -81,22 +73,19 @@ public final class Inbox {
     if (owedBytes[channel] >= grantBytes || Credit.asksForWatermark(batch, before)) {
       Plan.Channel from = channels.get(channel);
       int producer = from.producer().id();
-      peers.apply(producer).grant(producer, from.route(), owedBytes[channel], watermark);
+      peers.apply(producer).grant(producer, from.route(), owedBytes[channel], watermark());
       owedBytes[channel] = 0;
     }
   }
 
-  private long lowestWatermark() {
-    long lowest = Long.MAX_VALUE;
-    for (long each : watermarks) {
-      lowest = Math.min(lowest, each);
-    }
-    return lowest;
+  /** The lowest watermark of the channels that are not idle, as of the last batch polled. */
+  public long watermark() {
+    return watermarks.merged();
   }
 
-  /** The lowest watermark of all channels, as of the last batch polled. */
-  public long watermark() {
-    return watermark;
+  /** Whether every channel that has not ended is idle. */
+  public boolean idle() {
+    return watermarks.idle();
   }
 
   /** Whether every channel's barrier has been polled. */

@@ -10,6 +10,7 @@ public final class Outlet {
   private final int channel;
   private final AtomicInteger credit;
   private long sentWatermark = Long.MIN_VALUE;
+  private boolean sentIdle;
 
   /** {@code channels} is how many the consumer has in all. */
   public Outlet(Peer peer, Plan.Task consumer, int channel, int channels) {
@@ -26,12 +27,19 @@ public final class Outlet {
   /** Sends at once. Only a barrier may go without credit, since one is in flight at a time. */
   public void send(Batch batch) {
     credit.addAndGet(-Credit.cost(batch));
-    sentWatermark = batch.watermark();
+    sentIdle = batch.watermark() == Batch.IDLE;
+    sentWatermark = sentIdle ? sentWatermark : batch.watermark();
     peer.deliver(consumer, channel, batch);
   }
 
-  public long sentWatermark() {
-    return sentWatermark;
+  /** Whether the consumer has yet to hear that the producer stands so. */
+  public boolean isNews(long watermark, boolean idle) {
+    return sentWatermark < watermark || sentIdle != idle;
+  }
+
+  /** What to send with no records. A producer is idle only once its watermark has gone. */
+  public long toSay(long watermark, boolean idle) {
+    return idle && sentWatermark >= watermark ? Batch.IDLE : watermark;
   }
 
   /** Takes credit back, from any thread, and returns whether there was none before. */

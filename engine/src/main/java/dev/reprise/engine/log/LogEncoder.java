@@ -1,6 +1,7 @@
 package dev.reprise.engine.log;
 
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.Utf8;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.store.Json;
 
@@ -12,7 +13,8 @@ import dev.reprise.store.Json;
  *
  * kind      fields                                              payload
  * Header    format version                                      JSON
- * Lines     partition, offset, first line, last                 lines
+ * Lines     partition, offset, first line, how it then stands,  lines
+ *           name's length, name, context (the rest)
  * Input     channel, channel's watermark: i64, watermark: i64   records
  * Timers    time: i64, key (the rest)                           fired timers
  * Effects   watermark: i64                                      trace
@@ -30,7 +32,7 @@ public final class LogEncoder {
     void write(byte[] bytes, int offset, int length);
   }
 
-  static final int VERSION = 1;
+  static final int VERSION = 2;
   static final int HEADER = 1;
   static final int LINES = 2;
   static final int INPUT = 3;
@@ -49,6 +51,7 @@ public final class LogEncoder {
     this.sink = sink;
   }
 
+  @SuppressWarnings("EnumOrdinal")
   public void append(LogEntry entry) {
     fields.clear();
     switch (entry) {
@@ -66,7 +69,10 @@ public final class LogEncoder {
         fields.writeVarint(lines.partition());
         fields.writeVarint(lines.offset());
         fields.writeVarint(lines.firstLine());
-        fields.writeVarint(lines.last() ? 1 : 0);
+        fields.writeVarint(lines.then().ordinal());
+        fields.writeVarint(Utf8.length(lines.name()));
+        Utf8.encode(lines.name(), fields);
+        fields.write(lines.context().array(), lines.context().from(), lines.context().length());
         write(LINES, lines.lines());
       }
       case LogEntry.Timers timers -> {

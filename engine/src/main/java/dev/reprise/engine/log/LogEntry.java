@@ -14,13 +14,42 @@ public sealed interface LogEntry {
   sealed interface Cause extends LogEntry {}
 
   /**
-   * Whole lines of a source's partition, as they were read. Blank lines are events too.
+   * Whole lines of a source's partition, as they were read; a message is a line too. Blank lines
+   * are events. An entry with no lines says only that the partition is new, or how it now stands.
    *
+   * @param name empty where the plan has it
+   * @param offset the reader's, before these lines
    * @param firstLine counted from 1
-   * @param last whether the partition ends here
+   * @param context what the format needs to decode these lines
    */
-  record Lines(int partition, long offset, long firstLine, boolean last, Bytes lines)
-      implements Cause {}
+  record Lines(
+      int partition,
+      String name,
+      long offset,
+      long firstLine,
+      Then then,
+      Bytes context,
+      Bytes lines)
+      implements Cause {
+    /** How the partition stands after the lines. Logs hold the ordinal. */
+    public enum Then {
+      MORE,
+      ENDED,
+      IDLE,
+      GONE
+    }
+
+    /** Lines of a planned partition, which ends after them if they are the {@code last}. */
+    public Lines(int partition, long offset, long firstLine, boolean last, Bytes lines) {
+      this(partition, "", offset, firstLine, last ? Then.ENDED : Then.MORE, Bytes.EMPTY, lines);
+    }
+
+    /** Some of these lines, of which the first lay at {@code from} in their array. */
+    public Lines part(int from, long line, Bytes some) {
+      return new Lines(
+          partition, name, offset + from - lines.from(), line, Then.MORE, context, some);
+    }
+  }
 
   /**
    * A batch of records from one channel. Its watermarks hold after its records.

@@ -2,6 +2,7 @@ package dev.reprise.engine.log;
 
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.Malformed;
+import dev.reprise.engine.bytes.Utf8;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.store.Json;
 import java.io.IOException;
@@ -35,13 +36,7 @@ public final class LogReader {
     Bytes payload = Bytes.of(read(payloadLength));
     return switch (kind) {
       case LogEncoder.HEADER -> header(fields.readVarint(), payload);
-      case LogEncoder.LINES ->
-          new LogEntry.Lines(
-              (int) fields.readVarint(),
-              fields.readVarint(),
-              fields.readVarint(),
-              fields.readVarint() != 0,
-              payload);
+      case LogEncoder.LINES -> lines(fields, payload);
       case LogEncoder.INPUT ->
           new LogEntry.Input(
               (int) fields.readVarint(), fields.readFixedLong(), fields.readFixedLong(), payload);
@@ -60,8 +55,29 @@ public final class LogReader {
     };
   }
 
+  /** In format 1, the fields end before the name. */
+  @SuppressWarnings("EnumOrdinal")
+  private static LogEntry lines(ByteReader fields, Bytes payload) {
+    int partition = (int) fields.readVarint();
+    long offset = fields.readVarint();
+    long firstLine = fields.readVarint();
+    int then = fields.readByte();
+    if (then >= LogEntry.Lines.Then.values().length) {
+      throw new Malformed("a log has a partition in the unknown state " + then);
+    }
+    long length = fields.remaining() == 0 ? 0 : fields.readVarint();
+    return new LogEntry.Lines(
+        partition,
+        Utf8.decode(fields.array(), fields.skip(length), (int) length),
+        offset,
+        firstLine,
+        LogEntry.Lines.Then.values()[then],
+        new Bytes(fields.array(), fields.position(), fields.limit()),
+        payload);
+  }
+
   private static LogEntry header(long version, Bytes json) throws IOException {
-    if (version != LogEncoder.VERSION) {
+    if (version < 1 || version > LogEncoder.VERSION) {
       throw new Malformed("the log has format " + version + "; read it with a later release");
     }
     return new LogEntry.Header(Json.parse(json.array(), LogHeader.class));

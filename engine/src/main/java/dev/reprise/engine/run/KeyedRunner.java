@@ -90,6 +90,11 @@ final class KeyedRunner extends TaskRunner {
   }
 
   @Override
+  boolean idle() {
+    return inbox.idle() && !task.timersDue();
+  }
+
+  @Override
   List<Position> positions() {
     return List.of();
   }

@@ -1,10 +1,10 @@
 package dev.reprise.engine.run;
 
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.api.connect.Source;
+import dev.reprise.engine.connect.Connectors;
 import dev.reprise.engine.graph.Dataflow;
-import dev.reprise.engine.source.InputUrl;
-import dev.reprise.store.Store;
-import dev.reprise.store.Stores;
+import dev.reprise.engine.source.Intake;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.util.HashMap;
@@ -13,18 +13,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 
 /** Checks a pipeline against what it is submitted with, and fixes its partitions. */
 public final class Planner {
-  private static final int MAX_PARTITIONS = 10_000;
-  private static final Pattern HIDDEN = Pattern.compile("(^|/)[._]");
-
   private Planner() {}
 
   /**
-   * Plans a pipeline. Each file under an input's folder is a partition, unless its name or its
-   * folder's starts with {@code .} or {@code _}.
+   * Plans a pipeline.
    *
    * @throws IllegalArgumentException with what the user must change
    */
@@ -35,7 +30,8 @@ public final class Planner {
       Map<String, String> outputs,
       int parallelism)
       throws IOException {
-    Dataflow dataflow = Dataflow.of(code.get(), parameters);
+    PipelineDefinition definition = code.get();
+    Dataflow dataflow = Dataflow.of(definition, parameters);
     Set<String> reads = new TreeSet<>();
     Set<String> writes = new TreeSet<>();
     for (Plan.Operator operator : dataflow.plan(parallelism, Map.of()).operators()) {
@@ -46,9 +42,10 @@ public final class Planner {
     }
     checkBound("--in", reads, inputs.keySet());
     checkBound("--out", writes, outputs.keySet());
+    var connectors = new Connectors("", definition.getClass().getClassLoader());
     Map<String, List<Plan.Partition>> partitions = new HashMap<>();
     for (var input : inputs.entrySet()) {
-      partitions.put(input.getKey(), partitions(InputUrl.parse(input.getValue()).folder()));
+      partitions.put(input.getKey(), partitions(connectors, input.getKey(), input.getValue()));
     }
     return dataflow.plan(parallelism, partitions);
   }
@@ -61,19 +58,17 @@ public final class Planner {
     }
   }
 
-  private static List<Plan.Partition> partitions(String url) throws IOException {
-    try (Store folder = Stores.open(url)) {
-      List<Plan.Partition> files =
-          folder.list("", "").stream()
-              .filter(file -> !HIDDEN.matcher(file.name()).find())
-              .map(file -> new Plan.Partition(file.name(), file.length()))
-              .toList();
-      if (files.isEmpty() || files.size() > MAX_PARTITIONS) {
-        throw new IllegalArgumentException(
-            "an input must be a folder of 1 to %d JSON Lines files, but %s has %d"
-                .formatted(MAX_PARTITIONS, url, files.size()));
-      }
-      return files;
+  private static List<Plan.Partition> partitions(Connectors connectors, String name, String url)
+      throws IOException {
+    try (Source source = connectors.source(name, url)) {
+      return source.plan().stream()
+          .map(partition ->
+              new Plan.Partition(
+                  partition.name(),
+                  partition.end(),
+                  partition.start().offset(),
+                  Intake.stored(partition.start().note())))
+          .toList();
     }
   }
 }

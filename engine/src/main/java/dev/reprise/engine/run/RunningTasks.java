@@ -1,6 +1,7 @@
 package dev.reprise.engine.run;
 
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.engine.connect.Connectors;
 import dev.reprise.engine.exchange.Barrier;
 import dev.reprise.engine.exchange.Batch;
 import dev.reprise.engine.exchange.Peer;
@@ -81,6 +82,7 @@ final class RunningTasks implements Deployment {
   public void settledBefore(long epoch) {
     if (!closed) {
       epochs.settledBefore(epoch);
+      sources.forEach(source -> source.committedBefore(epoch));
     }
   }
 
@@ -106,6 +108,12 @@ final class RunningTasks implements Deployment {
   @Override
   public List<Gauge> gauges() {
     return Gauge.byOperator(runners.stream().map(TaskRunner::gauge));
+  }
+
+  /** Call it on a task's thread, which has the pipeline's class loader. */
+  Connectors connectors() {
+    return new Connectors(
+        assignment.submission().name(), Thread.currentThread().getContextClassLoader());
   }
 
   Peer peerOf(int task) {

@@ -105,7 +105,9 @@ final class Shipper {
     if (records.size() > 0 && runner.mustRecordOutputTo(edge.consumer)) {
       runner.record(new LogEntry.Output(edge.route, Bytes.of(records)));
     }
-    edge.outlet.send(new Batch(records.toArray(), task.emittedWatermark(), barrier));
+    long watermark =
+        edge.outlet.toSay(task.emittedWatermark(), records.size() == 0 && runner.idle());
+    edge.outlet.send(new Batch(records.toArray(), watermark, barrier));
     records.clear();
   }
 
@@ -160,7 +162,7 @@ final class Shipper {
   }
 
   private boolean hasNews(Edge edge) {
-    return edge.outlet.sentWatermark() < task.emittedWatermark();
+    return edge.outlet.isNews(task.emittedWatermark(), runner.idle());
   }
 
   void flushIfOverdue(long now) {

@@ -1,43 +1,61 @@
 package dev.reprise.engine.run;
 
+import dev.reprise.api.connect.Source;
+import dev.reprise.engine.connect.InputUrl;
 import dev.reprise.engine.exchange.Barrier;
 import dev.reprise.engine.graph.Dataflow;
-import dev.reprise.engine.log.LogEntry;
-import dev.reprise.engine.source.FolderReader;
-import dev.reprise.engine.source.InputUrl;
+import dev.reprise.engine.source.Intake;
 import dev.reprise.engine.source.Lead;
 import dev.reprise.engine.source.RateLimit;
 import dev.reprise.engine.source.Sweeps;
 import dev.reprise.engine.task.SourceTask;
 import dev.reprise.engine.task.Task;
-import dev.reprise.store.Store;
-import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.Run;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Feeds a source from whichever of its partitions is furthest behind in event time. */
 final class SourceRunner extends TaskRunner {
+  private static final Logger LOG = LoggerFactory.getLogger(SourceRunner.class);
   private static final long SHORTEST_POLL_NANOS = 1_000_000;
   private static final long LONGEST_POLL_NANOS = 100_000_000;
   private static final long BEHIND_AFTER_NANOS = 500_000_000;
+  private static final long DISCOVERY_NANOS = 250_000_000;
 
   private final Queue<Barrier> barriers = new ConcurrentLinkedQueue<>();
+  private final String url;
   private final InputUrl input;
   private final Lead lead;
   private final Sweeps sweeps = new Sweeps(System.nanoTime());
-  private @Nullable Store folder;
+  private final RateLimit rate = new RateLimit();
+
+  /** The idle partitions that have not had their turn. */
+  private final Queue<Integer> idleToRead = new ArrayDeque<>();
+
+  /** Each epoch's closing cursors, until the source has heard of its commit. */
+  private final NavigableMap<Long, Map<String, Source.Cursor>> closed = new TreeMap<>();
+
+  private volatile long committedBefore;
+  private @Nullable Source source;
+  private boolean bounded;
   private long pollNanos = SHORTEST_POLL_NANOS;
   private long nextPollAt = System.nanoTime();
+  private long nextDiscoveryAt = System.nanoTime();
+  private boolean discovered;
+  private volatile boolean hasPartitions;
 
   /** When the task last had to wait for input. */
   private volatile long caughtUpAt = System.nanoTime() - BEHIND_AFTER_NANOS;
@@ -46,32 +64,33 @@ final class SourceRunner extends TaskRunner {
   private SourceTask task;
 
   @SuppressWarnings("NullAway.Init") // Likewise.
-  private FolderReader reader;
-
-  @SuppressWarnings("NullAway.Init") // Likewise.
-  private RateLimit rate;
+  private Intake intake;
 
   SourceRunner(RunningTasks owner, Plan.Task self) {
     super(owner, self);
-    String url = owner.assignment.submission().inputs().get(self.operator().name());
-    this.input = InputUrl.parse(Objects.requireNonNull(url));
+    this.url =
+        Objects.requireNonNull(owner.assignment.submission().inputs().get(self.operator().name()));
+    this.input = InputUrl.parse(url);
     this.lead = new Lead(self.operator().parallelism());
+    this.hasPartitions = self.index() < self.operator().partitions().size();
   }
 
   @Override
   Task open(Dataflow dataflow) throws IOException {
-    List<Plan.Partition> partitions = self.operator().partitions();
-    Map<Integer, Position> own = new TreeMap<>();
-    for (int p = self.index(); p < partitions.size(); p += self.operator().parallelism()) {
-      own.put(p, new Position(p, 0, 0, Long.MIN_VALUE));
-    }
-    restored().forEach(saved -> saved.positions().forEach(at -> own.replace(at.partition(), at)));
-    folder = Stores.open(input.folder());
-    reader = new FolderReader(folder, partitions, input.follow());
-    rate = new RateLimit((double) input.rate() * own.size() / partitions.size());
-    var start = header(Long.MIN_VALUE, Long.MIN_VALUE, List.copyOf(own.values()));
-    task = new SourceTask(dataflow, owner.assignment.plan(), start);
+    source = owner.connectors().source(self.operator().name(), url);
+    bounded = source.bounded();
+    intake = new Intake(source, self, restored(), input.idle(), this::apply);
+    shareRate();
+    long watermark = bounded && intake.start().isEmpty() ? Long.MAX_VALUE : Long.MIN_VALUE;
+    task =
+        new SourceTask(
+            dataflow, owner.assignment.plan(), header(watermark, watermark, intake.start()));
     return task;
+  }
+
+  private void shareRate() {
+    rate.set(input.rate() * intake.share());
+    hasPartitions = intake.share() > 0;
   }
 
   void inject(Barrier barrier) {
@@ -79,18 +98,33 @@ final class SourceRunner extends TaskRunner {
     wake();
   }
 
+  /** Says, from any thread, that the epochs before this one are committed. */
+  void committedBefore(long epoch) {
+    if (epoch > committedBefore) {
+      committedBefore = epoch;
+      wake();
+    }
+  }
+
   @Override
   long step(long now) throws IOException {
     Barrier barrier = barriers.poll();
+    tellCommitted(barrier == null ? committedBefore : barrier.epoch());
     if (barrier != null) {
+      closed.put(barrier.epoch(), intake.cursors());
       endEpoch(barrier);
       return 0;
     }
     if (task.watermark() == Long.MAX_VALUE) {
       return Long.MAX_VALUE;
     }
-    // A followed file may stay quiet for good, so nobody waits for one.
-    if (!input.follow() && lead.tooFar(shipper.consumersWatermark())) {
+    if (!bounded && now - nextDiscoveryAt >= 0) {
+      intake.discover();
+      shareRate();
+      discovered = true;
+      nextDiscoveryAt = now + DISCOVERY_NANOS;
+    }
+    if (lead.mustWait(shipper.consumersWatermark(), bounded, now)) {
       if (input.rate() > 0) {
         // The slowest task sets the pace, and says for itself whether it is behind.
         rate.forgo(now);
@@ -105,33 +139,50 @@ final class SourceRunner extends TaskRunner {
     }
     int allowed = rate.allowed(now);
     long wait = allowed == 0 ? Math.max(1, rate.waitNanos(now)) : sweeps.waitNanos(now);
-    if (wait == 0 && read(allowed)) {
+    if (wait == 0 && read(allowed, now)) {
       return 0;
     }
     caughtUpAt = now;
     return wait == 0 ? sweeps.end(now) : wait;
   }
 
-  /** Returns false if no file has more, which only followed files can do. */
-  private boolean read(int maxLines) throws IOException {
-    for (Position position : task.unfinished()) {
-      if (sweeps.isDone(position.partition())) {
-        continue;
-      }
-      LogEntry.Lines lines = reader.read(position, maxLines);
-      if (lines != null) {
-        long before = task.outbox().events();
-        apply(lines);
-        long count = task.outbox().events() - before;
-        rate.spend(count);
-        sweeps.read(position.partition(), count, reader.caughtUp());
-        lead.read(lines.lines().length(), task.watermark());
-        pollNanos = SHORTEST_POLL_NANOS;
+  private void tellCommitted(long beforeEpoch) throws IOException {
+    var last = closed.lowerEntry(beforeEpoch);
+    if (last != null) {
+      Objects.requireNonNull(source).committed(last.getValue());
+      closed.headMap(beforeEpoch).clear();
+    }
+  }
+
+  /** Returns false if no partition has more for now. */
+  private boolean read(int limit, long now) throws IOException {
+    if (sweeps.takeStart() && idleToRead.isEmpty()) {
+      idleToRead.addAll(intake.idlePartitions());
+    }
+    while (!idleToRead.isEmpty()) {
+      if (read(idleToRead.remove(), limit, now)) {
         return true;
       }
-      sweeps.read(position.partition(), 0, true);
+    }
+    for (Position position : task.active()) {
+      if (!sweeps.isDone(position.partition())) {
+        read(position.partition(), limit, now);
+        return true;
+      }
     }
     return false;
+  }
+
+  private boolean read(int partition, int limit, long now) throws IOException {
+    long before = task.outbox().events();
+    Intake.Read read = intake.read(partition, limit, now);
+    long count = task.outbox().events() - before;
+    intake.counted(partition, count);
+    rate.spend(count);
+    sweeps.read(partition, count, read.status() != Source.Status.MORE);
+    lead.read(read.bytes(), task.watermark());
+    pollNanos = SHORTEST_POLL_NANOS;
+    return count > 0;
   }
 
   private void backOff(long now) {
@@ -141,16 +192,17 @@ final class SourceRunner extends TaskRunner {
 
   /** Whether it has been a while since the task ran out of input. */
   boolean behind() {
-    return hasPartitions() && System.nanoTime() - caughtUpAt >= BEHIND_AFTER_NANOS;
+    return hasPartitions && System.nanoTime() - caughtUpAt >= BEHIND_AFTER_NANOS;
   }
 
-  private boolean hasPartitions() {
-    return self.index() < self.operator().partitions().size();
+  @Override
+  boolean idle() {
+    return discovered && intake.idle();
   }
 
   @Override
   List<Position> positions() {
-    return task.positions();
+    return intake.withCursors(task.positions());
   }
 
   @Override
@@ -160,8 +212,13 @@ final class SourceRunner extends TaskRunner {
 
   @Override
   void release() {
-    if (folder != null) {
-      folder.close();
+    if (source != null) {
+      Thread.interrupted();
+      try {
+        source.close();
+      } catch (IOException e) {
+        LOG.warn("The source of {} did not close", self, e);
+      }
     }
   }
 }

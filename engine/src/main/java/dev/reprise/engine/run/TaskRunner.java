@@ -88,6 +88,9 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
    */
   abstract long step(long now) throws IOException;
 
+  /** Whether all its input is idle, so that its consumers should not wait for its watermark. */
+  abstract boolean idle();
+
   abstract List<Position> positions();
 
   abstract CompletableFuture<List<Run>> snapshotState(long endedEpoch);

@@ -13,6 +13,8 @@ public final class Lead {
   private static final long ALL_TASKS_BYTES = 128 << 20;
   private static final long LEAST_BYTES = 2 << 20;
   private static final int MARKS = 8;
+  private static final long TRIAL_NANOS = 250_000_000;
+  private static final long AFTER_A_VAIN_WAIT_NANOS = 10_000_000_000L;
 
   /** The task's watermark at even steps of its reading, as a ring. */
   private final long[] marks = new long[MARKS];
@@ -20,6 +22,10 @@ public final class Lead {
   private final long stepBytes;
   private long sinceMark;
   private int oldest;
+  private boolean waiting;
+  private long waitingSince;
+  private long watermarkThen;
+  private long notBefore = System.nanoTime();
 
   public Lead(int parallelism) {
     this.stepBytes = Math.max(LEAST_BYTES, ALL_TASKS_BYTES / parallelism) / MARKS;
@@ -35,8 +41,28 @@ public final class Lead {
     }
   }
 
-  /** Whether the task must wait for its consumers' watermark to rise. */
-  public boolean tooFar(long consumersWatermark) {
-    return marks[oldest] > consumersWatermark;
+  /**
+   * Whether the task must wait for its consumers' watermark to rise. An unbounded input's slowest
+   * partition may be merely quiet, so there it waits only while that one is working off a backlog,
+   * which shows as event time passing faster than real time.
+   */
+  public boolean mustWait(long consumersWatermark, boolean bounded, long now) {
+    if (marks[oldest] <= consumersWatermark || (!bounded && now - notBefore < 0)) {
+      waiting = false;
+      return false;
+    }
+    if (waiting && !bounded && now - waitingSince >= TRIAL_NANOS) {
+      waiting = false;
+      if (consumersWatermark <= watermarkThen + 2 * (now - waitingSince) / 1_000_000) {
+        notBefore = now + AFTER_A_VAIN_WAIT_NANOS;
+        return false;
+      }
+    }
+    if (!waiting) {
+      waiting = true;
+      waitingSince = now;
+      watermarkThen = consumersWatermark;
+    }
+    return true;
   }
 }

@@ -5,13 +5,13 @@ public final class RateLimit {
   private static final long CATCH_UP_NANOS = 1_000_000_000;
   private static final long STEP_NANOS = 1_000_000;
 
-  private final double nanosALine;
+  private double nanosALine;
   private final long origin = System.nanoTime();
   private double nextNanos;
 
   /** A rate of 0 is no limit. */
-  public RateLimit(double linesASecond) {
-    this.nanosALine = linesASecond == 0 ? 0 : 1e9 / linesASecond;
+  public void set(double linesASecond) {
+    nanosALine = linesASecond == 0 ? 0 : 1e9 / linesASecond;
   }
 
   /** How many lines may be read now. */

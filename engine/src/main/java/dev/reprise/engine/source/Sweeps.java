@@ -3,14 +3,15 @@ package dev.reprise.engine.source;
 import java.util.BitSet;
 
 /**
- * When to look at followed files. A sweep reads each file to its end once. The pause between sweeps
- * follows the traffic, so that a busy input is prompt and a quiet one costs next to nothing.
+ * When to look at an input that has been caught up with. A sweep reads each partition to its end
+ * once. The pause between sweeps follows the traffic, so that a busy input is prompt and a quiet
+ * one costs next to nothing.
  */
 public final class Sweeps {
   private static final long SHORTEST_PAUSE_NANOS = 2_000_000;
   private static final long LONGEST_PAUSE_NANOS = 100_000_000;
 
-  /** One file's backlog must not keep the others from being looked at again. */
+  /** One partition's backlog must not keep the others from being looked at again. */
   private static final long LONGEST_SWEEP_NANOS = 10_000_000;
 
   private final BitSet done = new BitSet();
@@ -18,6 +19,7 @@ public final class Sweeps {
   private long startedAt;
   private long lines;
   private boolean ended = true;
+  private boolean started;
 
   public Sweeps(long now) {
     this.startedAt = now - pauseNanos;
@@ -29,8 +31,16 @@ public final class Sweeps {
       done.clear();
       startedAt = now;
       ended = false;
+      started = true;
     }
     return ended ? startedAt + pauseNanos - now : 0;
+  }
+
+  /** Whether a sweep has started since the last call. */
+  public boolean takeStart() {
+    boolean was = started;
+    started = false;
+    return was;
   }
 
   /** Whether this sweep has read the partition to its end. */

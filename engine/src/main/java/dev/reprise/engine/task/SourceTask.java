@@ -8,16 +8,15 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.json.JsonLines;
 import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.log.LogEntry.Lines.Then;
 import dev.reprise.engine.log.LogHeader;
 import dev.reprise.engine.record.Bytes;
-import dev.reprise.store.Checked;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -28,23 +27,24 @@ public final class SourceTask implements Task {
     long handle(ByteReader line);
   }
 
-  private final List<Plan.Partition> partitions;
+  private final Plan.Operator operator;
   private final Map<Integer, Position> positions = new TreeMap<>();
   private final NavigableSet<Position> furthestBehindFirst =
       new TreeSet<>(
           Comparator.comparingLong(Position::watermark)
-              .thenComparingLong(Position::offset)
+              .thenComparingLong(Position::lines)
               .thenComparingInt(Position::partition));
   private final Outbox outbox;
   private final LineHandler handler;
   private final ByteReader in = new ByteReader();
+  private long watermark;
 
   public SourceTask(Dataflow dataflow, Plan plan, LogHeader start) {
     var chain = new Chain(dataflow, plan, start);
     if (!(chain.stage.logic() instanceof Logic.Source<?> source)) {
       throw new IllegalArgumentException("in this code, " + start.operator() + " is not a source");
     }
-    this.partitions = plan.operator(start.operator()).partitions();
+    this.operator = plan.operator(start.operator());
     this.outbox = chain.outbox;
     this.handler =
         chain.specialized.create(
@@ -53,15 +53,20 @@ public final class SourceTask implements Task {
             source.eventTime(),
             outbox,
             chain.link(chain.stage.steps()));
+    this.watermark = start.watermark();
     start.positions().forEach(this::moveTo);
+    raiseWatermark();
   }
 
   @Override
   public void apply(LogEntry.Cause cause) {
-    if (!(cause instanceof LogEntry.Lines chunk) || !positions.containsKey(chunk.partition())) {
+    if (!(cause instanceof LogEntry.Lines chunk)
+        || (chunk.name().isEmpty() && !positions.containsKey(chunk.partition()))) {
       throw new Malformed("a source's log has an entry that is not from one of its partitions");
     }
-    long watermark = position(chunk.partition()).watermark();
+    Position before = positions.get(chunk.partition());
+    String name = before == null ? chunk.name() : before.nameIn(operator);
+    long reached = before == null ? Long.MIN_VALUE : before.watermark();
     outbox.enter();
     long line = chunk.firstLine();
     Bytes bytes = chunk.lines();
@@ -69,21 +74,25 @@ public final class SourceTask implements Task {
     for (; in.remaining() > 0; line++) {
       int start = in.position();
       try {
-        watermark = Math.max(watermark, handler.handle(in));
+        reached = Math.max(reached, handler.handle(in));
       } catch (Throwable e) {
-        throw failed(chunk, start, line, e);
+        throw failed(name, chunk, start, line, e);
       }
       outbox.endEvent(0);
     }
-    int tailBytes = Math.min(bytes.length(), Position.MAX_TAIL_BYTES);
     moveTo(
         new Position(
             chunk.partition(),
+            name,
             chunk.offset() + bytes.length(),
+            null,
             line - 1,
-            chunk.last() ? Long.MAX_VALUE : watermark,
-            tailBytes,
-            Checked.crc32c(bytes.array(), bytes.to() - tailBytes, tailBytes)));
+            chunk.then() == Then.ENDED ? Long.MAX_VALUE : reached,
+            chunk.then() == Then.IDLE || chunk.then() == Then.GONE));
+    raiseWatermark();
+    if (chunk.then() == Then.GONE) {
+      positions.remove(chunk.partition());
+    }
   }
 
   private void moveTo(Position position) {
@@ -91,16 +100,31 @@ public final class SourceTask implements Task {
     if (before != null) {
       furthestBehindFirst.remove(before);
     }
-    if (position.watermark() != Long.MAX_VALUE) {
+    if (!position.ended() && !position.idle()) {
       furthestBehindFirst.add(position);
     }
   }
 
-  private Position position(int partition) {
-    return Objects.requireNonNull(positions.get(partition));
+  /**
+   * With every partition idle or ended, it is the highest of theirs, so that the order in which
+   * they fell quiet makes no difference. A partition that is new or wakes can hold it, but not
+   * lower it.
+   */
+  private void raiseWatermark() {
+    if (!furthestBehindFirst.isEmpty()) {
+      watermark = Math.max(watermark, furthestBehindFirst.first().watermark());
+      return;
+    }
+    boolean anyIdle = positions.values().stream().anyMatch(Position::idle);
+    for (Position position : positions.values()) {
+      if (position.idle() == anyIdle) {
+        watermark = Math.max(watermark, position.watermark());
+      }
+    }
   }
 
-  private EventFailed failed(LogEntry.Lines chunk, int start, long line, Throwable thrown) {
+  private static EventFailed failed(
+      String partition, LogEntry.Lines chunk, int start, long line, Throwable thrown) {
     byte[] array = chunk.lines().array();
     int end = start;
     while (end < chunk.lines().to() && array[end] != '\n') {
@@ -108,12 +132,8 @@ public final class SourceTask implements Task {
     }
     String text = new String(array, start, end - start, UTF_8);
     var bytes = new Bytes(array, start, Math.min(end + 1, chunk.lines().to()));
-    long offset = chunk.offset() + start - chunk.lines().from();
     return new EventFailed(
-        partitions.get(chunk.partition()).name() + " line " + line + ": " + text,
-        new LogEntry.Lines(chunk.partition(), offset, line, false, bytes),
-        null,
-        thrown);
+        partition + " line " + line + ": " + text, chunk.part(start, line, bytes), null, thrown);
   }
 
   /** Every partition of this task. One that has ended has the highest watermark. */
@@ -121,8 +141,8 @@ public final class SourceTask implements Task {
     return List.copyOf(positions.values());
   }
 
-  /** The partitions that have not ended, lowest watermark first. */
-  public Iterable<Position> unfinished() {
+  /** The partitions that are neither idle nor ended, lowest watermark first. */
+  public Iterable<Position> active() {
     return furthestBehindFirst;
   }
 
@@ -133,7 +153,7 @@ public final class SourceTask implements Task {
 
   @Override
   public long watermark() {
-    return furthestBehindFirst.isEmpty() ? Long.MAX_VALUE : furthestBehindFirst.first().watermark();
+    return watermark;
   }
 
   @Override

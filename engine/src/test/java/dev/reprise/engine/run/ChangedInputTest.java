@@ -1,9 +1,12 @@
 package dev.reprise.engine.run;
 
 import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.PipelineDefinition;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -60,6 +63,51 @@ class ChangedInputTest {
       Files.write(file, lines(30_000, 10_000));
 
       assertThat(run.start(1).await(Report.Failed.class).exception()).contains("has changed");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"?rate=500", "?follow=true"})
+  void anEditFarBackThatKeepsTheLengthIsNoticed(String options) throws Exception {
+    Path file = Files.write(in.resolve("day"), lines(1_000, 600));
+    try (var run = new LocalPipeline(COPY, in + options).start(1)) {
+      commitAtLeast(100, run);
+      try (var edit = FileChannel.open(file, WRITE)) {
+        edit.write(ByteBuffer.wrap(new byte[] {'9'}), 5);
+      }
+
+      assertThat(run.start(1).await(Report.Failed.class).exception()).contains("has changed");
+    }
+  }
+
+  @Test
+  void filesThatAppearLaterAreReadOnceThroughRestartsAndRescales() throws Exception {
+    try (var run = new LocalPipeline(COPY, in + "?follow=true").start(3)) {
+      run.commit();
+      for (int file = 0; file < 4; file++) {
+        Files.write(in.resolve("hour-" + (9 - file)), lines(100 + 10 * file, 10));
+        commitAtLeast(10 + 10 * file, file == 0 ? run : run.start(file));
+      }
+      run.start(2).commit();
+      assertThat(run.committed.get("out")).isEqualTo(lines(100, 40));
+    }
+  }
+
+  @Test
+  void aFollowedFileMayBeDeletedOnlyOnceItHasBeenRead() throws Exception {
+    Path file = Files.write(in.resolve("log"), lines(100, 10));
+    try (var run = new LocalPipeline(COPY, in + "?follow=true").start(1)) {
+      commitAtLeast(10, run);
+      Files.delete(file);
+      while (!run.snapshots.getFirst().positions().isEmpty()) {
+        run.commit();
+      }
+      Files.writeString(file, "{\"n\":110}\n{\"n\":1");
+      commitAtLeast(11, run);
+      assertThat(run.committed.get("out")).isEqualTo(lines(100, 11));
+
+      Files.delete(file);
+      assertThat(run.await(Report.Failed.class).exception()).contains("deleted before all of it");
     }
   }
 

@@ -196,12 +196,7 @@ public record Step(
           new LogEntry.Input(input.channel(), input.channelWatermark(), input.watermark(), inputs);
       case LogEntry.Timers timers -> new LogEntry.Timers(timers.time(), timers.key(), inputs);
       case LogEntry.Lines lines ->
-          new LogEntry.Lines(
-              lines.partition(),
-              lines.offset() + first.input().from() - lines.lines().from(),
-              lines.firstLine() + first.number() - firstEvent,
-              false,
-              inputs);
+          lines.part(first.input().from(), lines.firstLine() + first.number() - firstEvent, inputs);
     };
   }
 

@@ -46,8 +46,18 @@ public record Plan(int keyGroups, List<Operator> operators) {
    */
   public record Port(boolean sink, String target) {}
 
-  /** One file of a source, and its length when the pipeline was submitted. */
-  public record Partition(String name, long length) {}
+  /**
+   * One partition of a source, as it was when the pipeline was submitted.
+   *
+   * @param length where a bounded source stops: a file's length, or an offset
+   * @param start with {@code note}, the cursor at which reading starts
+   */
+  public record Partition(String name, long length, long start, @Nullable String note) {
+    /** One that is read from its beginning. */
+    public Partition(String name, long length) {
+      this(name, length, 0, null);
+    }
+  }
 
   /** One parallel instance of an operator. */
   public record Task(int id, Operator operator, int index) {

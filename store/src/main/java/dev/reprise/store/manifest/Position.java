@@ -1,17 +1,35 @@
 package dev.reprise.store.manifest;
 
+import org.jspecify.annotations.Nullable;
+
 /**
- * The bytes and lines read so far from a source's partition, and its watermark.
+ * How far a source's partition has been read, and its watermark.
  *
- * @param tailBytes how many of the bytes just before {@code offset} are in {@code tailCrc32c}. They
- *     are read again with what follows them, which shows a file that has been rewritten
+ * @param partition its place in the plan. One that was found later has a higher number, which holds
+ *     only in its task and attempt
+ * @param name null where the plan has it
+ * @param offset with {@code note}, the reader's cursor
+ * @param idle whether it has stopped holding the watermark back
  */
 public record Position(
-    int partition, long offset, long lines, long watermark, int tailBytes, int tailCrc32c) {
-  public static final int MAX_TAIL_BYTES = 256;
+    int partition,
+    @Nullable String name,
+    long offset,
+    @Nullable String note,
+    long lines,
+    long watermark,
+    boolean idle) {
 
-  /** A position with nothing before it to check. */
+  /** A position in a planned partition. */
   public Position(int partition, long offset, long lines, long watermark) {
-    this(partition, offset, lines, watermark, 0, 0);
+    this(partition, null, offset, null, lines, watermark, false);
+  }
+
+  public boolean ended() {
+    return watermark == Long.MAX_VALUE;
+  }
+
+  public String nameIn(Plan.Operator source) {
+    return name != null ? name : source.partitions().get(partition).name();
   }
 }

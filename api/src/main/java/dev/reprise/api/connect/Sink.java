@@ -1,0 +1,67 @@
+package dev.reprise.api.connect;
+
+import dev.reprise.api.Message;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Publishes committed output. Calls may block, and are made one at a time. If one throws, the sink
+ * is closed, and a new one is given the same epoch again.
+ */
+public interface Sink extends Closeable {
+  /**
+   * An epoch's output, which is the same whenever it is given.
+   *
+   * @param publisher tells this pipeline from every other, even one of its name on another cluster
+   * @param parts task by task, and each task's in order
+   */
+  record Output(String publisher, long epoch, List<Part> parts) {}
+
+  /** Some consecutive records of one task. Any thread may read them. */
+  interface Part {
+    /** A name that no other part of the pipeline has. */
+    String name();
+
+    /** The task's index in its operator. Within an epoch, a key's records come from one task. */
+    int task();
+
+    long records();
+
+    void readInto(Receiver receiver) throws IOException;
+  }
+
+  @FunctionalInterface
+  interface Receiver {
+    /**
+     * Takes the next record.
+     *
+     * @param id names this record for ever; {@code reprise fetch --output} takes it
+     */
+    void accept(String id, Message message) throws IOException;
+  }
+
+  /** Sends one task's records as they are made, before they are committed. */
+  interface Writer extends Receiver {
+    /** Returns once all that was accepted is durable. */
+    void flush() throws IOException;
+  }
+
+  /** Refuses, as the pipeline is submitted, an output that could not be published. */
+  default void check() throws IOException {}
+
+  /**
+   * Returns once the output is durable. Epochs come in order, but after a failure one may come
+   * again, even later than its successors and while another node is publishing too. So it is
+   * exactly once only if the sink skips or overwrites what it already has.
+   */
+  void publish(Output output) throws IOException;
+
+  /** For {@code delivery=at-least-once}, where each task has a sink, and nothing is published. */
+  default Writer writer() throws IOException {
+    throw new IllegalArgumentException("this kind of output has no delivery=at-least-once");
+  }
+
+  @Override
+  default void close() throws IOException {}
+}

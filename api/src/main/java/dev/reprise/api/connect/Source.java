@@ -1,0 +1,97 @@
+package dev.reprise.api.connect;
+
+import dev.reprise.api.Message;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Named partitions, each of which can be read again from any cursor that it has given.
+ *
+ * <p>One instance plans the pipeline, and each task has one of its own. An instance is called from
+ * one thread, which also passes barriers on: while a task runs, no call should block for long. If a
+ * call throws, the pipeline restarts from its last commit.
+ */
+public interface Source extends Closeable {
+  /**
+   * A place between two records.
+   *
+   * @param note whatever else the reader needs to carry on. It is stored, so it must hold no secret
+   */
+  record Cursor(long offset, String note) {
+    public static final Cursor START = new Cursor(0, "");
+  }
+
+  /**
+   * A sequence of records that one task reads.
+   *
+   * @param end where a bounded source stops, in the reader's own terms
+   */
+  record Partition(String name, Cursor start, long end) {}
+
+  /** How a partition stands after a read. */
+  enum Status {
+    /** There may be more at once. */
+    MORE,
+    /** There is nothing now, and it is not known why: a server may be down. */
+    WAITING,
+    /** It was lately seen to have no more. Only such a partition becomes idle. */
+    CAUGHT_UP,
+    /** It will never have more. */
+    ENDED,
+    /** It was read to its end and then deleted. If its name comes back, that is a new partition. */
+    GONE
+  }
+
+  /** Takes what one read gives: either lines, once, or any number of messages. */
+  interface Receiver {
+    /** Whole lines of text. The array must stay as it is until the source is next called. */
+    void lines(byte[] array, int from, int to);
+
+    void message(long offset, Message message);
+
+    /** What the format needs to decode this read's records, such as a header or a schema. */
+    void context(byte[] context);
+
+    /** How many records the partition has given before this read. */
+    long recordsBefore();
+  }
+
+  interface Reader {
+    /** Passes on the next records: at most {@code limit}, and best about 64 KB of them. */
+    Status read(int limit, Receiver into) throws IOException;
+
+    /** The place after all that was passed on. */
+    Cursor cursor();
+  }
+
+  /** Whether the input is the planned partitions up to their ends, after which it has ended. */
+  boolean bounded();
+
+  /**
+   * The partitions that exist now, and where the pipeline starts in each. It is called once, and
+   * its answer is committed before any record is read.
+   */
+  List<Partition> plan() throws IOException;
+
+  /**
+   * The names of the partitions that exist now. Each task of an unbounded source calls this a few
+   * times a second, and opens its share of the new ones at {@link Cursor#START}. The first call
+   * must be up to date; later ones may answer from a cache that is a second or two old.
+   */
+  List<String> discover() throws IOException;
+
+  /**
+   * Opens a partition where it was left.
+   *
+   * @param partition as it was planned or discovered
+   */
+  Reader open(Partition partition, Cursor from) throws IOException;
+
+  /** Says that the pipeline will never again read these partitions from before these cursors. */
+  default void committed(Map<String, Cursor> cursors) throws IOException {}
+
+  @Override
+  default void close() throws IOException {}
+}

@@ -1,0 +1,208 @@
+package dev.reprise.engine.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.api.connect.Source;
+import dev.reprise.api.connect.Source.Cursor;
+import dev.reprise.api.connect.Source.Status;
+import dev.reprise.engine.record.Keys;
+import dev.reprise.engine.record.Records;
+import dev.reprise.store.Checked;
+import dev.reprise.store.Store;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+
+/** Reads whole lines from one file of a folder. It does not keep the file open between calls. */
+final class FileReader implements Source.Reader {
+  /** Small enough to stay in cache, and to keep a task's partitions close in event time. */
+  private static final int READ_BYTES = 64 << 10;
+
+  private static final int USUAL_LINE_BYTES = 512;
+
+  /** In the buffer, the tail of what was read ends here, and the new bytes follow it. */
+  private static final int START = ReadSoFar.MAX_TAIL_BYTES;
+
+  /** A followed file that has been quiet this long is read only when the listing shows a change. */
+  private static final long QUIET_NANOS = 10_000_000_000L;
+
+  /** Holds the reading of followed files for a second time to 10 MB a second for each task. */
+  private static final long PATROL_PAUSE_NANOS = 100_000_000;
+
+  private final FolderSource source;
+  private final Store folder;
+  private final String name;
+  private final long length;
+  private volatile ReadSoFar read;
+  private volatile long linesRead;
+  private volatile boolean gone;
+
+  /** The version of the file that is known to start with what was read. */
+  private long checkedVersion;
+
+  private long grewAt = System.nanoTime();
+  private long lookedAt;
+
+  /** The file's length when it last had no whole line left, or -1. */
+  private long lengthSeen = -1;
+
+  FileReader(FolderSource source, Source.Partition file, Cursor from) {
+    this.source = source;
+    this.folder = source.folder;
+    this.name = file.name();
+    this.length = file.end();
+    this.read = ReadSoFar.of(from);
+    this.checkedVersion = read.version();
+  }
+
+  @Override
+  public Cursor cursor() {
+    return read.cursor();
+  }
+
+  @Override
+  public Status read(int maxLines, Source.Receiver into) throws IOException {
+    linesRead = into.recordsBefore();
+    return source.follow ? follow(maxLines, into) : readBounded(maxLines, into);
+  }
+
+  /** A file that nobody wrote to between its first line and its last is not read twice. */
+  private Status readBounded(int maxLines, Source.Receiver into) throws IOException {
+    if (read.offset() == 0) {
+      checkedVersion = version();
+      read = read.with(checkedVersion, false);
+    }
+    Status status = readLines(length - read.offset(), maxLines, into);
+    if (status == Status.ENDED) {
+      checkAll(0);
+    }
+    return status;
+  }
+
+  private Status follow(int maxLines, Source.Receiver into) throws IOException {
+    long now = System.nanoTime();
+    if (now - grewAt > QUIET_NANOS && lengthSeen >= 0 && seemsUnchanged(now)) {
+      return Status.CAUGHT_UP;
+    }
+    lookedAt = now;
+    long before = read.offset();
+    try {
+      Status status = readLines(Long.MAX_VALUE, maxLines, into);
+      grewAt = read.offset() > before ? now : grewAt;
+      read = read.with(0, lengthSeen == read.offset());
+      return status;
+    } catch (NoSuchFileException e) {
+      if (!read.all()) {
+        throw new IOException(
+            "%s in %s was deleted before all of it had been read: put it back, or cancel the pipeline"
+                .formatted(name, folder.url()),
+            e);
+      }
+      gone = true;
+      return Status.GONE;
+    }
+  }
+
+  /** Goes by the last look or the last listing, whichever is later, if that is recent. */
+  private boolean seemsUnchanged(long now) {
+    FolderSource.Listing listing = source.listing();
+    if (listing == null || listing.nanos() - lookedAt < 0) {
+      return now - lookedAt < QUIET_NANOS;
+    }
+    return now - listing.nanos() < QUIET_NANOS
+        && listing.lengths().getOrDefault(name, -1L) == lengthSeen;
+  }
+
+  private Status readLines(long left, int maxLines, Source.Receiver into) throws IOException {
+    int ask = (int) Math.min(READ_BYTES, (long) maxLines * USUAL_LINE_BYTES);
+    while (true) {
+      int wanted = (int) Math.min(ask, left);
+      byte[] buffer = source.buffer(START + wanted);
+      int got = fill(buffer, wanted);
+      int end = maxLines < got ? endOfLines(buffer, got, maxLines) : 0;
+      boolean limited = end > 0 && end < got;
+      if (end == 0) {
+        end = got == left ? got : endOfLastLine(buffer, got);
+      }
+      if (end > 0 || got < wanted || left == 0) {
+        lengthSeen = got < wanted && !limited ? read.offset() + got : -1;
+        if (end > 0) {
+          read = read.plus(buffer, START, end);
+          into.lines(buffer, START, START + end);
+        }
+        return end == left ? Status.ENDED : lengthSeen >= 0 ? Status.CAUGHT_UP : Status.MORE;
+      }
+      if (ask >= Records.MAX_BYTES) {
+        throw new IOException(
+            "%s line %d is longer than the limit of %d bytes"
+                .formatted(name, linesRead + 1, Records.MAX_BYTES));
+      }
+      ask = Math.min(ask * 4, Records.MAX_BYTES);
+    }
+  }
+
+  private int fill(byte[] buffer, int wanted) throws IOException {
+    if (wanted == 0) {
+      return 0;
+    }
+    ReadSoFar from = read;
+    int tail = from.tailBytes();
+    var into = ByteBuffer.wrap(buffer, START - tail, tail + wanted);
+    int got = folder.read(name, from.offset() - tail, into) - tail;
+    if (got < 0 || Checked.crc32c(buffer, START - tail, tail) != from.tailCrc32c()) {
+      throw changed();
+    }
+    if (got < wanted && !source.follow) {
+      throw new IOException(
+          "%s in %s is shorter than the %d bytes that it had when the pipeline was submitted"
+              .formatted(name, folder.url(), length));
+    }
+    return got;
+  }
+
+  /** Checks a followed file from another thread, and returns whether it is still followed. */
+  boolean patrol() throws IOException {
+    try {
+      checkAll(PATROL_PAUSE_NANOS);
+    } catch (NoSuchFileException e) {
+      return !gone;
+    }
+    return true;
+  }
+
+  private void checkAll(long pauseNanos) throws IOException {
+    long version = version();
+    if (version != checkedVersion && !read.isStillIn(folder, name, pauseNanos)) {
+      throw changed();
+    }
+    checkedVersion = version;
+  }
+
+  private long version() throws IOException {
+    byte[] version = folder.version(name).getBytes(UTF_8);
+    return Keys.hash(version, 0, version.length);
+  }
+
+  private IOException changed() {
+    return new IOException(
+        "%s in %s has changed at or before line %d, which was already read. An input file may only grow: put it back, or cancel the pipeline"
+            .formatted(name, folder.url(), linesRead));
+  }
+
+  /** Where the first {@code count} lines end, or 0 if there are fewer. */
+  private static int endOfLines(byte[] buffer, int length, int count) {
+    for (int i = 0; i < length; i++) {
+      if (buffer[START + i] == '\n' && --count == 0) {
+        return i + 1;
+      }
+    }
+    return 0;
+  }
+
+  private static int endOfLastLine(byte[] buffer, int length) {
+    while (length > 0 && buffer[START + length - 1] != '\n') {
+      length--;
+    }
+    return length;
+  }
+}

@@ -1,0 +1,121 @@
+package dev.reprise.engine.source;
+
+import dev.reprise.api.connect.Source;
+import dev.reprise.store.Store;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A folder, in which each file is a partition, unless its name or its folder's starts with {@code
+ * .} or {@code _}.
+ */
+public final class FolderSource implements Source {
+  private static final int MAX_FILES = 10_000;
+  private static final Pattern HIDDEN = Pattern.compile("(^|/)[._]");
+
+  final Store folder;
+  final boolean follow;
+
+  /** Shared by the files, of which one is read at a time. */
+  private byte[] buffer = new byte[0];
+
+  private final Queue<FileReader> toPatrol = new ConcurrentLinkedQueue<>();
+  private final Rounds lister = new Rounds(this::list, 30);
+  private final Rounds patrol = new Rounds(this::patrol, 0);
+  private volatile @Nullable Listing listing;
+
+  /** The files' lengths by name, as they were at {@code nanos} or later. */
+  record Listing(long nanos, Map<String, Long> lengths) {}
+
+  /** The source closes the folder. */
+  public FolderSource(Store folder, boolean follow) {
+    this.folder = folder;
+    this.follow = follow;
+  }
+
+  @Override
+  public boolean bounded() {
+    return !follow;
+  }
+
+  @Override
+  public List<Partition> plan() throws IOException {
+    Map<String, Long> files = list().lengths();
+    if ((files.isEmpty() && !follow) || files.size() > MAX_FILES) {
+      throw new IllegalArgumentException(
+          "an input must be a folder of 1 to %d files, but %s has %d"
+              .formatted(MAX_FILES, folder.url(), files.size()));
+    }
+    return files.entrySet().stream()
+        .map(file -> new Partition(file.getKey(), Cursor.START, file.getValue()))
+        .toList();
+  }
+
+  @Override
+  public List<String> discover() throws IOException {
+    Listing last = listing;
+    if (last == null) {
+      last = list();
+      lister.start();
+      patrol.start();
+    }
+    lister.rethrow();
+    patrol.rethrow();
+    return List.copyOf(last.lengths().keySet());
+  }
+
+  private Listing list() throws IOException {
+    long nanos = System.nanoTime();
+    Map<String, Long> lengths = new TreeMap<>();
+    for (Store.Listed file : folder.list("", "")) {
+      if (!HIDDEN.matcher(file.name()).find()) {
+        lengths.put(file.name(), file.length());
+      }
+    }
+    var made = new Listing(nanos, lengths);
+    listing = made;
+    return made;
+  }
+
+  @Nullable Listing listing() {
+    return listing;
+  }
+
+  /** Checks the followed file that has gone longest without. */
+  private void patrol() throws IOException {
+    FileReader file = toPatrol.poll();
+    if (file != null && file.patrol()) {
+      toPatrol.add(file);
+    }
+  }
+
+  @Override
+  public Reader open(Partition partition, Cursor from) {
+    var file = new FileReader(this, partition, from);
+    if (follow) {
+      toPatrol.add(file);
+    }
+    return file;
+  }
+
+  /** An array of at least this length, whose contents are not kept. */
+  byte[] buffer(int length) {
+    if (buffer.length < length) {
+      buffer = new byte[length];
+    }
+    return buffer;
+  }
+
+  @Override
+  public void close() {
+    lister.stop();
+    patrol.stop();
+    folder.close();
+  }
+}
