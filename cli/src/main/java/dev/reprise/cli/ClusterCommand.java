@@ -15,9 +15,13 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "cluster",
-    description = "Start or stop a cluster on this machine.",
+    description = "Start, restart or stop a cluster on this machine.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {ClusterCommand.Up.class, ClusterCommand.Down.class})
+    subcommands = {
+      ClusterCommand.Up.class,
+      ClusterCommand.Restart.class,
+      ClusterCommand.Down.class
+    })
 final class ClusterCommand {
   @Command(
       name = "up",
@@ -97,7 +101,36 @@ final class ClusterCommand {
         "Stop the nodes that 'cluster up' started.",
         "The store stays, and its pipelines go on after the next 'cluster up'."
       })
-  static final class Down implements Callable<Integer> {
+  static final class Down extends OnExisting {
+    @Override
+    void run(LocalCluster cluster) throws IOException, InterruptedException {
+      int stopped = cluster.down();
+      Terminal.print("Stopped " + stopped + (stopped == 1 ? " node." : " nodes."));
+    }
+  }
+
+  @Command(
+      name = "restart",
+      description = {
+        "Restart the nodes one at a time, moving each one's work away first.",
+        "With two nodes or more, pipelines lose no epoch and no capture."
+      })
+  static final class Restart extends OnExisting {
+    @Override
+    void run(LocalCluster cluster) throws IOException, InterruptedException {
+      Settings settings = cluster.settings().orElseThrow();
+      try (Store store = Stores.open(settings.store())) {
+        for (LocalNode node : cluster.nodes(settings.nodes())) {
+          cluster.restart(node, settings, store);
+          Terminal.print(node.dir().getFileName() + "  " + node.address() + "  restarted");
+        }
+      }
+    }
+  }
+
+  abstract static class OnExisting implements Callable<Integer> {
+    abstract void run(LocalCluster cluster) throws IOException, InterruptedException;
+
     @Option(
         names = "--dir",
         required = true,
@@ -112,8 +145,7 @@ final class ClusterCommand {
             "there is no cluster in " + dir + "; give the --dir that 'cluster up' had");
       }
       try (var cluster = new LocalCluster(dir)) {
-        int stopped = cluster.down();
-        Terminal.print("Stopped " + stopped + (stopped == 1 ? " node." : " nodes."));
+        run(cluster);
       }
       return Exit.OK;
     }

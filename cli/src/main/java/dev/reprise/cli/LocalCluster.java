@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,8 @@ final class LocalCluster implements AutoCloseable {
 
   private static final Duration START_LIMIT = Duration.ofMinutes(2);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(10);
+
+  private static final Duration DRAIN_LIMIT = Duration.ofSeconds(30);
 
   private final Path dir;
   private final FileChannel lock;
@@ -103,15 +106,27 @@ final class LocalCluster implements AutoCloseable {
    */
   int down() throws IOException, InterruptedException {
     List<LocalNode> nodes = running();
+    stop(nodes, STOP_LIMIT);
+    return nodes.size();
+  }
+
+  /** A node that is asked to stop drains itself first. */
+  void restart(LocalNode node, Settings settings, Store store)
+      throws IOException, InterruptedException {
+    stop(List.of(node), DRAIN_LIMIT);
+    up(settings, store);
+  }
+
+  private void stop(List<LocalNode> nodes, Duration limit)
+      throws IOException, InterruptedException {
     for (LocalNode node : nodes) {
       node.process().ifPresent(ProcessHandle::destroy);
     }
-    while (!await(STOP_LIMIT, () -> running().isEmpty())) {
+    while (!await(limit, () -> Collections.disjoint(running(), nodes))) {
       for (LocalNode node : nodes) {
         node.process().ifPresent(ProcessHandle::destroyForcibly);
       }
     }
-    return nodes.size();
   }
 
   @Override

@@ -76,7 +76,7 @@ final class NodeCommand implements Callable<Integer> {
     try (var console = new Console(store.url());
         Node node = Node.start(options, Tunnel.from(console, Remote::serve));
         var _ = metrics == null ? null : serve(console, address("--metrics", metrics))) {
-      Runtime.getRuntime().addShutdownHook(new Thread(node::close));
+      Runtime.getRuntime().addShutdownHook(new Thread(node::drainAndClose));
       Files.writeString(new LocalNode(dir).addressFile(), node.member().address() + "\n");
       node.awaitStop();
     }

@@ -14,14 +14,23 @@ import picocli.CommandLine.Mixin;
 @Command(name = "nodes", description = "List the cluster's live nodes.")
 final class NodesCommand implements Callable<Integer> {
   /** A node, and the pipelines that it {@code leads}. */
-  record Row(String address, String id, int cores, boolean controller, List<String> leads) {
+  record Row(
+      String address,
+      String id,
+      int cores,
+      double load,
+      boolean controller,
+      boolean draining,
+      List<String> leads) {
     @Override
     public String toString() {
-      return "%s  cores: %d%s%s"
+      return "%s  cores: %d  load: %d%%%s%s%s"
           .formatted(
               address,
               cores,
+              Math.round(100 * load),
               controller ? "  controller" : "",
+              draining ? "  draining" : "",
               leads.isEmpty() ? "" : "  leads " + String.join(", ", leads));
     }
   }
@@ -47,7 +56,9 @@ final class NodesCommand implements Callable<Integer> {
                     node.address(),
                     node.id(),
                     node.cores(),
+                    cluster.loads().getOrDefault(node.id(), 0.0),
                     node.equals(cluster.controller()),
+                    cluster.draining().contains(node.id()),
                     leads)));
       }
     }

@@ -43,6 +43,7 @@ public final class Reprise {
           ClusterCommand.class,
           NodeCommand.class,
           NodesCommand.class,
+          DrainCommand.class,
           SubmitCommand.class,
           StatusCommand.class,
           ConsoleCommand.class,

@@ -61,12 +61,6 @@ public final class Stores {
 
   /** Checks that the store takes writes and honours create-if-absent, which fencing rests on. */
   public static void probe(Store store) throws IOException {
-    if (!(store instanceof ShardedStore)
-        && store.list(ShardedStore.LABEL, "").stream()
-            .anyMatch(object -> object.name().equals(ShardedStore.LABEL))) {
-      throw new IOException(
-          store.url() + " is one of several servers of a store; give the URL that names them all");
-    }
     String name = "probes/" + UUID.randomUUID();
     boolean honoured =
         store.create(name, "first".getBytes(UTF_8))
@@ -78,6 +72,12 @@ public final class Stores {
           store.url()
               + " ignores create-if-absent, so two leaders could both commit an epoch;"
               + " use a store that honours If-None-Match, or a directory");
+    }
+    if (!(store instanceof ShardedStore)
+        && store.list(ShardedStore.LABEL, "").stream()
+            .anyMatch(object -> object.name().equals(ShardedStore.LABEL))) {
+      throw new IOException(
+          store.url() + " is one of several servers of a store; give the URL that names them all");
     }
   }
 

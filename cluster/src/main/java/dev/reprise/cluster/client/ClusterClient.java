@@ -110,6 +110,13 @@ public final class ClusterClient implements AutoCloseable {
     return ask(new Request.Submit(UUID.randomUUID().toString(), submission, plan));
   }
 
+  /** Returns once the node has no work left. After {@code undo}, it takes work again. */
+  public void drain(String address, boolean undo) throws IOException {
+    if (router.ask(new Request.Drain(address, undo)) instanceof Reply.Refused(String why)) {
+      throw new IllegalArgumentException(why);
+    }
+  }
+
   /** Every pipeline, by name. */
   public List<PipelineStatus> status() throws IOException {
     List<PipelineStatus> all = new ArrayList<>();

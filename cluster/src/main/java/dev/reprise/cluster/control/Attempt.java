@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,11 @@ final class Attempt {
 
   /** Why the attempt is to end at its next barrier, or has sent its last. */
   private @Nullable String retiring;
+
+  /** Why it should run elsewhere, and whether that is worth ending an epoch early. */
+  private @Nullable String moving;
+
+  private boolean hurried;
 
   private @Nullable Barrier barrier;
   private long openEpoch;
@@ -132,6 +138,22 @@ final class Attempt {
 
   List<Gauge> gauges() {
     return Gauge.byOperator(nodes.values().stream().flatMap(node -> node.gauges.stream()));
+  }
+
+  List<Member> members() {
+    return List.copyOf(nodes.keySet());
+  }
+
+  List<Gauge> gauges(Member node) {
+    return Objects.requireNonNull(nodes.get(node)).gauges;
+  }
+
+  /** Ends the attempt at its next barrier, which is sent {@code atOnce} or when it is due. */
+  void retire(String why, boolean atOnce) {
+    if (!hurried) {
+      moving = why;
+      hurried = atOnce;
+    }
   }
 
   /** Says who is holding up a barrier for longer than an epoch. */
@@ -232,14 +254,13 @@ final class Attempt {
   private void considerBarrier(History history) {
     boolean drained = nodes.values().stream().allMatch(node -> node.drained);
     boolean rescaled = history.version().firstAttempt() > number;
-    if (!drained && !rescaled && context.env.monotonicMillis() < barrierDue) {
+    if (!drained && !rescaled && !hurried && context.env.monotonicMillis() < barrierDue) {
       return;
     }
     if (rescaled) {
       retiring = "it was rescaled";
-    } else if (!drained
-        && context.placement.couldSpread(version.width(), nodes.size(), context.now())) {
-      retiring = "more nodes became available";
+    } else if (!drained) {
+      retiring = moving;
     }
     barrier = new Barrier(openEpoch, recordings.open(openEpoch + 1, !drained && retiring == null));
     openEpoch++;
@@ -252,6 +273,12 @@ final class Attempt {
 
   private void planBarrier() {
     long millis = version.submission().epochMillis();
+    if (context.placement.crowded()) {
+      // Each pipeline has its own moment in the epoch, which it reaches by two shorter epochs.
+      long moment = new SplittableRandom(pipeline.hashCode()).nextLong(millis);
+      long wait = Math.floorMod(moment - context.env.wallMillis(), millis);
+      millis = wait <= millis / 50 ? millis : wait < millis / 2 ? (wait + millis) / 2 : wait;
+    }
     barrierDue = context.env.monotonicMillis() + millis;
     // Ticks serve a long epoch well enough, and a far timer would pin an ended attempt.
     if (millis <= 60_000) {

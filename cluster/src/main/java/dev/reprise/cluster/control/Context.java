@@ -1,8 +1,6 @@
 package dev.reprise.cluster.control;
 
 import dev.reprise.cluster.control.Environment.Pressure;
-import dev.reprise.cluster.control.Message.Roster;
-import java.util.List;
 
 /** What all the roles on one node share. */
 final class Context {
@@ -20,14 +18,18 @@ final class Context {
   final Environment env;
   final Placement placement;
 
-  private Roster roster = new Roster(0, 0, List.of());
+  /** Tells the controller at once that a leader here has given its pipeline up. */
+  final Runnable resigned;
+
+  private Roster roster = Roster.NONE;
   private boolean storeFullElsewhere;
   private long tickedAt;
   private long tickedAtMonotonic;
   private long storeAnsweredAt;
   private long storeSteadySince;
 
-  Context(Member self, Environment env) {
+  Context(Member self, Environment env, Runnable resigned) {
+    this.resigned = resigned;
     this.self = self;
     this.env = env;
     placement = new Placement(self);
@@ -53,7 +55,7 @@ final class Context {
 
   void roster(Roster newest) {
     roster = newest;
-    placement.members(newest.members(), now());
+    placement.roster(newest, now());
   }
 
   /** Whether any node has lately been refused a write for lack of space. */

@@ -1,14 +1,16 @@
 package dev.reprise.cluster.control;
 
 import dev.reprise.cluster.control.Environment.Pressure;
+import dev.reprise.cluster.control.Message.Demand;
 import dev.reprise.cluster.control.Message.Heartbeat;
 import dev.reprise.cluster.control.Message.Orders;
-import dev.reprise.cluster.control.Message.Roster;
 import dev.reprise.store.manifest.Fence;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,7 @@ public final class ControlPlane {
   private final Context context;
   private final Election election;
   private final Workers workers;
+  private final Drain drain;
 
   /** A leader that has stopped stays here, so that its fence is never used twice. */
   private final Map<String, Leader> leaders = new TreeMap<>();
@@ -34,9 +37,10 @@ public final class ControlPlane {
   private boolean stopped;
 
   public ControlPlane(Member self, Environment env) {
-    context = new Context(self, env);
+    context = new Context(self, env, () -> env.schedule(0, this::heartbeat));
     election = new Election(context, this::termChanged);
     workers = new Workers(context);
+    drain = new Drain(context, this::work);
   }
 
   /** Joins the cluster. The node must be listening by now. */
@@ -91,6 +95,29 @@ public final class ControlPlane {
     return context.roster().members();
   }
 
+  /** Moves this node's work to others, and runs {@code over} once it has gone or can't. */
+  public void drain(Runnable over) {
+    if (!drain.wanted()) {
+      drain.begin();
+      heartbeat();
+    }
+    if (drain.over()) {
+      over.run();
+    } else {
+      context.env.schedule(Context.TICK_MILLIS / 5, () -> drain(over));
+    }
+  }
+
+  private List<String> work() {
+    Set<String> pipelines = new TreeSet<>(workers.pipelines());
+    leaders.forEach((pipeline, leader) -> {
+      if (!leader.stopped()) {
+        pipelines.add(pipeline);
+      }
+    });
+    return List.copyOf(pipelines);
+  }
+
   /** Closes this node's deployments and gives up its roles. */
   public void stop() {
     stopped = true;
@@ -142,21 +169,26 @@ public final class ControlPlane {
     beatAt = context.now();
     Map<String, Fence> leading = new TreeMap<>();
     Map<String, Fence> deposed = new TreeMap<>();
+    Map<String, Demand> demands = new TreeMap<>();
     leaders.forEach((name, leader) -> {
+      Demand demand = leader.demand();
+      if (demand != null) {
+        demands.put(name, demand);
+      }
       if (leader.inOffice() || leader.stopped()) {
         (leader.stopped() ? deposed : leading).put(name, leader.fence());
       }
     });
-    Roster roster = context.roster();
     context.env.send(
         term.controller(),
         new Heartbeat(
             term.number(),
-            roster.term() == term.number() ? roster.version() : 0,
+            context.roster().version(),
             obeyed ? election.silentMillis() : Context.SILENCE_MILLIS,
             leading,
             deposed,
-            workers.tasks(),
+            demands,
+            drain.wanted(),
             context.env.pressure() == Pressure.FULL,
             context.storeSilentMillis()));
   }
@@ -166,9 +198,11 @@ public final class ControlPlane {
       return;
     }
     context.storeFullElsewhere(orders.storeFull());
-    if (orders.roster() != null) {
-      context.roster(orders.roster());
+    Roster.Change change = orders.roster();
+    if (change != null && (change.base() == 0 || change.base() == context.roster().version())) {
+      context.roster(change.applyTo(change.base() == 0 ? Roster.NONE : context.roster()));
     }
+    context.placement.advise(orders.advice());
     orders
         .drop()
         .forEach((pipeline, later) -> {
@@ -178,7 +212,7 @@ public final class ControlPlane {
           }
         });
     orders.lead().forEach(this::lead);
-    if (!obeyed) {
+    if (!obeyed || (change != null && change.version() != context.roster().version())) {
       obeyed = true;
       heartbeat();
     }
@@ -214,6 +248,12 @@ public final class ControlPlane {
         return true;
       } else if (controller != null && controller.ready()) {
         reply = controller.route(request, question.askedAt());
+      }
+    } else if (question.request() instanceof Request.Drain request) {
+      if (request.address().equals(context.self.address())) {
+        reply = drain.answer(request, question.overdue());
+      } else if (controller != null && controller.ready()) {
+        reply = controller.route(request);
       }
     } else if (controller != null && controller.ready()) {
       reply = controller.overview();

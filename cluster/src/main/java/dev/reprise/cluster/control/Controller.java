@@ -2,9 +2,10 @@ package dev.reprise.cluster.control;
 
 import static dev.reprise.cluster.control.Context.SILENCE_MILLIS;
 
+import dev.reprise.cluster.control.Message.Advice;
 import dev.reprise.cluster.control.Message.Heartbeat;
+import dev.reprise.cluster.control.Message.Move;
 import dev.reprise.cluster.control.Message.Orders;
-import dev.reprise.cluster.control.Message.Roster;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Fence;
 import dev.reprise.store.manifest.Manifest;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +32,12 @@ import org.slf4j.LoggerFactory;
  */
 final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+
+  /** It gathers until no node has joined for this long, or for the longest at most. */
   private static final long GATHER_MILLIS = 2_000;
+
+  private static final long LONGEST_GATHER_MILLIS = 30_000;
+  private static final long BALANCE_MILLIS = 2_000;
 
   /** How long a majority that has gone gets to elect a controller of its own. */
   private static final long SECESSION_MILLIS = 4_000;
@@ -43,22 +50,23 @@ final class Controller {
   private static final class Node {
     final Map<String, Fence> appointed = new TreeMap<>();
     final Member member;
+    final long joinedAt;
     Heartbeat last;
     long heardAt;
     boolean reconnecting;
 
-    Node(Member member, Heartbeat first) {
-      this.member = member;
-      last = first;
-    }
+    /** The version of the roster that it has, or will once it has read what it was sent. */
+    long roster;
 
-    /** A pipeline that it has yet to start is counted as a few tasks. */
-    long load() {
-      return last.tasks() + 4L * appointed.size() - 3L * last.leading().size();
+    Node(Member member, Heartbeat first, long joinedAt) {
+      this.member = member;
+      this.joinedAt = joinedAt;
+      last = first;
     }
   }
 
-  private record Appointment(@Nullable Node leader, Fence fence) {}
+  /** {@code last} is the node of the latest leader, even if that has gone. */
+  private record Appointment(@Nullable Node leader, Fence fence, @Nullable Member last) {}
 
   private final Context context;
   private final long term;
@@ -70,7 +78,10 @@ final class Controller {
   private final Set<Member> awaited;
   private final boolean inherited;
   private final long electedAt;
-  private @Nullable Roster roster;
+  private final Rosters rosters;
+  private final Balancer balancer = new Balancer();
+  private long joinedAt;
+  private long balancedAt;
   private boolean rosterStale = true;
   private long rosterAt;
   private long sequence;
@@ -89,10 +100,12 @@ final class Controller {
     this.term = term;
     this.progressed = progressed;
     electedAt = context.now();
+    joinedAt = electedAt;
+    rosters = new Rosters(term, context.roster());
     awaited = new LinkedHashSet<>(context.roster().members());
     inherited = !awaited.isEmpty();
     awaited.add(context.self);
-    awaited.forEach(member -> context.env.send(member, orders(null)));
+    awaited.forEach(member -> context.env.send(member, summons()));
     awaited.remove(unseated);
     discover();
   }
@@ -103,13 +116,25 @@ final class Controller {
 
   /** Whether it has heard from the cluster and begun to appoint leaders. */
   boolean ready() {
-    return roster != null;
+    return rosters.anyIssued();
   }
 
   Reply overview() {
     Map<String, Member> leaders = new TreeMap<>();
     nodes.forEach((member, node) -> node.appointed.keySet().forEach(p -> leaders.put(p, member)));
-    return new Reply.Cluster(context.self, List.copyOf(nodes.keySet()), leaders);
+    Map<String, Double> loads = new TreeMap<>();
+    nodes.keySet().forEach(member -> loads.put(member.id(), balancer.load(member)));
+    return new Reply.Cluster(context.self, List.copyOf(nodes.keySet()), leaders, loads, draining());
+  }
+
+  Reply route(Request.Drain request) {
+    return nodes.keySet().stream()
+        .filter(node -> node.address().equals(request.address()))
+        .<Reply>map(Reply.Redirect::new)
+        .findAny()
+        .orElse(
+            new Reply.Refused(
+                "no node is at '" + request.address() + "'; `reprise nodes` lists them"));
   }
 
   /** Where a request belongs, or null if that is not known yet. */
@@ -140,6 +165,15 @@ final class Controller {
       discover();
     }
     step();
+    if (ready() && context.now() - balancedAt >= BALANCE_MILLIS) {
+      balancedAt = context.now();
+      balancer.balance(
+          takingWork().stream()
+              .filter(node -> balancedAt - node.joinedAt >= Placement.PROBATION_MILLIS)
+              .map(node -> node.member)
+              .toList(),
+          balancedAt);
+    }
   }
 
   /** One connection may close by accident, so a node is dead only if the next fails too. */
@@ -147,7 +181,7 @@ final class Controller {
     Node node = nodes.get(peer);
     if (node != null && !node.reconnecting) {
       node.reconnecting = true;
-      context.env.send(peer, orders(null));
+      context.env.send(peer, summons());
     } else {
       remove(peer, "closed its connection");
       step();
@@ -171,9 +205,12 @@ final class Controller {
     if (!nodes.containsKey(member)) {
       LOG.info("{} joined", member);
       rosterStale = true;
+      joinedAt = context.now();
     }
-    Node node = nodes.computeIfAbsent(member, _ -> new Node(member, beat));
+    Node node = nodes.computeIfAbsent(member, _ -> new Node(member, beat, context.now()));
+    rosterStale |= node.last.draining() != beat.draining();
     node.last = beat;
+    node.roster = beat.roster();
     node.reconnecting = false;
     // A node that can't hear the controller is of no use, however well it is heard.
     node.heardAt = context.now() - Math.max(0, beat.silentMillis() - Context.BEAT_MILLIS);
@@ -182,6 +219,9 @@ final class Controller {
         .forEach((pipeline, fence) -> {
           if (fence.outranks(fence(pipeline))) {
             appoint(pipeline, node, fence);
+          }
+          if (node.appointed.containsKey(pipeline)) {
+            balancer.reported(pipeline, beat.demands().get(pipeline));
           }
         });
     beat.deposed()
@@ -206,7 +246,8 @@ final class Controller {
 
   private void step() {
     boolean gathered =
-        context.now() - electedAt >= GATHER_MILLIS
+        context.now() - joinedAt >= GATHER_MILLIS
+            || context.now() - electedAt >= LONGEST_GATHER_MILLIS
             || (awaited.isEmpty() && (inherited || pipelines.isEmpty()));
     if (nodes.isEmpty() || !(ready() || (gathered && discoveredAt >= 0))) {
       return;
@@ -216,13 +257,16 @@ final class Controller {
     }
     Set<Node> toTell = new LinkedHashSet<>();
     if (rosterStale
-        && (roster == null
+        && (!ready()
             || !vacant.isEmpty()
             || context.now() - rosterAt >= ROSTER_MILLIS_PER_NODE * nodes.size())) {
-      roster = new Roster(term, ++sequence, List.copyOf(nodes.keySet()));
+      // In a run of deaths only new leaders need each roster at once. Heartbeats fetch the rest.
+      if (!ready() || context.now() - rosterAt >= ROSTER_MILLIS_PER_NODE * nodes.size()) {
+        toTell.addAll(nodes.values());
+      }
+      rosters.issue(nodes.keySet(), draining());
       rosterStale = false;
       rosterAt = context.now();
-      toTell.addAll(nodes.values());
     }
     fillVacancies(toTell);
     toTell.forEach(node -> context.env.send(node.member, orders(node.member, node.last)));
@@ -245,14 +289,35 @@ final class Controller {
 
   private void fillVacancies(Set<Node> toTell) {
     for (String pipeline : List.copyOf(vacant)) {
-      Node leader = Collections.min(nodes.values(), Comparator.comparingLong(Node::load));
+      Move move = balancer.move(pipeline);
+      Node leader =
+          Collections.min(
+              takingWork(),
+              Comparator.comparing((Node node) -> move == null || !move.to().equals(node.member))
+                  .thenComparingDouble(node -> balancer.load(node.member))
+                  .thenComparingInt(node -> node.appointed.size()));
+      balancer.appointed(
+          pipeline, leader.member, Objects.requireNonNull(pipelines.get(pipeline)).last);
       appoint(pipeline, leader, new Fence(term, ++sequence));
       toTell.add(leader);
     }
   }
 
+  private List<Node> takingWork() {
+    return nodes.values().stream().filter(node -> !rosters.newest().drains(node.member)).toList();
+  }
+
+  private List<String> draining() {
+    return nodes.values().stream()
+        .filter(node -> node.last.draining())
+        .map(node -> node.member.id())
+        .toList();
+  }
+
   private void appoint(String pipeline, @Nullable Node leader, Fence fence) {
-    Appointment before = pipelines.put(pipeline, new Appointment(leader, fence));
+    Appointment before = pipelines.get(pipeline);
+    Member last = leader != null ? leader.member : before != null ? before.last : null;
+    pipelines.put(pipeline, new Appointment(leader, fence, last));
     if (before != null && before.leader != null) {
       before.leader.appointed.remove(pipeline);
     }
@@ -275,14 +340,20 @@ final class Controller {
     return known == null ? Fence.NONE : known.fence;
   }
 
-  private Orders orders(@Nullable Roster news) {
-    return new Orders(term, news, Map.of(), Map.of(), context.now() < storeFullUntil);
+  /** Orders that only ask for a heartbeat. */
+  private Orders summons() {
+    return new Orders(
+        term, null, Map.of(), Map.of(), advice(Map.of()), context.now() < storeFullUntil);
   }
 
   private Orders orders(Member member, Heartbeat beat) {
     Map<String, Fence> lead = new TreeMap<>();
+    Map<String, Move> moves = new TreeMap<>();
     Node node = nodes.get(member);
+    long has = node == null ? beat.roster() : node.roster;
     if (node != null) {
+      node.roster = ready() ? rosters.newest().version() : has;
+      node.appointed.keySet().forEach(name -> moves.compute(name, (_, _) -> balancer.move(name)));
       lead.putAll(node.appointed);
       lead.entrySet().removeAll(beat.leading().entrySet());
     }
@@ -293,8 +364,12 @@ final class Controller {
             drop.put(pipeline, fence(pipeline));
           }
         });
-    Roster news = roster != null && roster.version() != beat.roster() ? roster : null;
-    return new Orders(term, news, lead, drop, context.now() < storeFullUntil);
+    Roster.Change news = ready() && rosters.newest().version() != has ? rosters.since(has) : null;
+    return new Orders(term, news, lead, drop, advice(moves), context.now() < storeFullUntil);
+  }
+
+  private Advice advice(Map<String, Move> moves) {
+    return new Advice(balancer.crowded(), balancer.busy(), moves);
   }
 
   /** Finds the pipelines that nobody leads, such as all of them after the cluster was down. */

@@ -68,7 +68,10 @@ final class Election {
   void tick() {
     boolean leading = term != null && term.controller().equals(context.self);
     boolean uneasy = term == null || lost() || silentMillis() > 3 * BEAT_MILLIS;
-    long interval = leading ? PULSE_MILLIS : uneasy ? BEAT_MILLIS : QUIET_POLL_MILLIS;
+    // A new controller calls every node, so in a large cluster they need not all rush to the store.
+    long eager =
+        Math.clamp(10L * context.roster().members().size(), BEAT_MILLIS, QUIET_POLL_MILLIS);
+    long interval = leading ? PULSE_MILLIS : uneasy ? eager : QUIET_POLL_MILLIS;
     if (!polling && context.now() - polledAt >= interval) {
       Store store = context.env.store();
       Term known = term;

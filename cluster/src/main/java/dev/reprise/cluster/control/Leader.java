@@ -42,6 +42,7 @@ final class Leader {
   private final Publisher publisher;
   private final Housekeeper housekeeper;
   private final Clients clients;
+  private final Spread spread;
   private @Nullable History history;
   private List<Epoch> pending = List.of();
   private long wroteAt;
@@ -70,6 +71,7 @@ final class Leader {
     publisher = new Publisher(context, manifest, this::step);
     housekeeper = new Housekeeper(context, pipeline, manifest, this::step);
     clients = new Clients(context, publisher, housekeeper);
+    spread = new Spread(context, pipeline);
     restartAt = context.env.monotonicMillis();
   }
 
@@ -84,6 +86,11 @@ final class Leader {
   /** Whether it has read the manifest, and found no reason to stop. */
   boolean inOffice() {
     return history != null;
+  }
+
+  /** Null unless the pipeline is running, or about to. */
+  Message.@Nullable Demand demand() {
+    return history == null || history.state() != History.State.ACTIVE ? null : spread.demand();
   }
 
   void stop() {
@@ -102,6 +109,9 @@ final class Leader {
   void tick() {
     if (attempt != null) {
       attempt.tick();
+      if (history != null && attempt.phase() != Phase.OVER) {
+        spread.tick(attempt, history);
+      }
     }
     step();
   }
@@ -153,6 +163,18 @@ final class Leader {
     if (writer.idle()) {
       write(now);
     }
+    if (writer.idle() && spread.leaderLeaves() && settled(now)) {
+      LOG.info("Handing {} over to another leader", pipeline);
+      stop();
+      context.resigned.run();
+    }
+  }
+
+  /** Whether a new leader would find nothing half done. */
+  private boolean settled(History now) {
+    return (attempt == null || attempt.phase() == Phase.OVER)
+        && pending.isEmpty()
+        && (now.published() == now.lastEpoch() || publisher.problem() != null);
   }
 
   /** A controller that has been replaced, and does not know it yet, appoints nobody. */
@@ -310,11 +332,11 @@ final class Leader {
         || next.drained()
         || (attempt != null && attempt.phase() != Phase.OVER)
         || context.env.monotonicMillis() < restartAt
+        || spread.leaderLeaves()
         || publisher.backlogFull(next)) {
       return List.of();
     }
-    List<Member> nodes =
-        context.placement.choose(pipeline, next.version().width(), next.nodes(), context.now());
+    List<Member> nodes = spread.choose(next);
     String reason =
         outcome != null ? outcome.why() : next.attempt() == 0 ? "submitted" : "its leader changed";
     draft.add(
@@ -334,6 +356,7 @@ final class Leader {
         && (writing
             || finishing
             || next.ended()
+            || spread.leaderLeaves()
             || context.now() - wroteAt >= PUBLISHED_LINGER_MILLIS)) {
       draft.add(new Entry.Published(publisher.published()));
     }

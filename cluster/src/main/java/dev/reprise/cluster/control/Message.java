@@ -27,6 +27,7 @@ public sealed interface Message {
    * @param silentMillis how long ago the node last heard the controller
    * @param leading the pipelines that it leads
    * @param deposed those that it has stopped leading
+   * @param demands of those that it leads and that have not ended
    */
   record Heartbeat(
       long term,
@@ -34,7 +35,8 @@ public sealed interface Message {
       long silentMillis,
       Map<String, Fence> leading,
       Map<String, Fence> deposed,
-      int tasks,
+      Map<String, Demand> demands,
+      boolean draining,
       boolean storeFull,
       long storeSilentMillis)
       implements Message {}
@@ -48,14 +50,34 @@ public sealed interface Message {
    */
   record Orders(
       long term,
-      @Nullable Roster roster,
+      Roster.@Nullable Change roster,
       Map<String, Fence> lead,
       Map<String, Fence> drop,
+      Advice advice,
       boolean storeFull)
       implements Message {}
 
-  /** The live nodes, oldest first. */
-  record Roster(long term, long version, List<Member> members) {}
+  /**
+   * What a pipeline puts on its nodes.
+   *
+   * @param loads in cores, by address
+   * @param measured whether it has run there long enough for them to be trusted
+   */
+  record Demand(Map<String, Double> loads, boolean measured) {}
+
+  /**
+   * What the controller knows of load, for a node's leaders to place tasks by.
+   *
+   * @param crowded whether many pipelines are running
+   * @param busy the addresses of nodes to choose last
+   * @param moves by pipeline
+   */
+  record Advice(boolean crowded, List<String> busy, Map<String, Move> moves) {
+    static final Advice NONE = new Advice(false, List.of(), Map.of());
+  }
+
+  /** A pipeline's share is to leave the node at the address {@code from}. */
+  record Move(String from, Member to) {}
 
   /** Asks whether the receiver has lost the controller of {@code term} too. */
   record Canvass(long term) implements Message {}

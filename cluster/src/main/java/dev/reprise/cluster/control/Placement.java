@@ -1,11 +1,17 @@
 package dev.reprise.cluster.control;
 
+import dev.reprise.cluster.control.Message.Advice;
+import dev.reprise.cluster.control.Message.Move;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the nodes for the attempts that this node leads.
@@ -20,22 +26,44 @@ final class Placement {
   private static final long LONGEST_BAN_MILLIS = 600_000;
 
   /** How long a node must have been up before running pipelines move to it. */
-  private static final long PROBATION_MILLIS = 10_000;
+  static final long PROBATION_MILLIS = 10_000;
 
   private record Ban(long until, int offences) {}
 
   private final Member self;
   private final Map<Member, Ban> bans = new LinkedHashMap<>();
   private Map<Member, Long> joinedAt = new LinkedHashMap<>();
+  private Roster roster = Roster.NONE;
+  private Advice advice = Advice.NONE;
 
   Placement(Member self) {
     this.self = self;
   }
 
-  void members(List<Member> members, long now) {
+  void roster(Roster newest, long now) {
+    roster = newest;
     Map<Member, Long> before = joinedAt;
     joinedAt = new LinkedHashMap<>();
-    members.forEach(member -> joinedAt.put(member, before.getOrDefault(member, now)));
+    newest.members().forEach(member -> joinedAt.put(member, before.getOrDefault(member, now)));
+  }
+
+  void advise(Advice newest) {
+    advice = newest;
+  }
+
+  boolean crowded() {
+    return advice.crowded();
+  }
+
+  /** Why the pipeline should leave the node, or null. */
+  @Nullable String reasonToLeave(String pipeline, Member node, long now) {
+    if (roster.drains(node)) {
+      return node + " was drained";
+    }
+    Move move = advice.moves().get(pipeline);
+    return move != null && move.from().equals(node.address()) && usable(move.to(), now)
+        ? node + " had more than its share"
+        : null;
   }
 
   void suspect(Member member, long now) {
@@ -49,13 +77,18 @@ final class Placement {
 
   /**
    * Picks up to {@code width} nodes. Those of {@code before} keep their places, and so their tasks
-   * and the state that they have cached.
+   * and the state that they have cached. Of the others, busy ones come last.
    */
   List<Member> choose(String pipeline, int width, List<String> before, long now) {
     List<Member> chosen = new ArrayList<>(List.of(self));
-    others(now).stream()
+    Set<String> had = new HashSet<>(before);
+    Move move = advice.moves().get(pipeline);
+    others(now)
+        .filter(member -> reasonToLeave(pipeline, member, now) == null)
         .sorted(
-            Comparator.comparing((Member member) -> !before.contains(member.address()))
+            Comparator.comparing((Member member) -> !had.contains(member.address()))
+                .thenComparing(member -> move == null || !member.equals(move.to()))
+                .thenComparing(member -> advice.busy().contains(member.address()))
                 .thenComparingLong(member -> draw(pipeline, member)))
         .limit(width - 1L)
         .forEach(chosen::add);
@@ -80,17 +113,20 @@ final class Placement {
   /** Whether an attempt on {@code nodes} nodes should move, because more have come. */
   boolean couldSpread(int width, int nodes, long now) {
     return nodes < width
-        && others(now).stream()
+        && others(now)
                 .filter(member -> now - joinedAt.getOrDefault(member, now) >= PROBATION_MILLIS)
                 .count()
             >= nodes;
   }
 
-  private List<Member> others(long now) {
-    return joinedAt.keySet().stream()
-        .filter(member -> !member.equals(self))
-        .filter(member -> now >= bans.getOrDefault(member, new Ban(0, 0)).until)
-        .toList();
+  private Stream<Member> others(long now) {
+    return joinedAt.keySet().stream().filter(node -> !node.equals(self) && usable(node, now));
+  }
+
+  private boolean usable(Member node, long now) {
+    return joinedAt.containsKey(node)
+        && !roster.drains(node)
+        && now >= bans.getOrDefault(node, new Ban(0, 0)).until;
   }
 
   /** Gives each pipeline its own order of the nodes, so that together they spread evenly. */

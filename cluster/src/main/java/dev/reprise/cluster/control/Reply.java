@@ -10,11 +10,20 @@ public sealed interface Reply {
    *
    * @param leaders each name in use, and its leader. Asking one for its status may yet give {@link
    *     Unknown}
+   * @param loads what each node carries for each of its cores, by id
+   * @param draining the ids of the nodes that take no work
    */
-  record Cluster(Member controller, List<Member> nodes, Map<String, Member> leaders)
+  record Cluster(
+      Member controller,
+      List<Member> nodes,
+      Map<String, Member> leaders,
+      Map<String, Double> loads,
+      List<String> draining)
       implements Reply {}
 
   record Done(PipelineStatus status) implements Reply {}
+
+  record Drained() implements Reply {}
 
   /** Send the same request to this node at once. It may be the same node, for a long wait. */
   record Redirect(Member to) implements Reply {}

@@ -12,6 +12,9 @@ public sealed interface Request {
   /** Answered with {@link Reply.Cluster}. */
   record Overview() implements Request {}
 
+  /** Redirected to the node, which answers with {@link Reply.Drained} once it has no work left. */
+  record Drain(String address, boolean undo) implements Request {}
+
   /** Redirected to the pipeline's leader, which answers with {@link Reply.Done} once it holds. */
   sealed interface OfPipeline extends Request {
     String pipeline();

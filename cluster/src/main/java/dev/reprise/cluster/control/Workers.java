@@ -10,6 +10,7 @@ import dev.reprise.engine.run.Report;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,7 +32,6 @@ final class Workers {
     final Member leader;
     final String pipeline;
     final long attempt;
-    final int tasks;
 
     /** The nodes to watch. Steering already shows whether a link to the leader's node works. */
     final List<Member> peers;
@@ -46,7 +46,6 @@ final class Workers {
       this.leader = leader;
       pipeline = deploy.pipeline();
       attempt = deploy.attempt();
-      tasks = deploy.assignment().tasks().size();
       peers =
           leader.equals(context.self)
               ? List.of()
@@ -69,8 +68,8 @@ final class Workers {
     this.context = context;
   }
 
-  int tasks() {
-    return shares.values().stream().mapToInt(share -> share.tasks).sum();
+  Set<String> pipelines() {
+    return shares.keySet();
   }
 
   void receive(Member leader, Message.ToWorker order) {

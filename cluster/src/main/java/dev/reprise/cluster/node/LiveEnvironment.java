@@ -79,6 +79,13 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
     return self;
   }
 
+  /** Completes once this node's work has moved to others, or has nowhere to go. */
+  CompletableFuture<Void> drain() {
+    var over = new CompletableFuture<Void>();
+    tell(plane -> plane.drain(() -> over.complete(null)));
+    return over;
+  }
+
   @Override
   public long wallMillis() {
     return System.currentTimeMillis();
@@ -98,6 +105,8 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   public void send(Member to, Message message) {
     if (to.equals(transport.self())) {
       tell(plane -> plane.receive(to, message));
+    } else if (message instanceof Message.Deploy(var name, var attempt, var share, var nodes)) {
+      transport.send(to, Messages.encode(new Message.Deploy(name, attempt, share.lean(), nodes)));
     } else {
       transport.send(to, Messages.encode(message));
     }

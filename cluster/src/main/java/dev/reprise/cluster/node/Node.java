@@ -19,8 +19,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +65,10 @@ public final class Node implements AutoCloseable {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  /** Supervisors commonly kill a process 30 s after asking it to stop. */
+  private static final Duration DRAINS_WITHIN = Duration.ofSeconds(20);
+
   private static final Duration TASKS_STOP_WITHIN = Duration.ofSeconds(3);
 
   /** What to close, last opened first. */
@@ -69,6 +76,7 @@ public final class Node implements AutoCloseable {
 
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final Member member;
+  private @Nullable LiveEnvironment environment;
 
   private Node(Options options, Service service) throws IOException {
     try {
@@ -99,9 +107,8 @@ public final class Node implements AutoCloseable {
     JarCache jars = new JarCache(store, dir.resolve("code"));
     Worker worker = new Worker(store, dir.resolve("state"), limits);
     parts.push(() -> stop(worker));
-    Member self =
-        own(new LiveEnvironment(store, secret, worker, jars, service, this::crash))
-            .join(options.listen(), host);
+    environment = own(new LiveEnvironment(store, secret, worker, jars, service, this::crash));
+    Member self = environment.join(options.listen(), host);
     LOG.info(
         "Node {} is listening on {} with {} cores, {} MiB for state, {} MiB for logs and {} MiB of"
             + " disk; its store is {}",
@@ -126,6 +133,19 @@ public final class Node implements AutoCloseable {
     } catch (ExecutionException e) {
       throw new IOException("the node stopped after an internal error: " + e.getCause(), e);
     }
+  }
+
+  /** Moves this node's work to others at a barrier, for as long as that is worth it, and leaves. */
+  public void drainAndClose() {
+    try {
+      CompletableFuture.anyOf(Objects.requireNonNull(environment).drain(), stopped)
+          .get(DRAINS_WITHIN.toSeconds(), TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      LOG.warn("Stopping although some work has not moved; it will restart from its last commit");
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    close();
   }
 
   /** Leaves the cluster, which restarts this node's pipelines from their last commits. */

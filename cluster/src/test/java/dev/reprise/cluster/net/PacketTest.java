@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.cluster.control.Member;
 import dev.reprise.cluster.control.Message;
+import dev.reprise.cluster.control.Roster;
 import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.exchange.Barrier;
 import dev.reprise.engine.exchange.Batch;
@@ -115,9 +116,11 @@ class PacketTest {
         List.of(
             new Message.Orders(
                 1,
-                new Message.Roster(1, 2, members),
+                new Roster.Change(1, 1, 2, members, List.of("b"), List.of("a")),
                 Map.of("p", new Fence(1, 1)),
                 Map.of(),
+                new Message.Advice(
+                    true, List.of("h:5"), Map.of("p", new Message.Move("h:6", members.getFirst()))),
                 false),
             new Message.Steer("p", 1, true, new Barrier(7, Set.of("s")), 6),
             new Message.Abandoned("p", 1, "why", members.getFirst()));

@@ -41,6 +41,7 @@ class FleetTest {
             .toList();
     long calls = world.storeCalls;
     long rosters = world.network.rosters;
+    long named = world.network.rosterNames;
     long struck = rig.time.now();
 
     victims.forEach(node -> world.kill(node, false));
@@ -54,6 +55,7 @@ class FleetTest {
             name -> assertThat(world.ledger(name).startedAt - struck).isBetween(0L, 1_000L));
     assertThat(world.term().number()).isEqualTo(2);
     assertThat(world.network.rosters - rosters).isLessThan(3L * NODES);
+    assertThat(world.network.rosterNames - named).isLessThan(2L * NODES * victims.size());
     assertThat(world.storeCalls - calls).isLessThan(20L * NODES);
   }
 }

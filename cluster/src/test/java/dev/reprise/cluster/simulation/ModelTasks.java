@@ -121,7 +121,11 @@ final class ModelTasks implements Deployment {
 
   @Override
   public List<Gauge> gauges() {
-    return List.of();
+    Double load = node.world.loads.get(assignment.submission().name());
+    return tasks.stream()
+        .filter(task -> load != null && task.operator().kind() == Plan.Kind.SOURCE)
+        .map(task -> new Gauge("read", 1, 0, 0, load, 0, load, task.index(), 0, 0, 0, false))
+        .toList();
   }
 
   @Override

@@ -32,6 +32,9 @@ final class Network {
   /** The rosters sent to nodes. */
   long rosters;
 
+  /** The nodes that those have named. */
+  long rosterNames;
+
   Network(Timeline time) {
     this.time = time;
   }
@@ -41,7 +44,10 @@ final class Network {
   }
 
   void send(Member from, Member to, Message message) {
-    rosters += message instanceof Message.Orders orders && orders.roster() != null ? 1 : 0;
+    if (message instanceof Message.Orders orders && orders.roster() != null) {
+      rosters++;
+      rosterNames += orders.roster().joined().size() + orders.roster().left().size();
+    }
     var way = new Way(from, to);
     if (from.equals(to) || loss == 0 || !time.chance(loss)) {
       queues.computeIfAbsent(way, _ -> new ArrayDeque<>()).add(message);

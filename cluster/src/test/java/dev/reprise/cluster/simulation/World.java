@@ -36,6 +36,9 @@ final class World {
 
   long crashWithinMillis = 3_000;
 
+  /** The cores that each source task of a pipeline keeps busy. Other pipelines have no gauges. */
+  final Map<String, Double> loads = new TreeMap<>();
+
   long captureDelayMillis = 30;
   Bottleneck captureBottleneck = Bottleneck.NONE;
   boolean everFull;
@@ -72,7 +75,7 @@ final class World {
           }
         };
     for (int i = 0; i < size; i++) {
-      nodes.add(new SimulatedNode(this, member("node", i + 1)));
+      addNode();
     }
   }
 
@@ -153,6 +156,11 @@ final class World {
   void restart() {
     nodes.replaceAll(
         node -> node.dead() ? new SimulatedNode(this, member("node", node.member.port())) : node);
+  }
+
+  SimulatedNode addNode() {
+    nodes.add(new SimulatedNode(this, member("node", nodes.size() + 1)));
+    return nodes.getLast();
   }
 
   /** The time of day on the slowest clock. */

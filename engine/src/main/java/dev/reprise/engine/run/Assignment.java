@@ -1,5 +1,6 @@
 package dev.reprise.engine.run;
 
+import dev.reprise.engine.state.Runs;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -21,4 +22,11 @@ public record Assignment(
     long firstEpoch,
     List<TaskSnapshot> restore,
     Set<Integer> tasks,
-    Set<String> capture) {}
+    Set<String> capture) {
+
+  /** The same, less the runs of other nodes' tasks. */
+  public Assignment lean() {
+    return new Assignment(
+        submission, plan, attempt, firstEpoch, Runs.neededBy(tasks, plan, restore), tasks, capture);
+  }
+}

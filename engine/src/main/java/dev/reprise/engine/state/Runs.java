@@ -1,11 +1,16 @@
 package dev.reprise.engine.state;
 
 import dev.reprise.engine.record.Keys;
+import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** Divides runs among tasks. */
 public final class Runs {
@@ -18,6 +23,33 @@ public final class Runs {
 
   static long hash(byte[] key) {
     return Keys.hash(key, 0, key.length);
+  }
+
+  /**
+   * The snapshots, less the runs that none of these tasks starts from. Terabytes of state make
+   * megabytes of runs, which every node would otherwise be sent.
+   */
+  public static List<TaskSnapshot> neededBy(Set<Integer> tasks, Plan plan, List<TaskSnapshot> all) {
+    Map<String, BitSet> groups = new HashMap<>();
+    for (Plan.Task task : plan.tasks()) {
+      int parallelism = task.operator().parallelism();
+      if (tasks.contains(task.id())) {
+        groups
+            .computeIfAbsent(task.operator().name(), _ -> new BitSet())
+            .set(
+                Keys.firstGroup(task.index(), plan.keyGroups(), parallelism),
+                Keys.firstGroup(task.index() + 1, plan.keyGroups(), parallelism));
+      }
+    }
+    return all.stream()
+        .map(task -> {
+          BitSet own = groups.getOrDefault(task.operator(), new BitSet());
+          return task.withRuns(
+              task.runs().stream()
+                  .filter(run -> !own.get(run.firstKeyGroup(), run.lastKeyGroup() + 1).isEmpty())
+                  .toList());
+        })
+        .toList();
   }
 
   /** The runs that a task starts from, whatever parallelism wrote them. Nothing is rewritten. */

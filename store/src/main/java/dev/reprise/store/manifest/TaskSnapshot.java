@@ -27,6 +27,11 @@ public record TaskSnapshot(
     long late,
     boolean drained) {
 
+  public TaskSnapshot withRuns(List<Run> others) {
+    return new TaskSnapshot(
+        operator, index, watermark, positions, others, staged, events, late, drained);
+  }
+
   /** The objects that hold these snapshots' state. After a rescale, tasks share some. */
   public static Set<StoredObject> runs(List<TaskSnapshot> snapshots) {
     Set<StoredObject> objects = new LinkedHashSet<>();
