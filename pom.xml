@@ -30,6 +30,7 @@
     <module>bench/referee</module>
     <module>cli</module>
     <module>bench/profiles</module>
+    <module>bench/traffic</module>
     <module>bench/runner</module>
     <module>faults</module>
   </modules>

@@ -37,5 +37,10 @@
       <version>${project.version}</version>
       <scope>provided</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.reprise</groupId>
+      <artifactId>traffic</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>
