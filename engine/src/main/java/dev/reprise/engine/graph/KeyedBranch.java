@@ -52,7 +52,8 @@ record KeyedBranch<K, T>(Feeds<K, T> feeds, List<StateField<?>> fields, long lif
 
   @Override
   public KeyedFlow<K, T> expireAfter(Duration lifetime) {
-    return new KeyedBranch<>(feeds, fields, Logic.millis("the lifetime of state", lifetime, 1));
+    return new KeyedBranch<>(
+        feeds, fields, Logic.millis("state can't expire after that: its lifetime", lifetime, 1));
   }
 
   @Override
