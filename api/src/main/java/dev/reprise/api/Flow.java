@@ -38,5 +38,9 @@ public interface Flow<T> {
   }
 
   /** Writes each record, exactly once, as a line of JSON to the output called {@code output}. */
-  void writeTo(String output);
+  default void writeTo(String output) {
+    writeTo(output, Format.json());
+  }
+
+  void writeTo(String output, Format<? super T> format);
 }

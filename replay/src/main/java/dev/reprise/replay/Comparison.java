@@ -1,5 +1,6 @@
 package dev.reprise.replay;
 
+import dev.reprise.engine.codec.SameBytes;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.state.Cell;

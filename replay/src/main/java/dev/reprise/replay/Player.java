@@ -2,7 +2,6 @@ package dev.reprise.replay;
 
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.codec.Codecs;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.LogHeader;
@@ -15,15 +14,14 @@ import dev.reprise.engine.task.KeyedTask;
 import dev.reprise.engine.task.Outbox;
 import dev.reprise.engine.task.SourceTask;
 import dev.reprise.engine.task.Task;
+import dev.reprise.engine.upgrade.StateUpgrade;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Drives the engine's own {@link Task} through one epoch of production's causes. */
@@ -42,7 +40,7 @@ final class Player {
   private final KeyedState state;
   private final Task task;
   private final ClassLoader loader;
-  private final UnaryOperator<byte[]> upgrade;
+  private final @Nullable StateUpgrade upgrade;
   private final ByteWriter dueKey = new ByteWriter();
 
   /**
@@ -68,7 +66,7 @@ final class Player {
               : Dataflow.of(code.get(), header.parameters());
       Plan plan = dataflow.plan(recorded.parallelism(), Map.of());
       this.replay = new Describer(plan, plan.tasks(header.operator()).get(header.task()));
-      this.upgrade = checkCompatible(recorded, replay.operator());
+      this.upgrade = StateUpgrade.between(recorded, replay.operator(), header.watermark());
       this.task =
           recorded.kind() == Plan.Kind.SOURCE
               ? new SourceTask(dataflow, opening.plan(), header)
@@ -82,41 +80,14 @@ final class Player {
     this.loader = dataflow.definedBy().getClassLoader();
   }
 
-  /** Returns what turns production's state into the code's. */
-  private UnaryOperator<byte[]> checkCompatible(Plan.Operator was, Plan.Operator is) {
-    if (was.kind() != is.kind()) {
-      throw new IllegalArgumentException("it was a " + was.kind() + ", and is now a " + is.kind());
-    }
-    if (was.kind() == Plan.Kind.SOURCE) {
-      return UnaryOperator.identity();
-    }
-    if (!SameBytes.test(production.schema(was.keySchema()), replay.schema(is.keySchema()))) {
-      throw new IllegalArgumentException("the type of its key has changed");
-    }
-    return sameStateType()
-        ? UnaryOperator.identity()
-        : Codecs.upgrade(production.schema(was.stateSchema()), replay.schema(is.stateSchema()));
-  }
-
   /** Whether the code's state has production's bytes for equal values. */
   boolean sameStateType() {
-    String was = production.operator().stateSchema();
-    String is = replay.operator().stateSchema();
-    return Objects.equals(was, is) || SameBytes.test(production.schema(was), replay.schema(is));
+    return upgrade == null;
   }
 
   /** Sets a key's state from production's, before the first step. */
   void load(Cell cell) {
-    select(cell.key());
-    if (cell.value() != null) {
-      byte[] value = upgrade.apply(cell.value());
-      state.write(value, 0, value.length);
-    }
-    // A change to the type of what parts hold has been refused with the schema.
-    cell.parts().forEach(part -> state.writePart(part.id(), part.bytes()));
-    if (cell.wake() != KeyedState.NO_WAKE) {
-      state.wake(cell.wake());
-    }
+    state.put(upgrade == null ? cell : upgrade.apply(cell));
   }
 
   /** All of a key's state. Where state has parts, this passes over every key's. */

@@ -4,30 +4,46 @@ import dev.reprise.api.Aggregate;
 import dev.reprise.api.StateField;
 import dev.reprise.engine.codec.Codecs;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
 import org.apache.avro.SchemaNormalization;
+import org.jspecify.annotations.Nullable;
 
 /** The Avro schemas of values that hold trees. */
 public final class TreeSchemas {
+  static final String NAMESPACE = "dev.reprise.tree";
+  static final String KEY = "key";
+  static final String VALUES = "values";
+
   private TreeSchemas() {}
 
   /**
-   * A tree, or null for an empty one. Its entries are opaque bytes that schema resolution can't
-   * convert, so its one field is named after their types: a change to those is then refused.
+   * A tree, or null for an empty one. Its entries are opaque bytes to schema resolution, so its one
+   * field is named after their types, and holds their schemas for {@link TreeUpgrade}.
+   *
+   * @param key null if the tree makes up its own
+   * @param values those that each entry has, one after another
    */
-  public static Schema optionalTree(String name, List<? extends Class<?>> entryTypes) {
-    long fingerprint = 0;
-    for (Class<?> type : entryTypes) {
-      fingerprint =
-          fingerprint * 31 + SchemaNormalization.parsingFingerprint64(Codecs.of(type).schema());
+  public static Schema optionalTree(String name, @Nullable Schema key, List<Schema> values) {
+    long fingerprint = key == null ? 0 : SchemaNormalization.parsingFingerprint64(key);
+    for (Schema value : values) {
+      fingerprint = fingerprint * 31 + SchemaNormalization.parsingFingerprint64(value);
     }
-    Schema tree =
-        SchemaBuilder.record("dev.reprise.tree." + name)
-            .fields()
-            .requiredBytes("entries_of_type_%08x".formatted(Long.hashCode(fingerprint)))
-            .endRecord();
+    var entries =
+        new Schema.Field(
+            "entries_of_type_%08x".formatted(Long.hashCode(fingerprint)),
+            Schema.create(Schema.Type.BYTES));
+    entries.addProp(VALUES, values.stream().map(Schema::toString).toList());
+    if (key != null) {
+      entries.addProp(KEY, key.toString());
+    }
+    Schema tree = Schema.createRecord(name, null, NAMESPACE, false, List.of(entries));
     return Schema.createUnion(Schema.create(Schema.Type.NULL), tree);
+  }
+
+  private static List<Schema> schemas(Stream<? extends Class<?>> types) {
+    return types.map(type -> Codecs.of(type).schema()).toList();
   }
 
   /** Adds a field for each aggregate's total. */
@@ -40,28 +56,33 @@ public final class TreeSchemas {
     return fields;
   }
 
-  /** Null, or a tree whose entries hold the aggregates' totals, with the id of its next part. */
+  /** Null, or the id of a next part and a tree whose entries hold {@code first} and the totals. */
   public static Schema optionalTotals(
-      String name, String treeName, List<? extends Aggregate<?, ?>> aggregates) {
+      String name,
+      String treeName,
+      List<Class<?>> first,
+      List<? extends Aggregate<?, ?>> aggregates) {
+    Stream<Class<?>> types =
+        Stream.concat(first.stream(), aggregates.stream().map(Aggregate::type));
     Schema some =
         SchemaBuilder.record("dev.reprise." + name)
             .fields()
             .requiredLong("next_part")
             .name("tree")
-            .type(optionalTree(treeName, aggregates.stream().map(Aggregate::type).toList()))
+            .type(optionalTree(treeName, null, schemas(types)))
             .noDefault()
             .endRecord();
     return Schema.createUnion(Schema.create(Schema.Type.NULL), some);
   }
 
   /** The value of a key whose operator keeps fields or expires its state. */
-  public static Schema withFields(Class<?> valueType, List<StateField<?>> fields) {
+  public static Schema withFields(Schema valueSchema, List<StateField<?>> fields) {
     Schema value =
         SchemaBuilder.record("dev.reprise.Written")
             .fields()
             .requiredLong("time")
             .name("value")
-            .type(Codecs.of(valueType).schema())
+            .type(valueSchema)
             .noDefault()
             .endRecord();
     var state =
@@ -81,11 +102,14 @@ public final class TreeSchemas {
   private static Schema tree(StateField<?> field) {
     return switch (field) {
       case StateField.OfList<?> list ->
-          optionalTree("list_" + field.name(), List.of(list.elementType()));
+          optionalTree("list_" + field.name(), null, schemas(Stream.of(list.elementType())));
       case StateField.OfMap<?, ?> map ->
-          optionalTree("map_" + field.name(), List.of(map.keyType(), map.valueType()));
+          optionalTree(
+              "map_" + field.name(),
+              Codecs.of(map.keyType()).schema(),
+              schemas(Stream.of(map.valueType())));
       case StateField.OfTotal<?, ?> total ->
-          optionalTree("total_" + field.name(), List.of(total.aggregate().type()));
+          optionalTree("total_" + field.name(), null, schemas(Stream.of(total.aggregate().type())));
     };
   }
 }

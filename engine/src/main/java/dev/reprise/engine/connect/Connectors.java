@@ -9,6 +9,7 @@ import dev.reprise.api.connect.Source;
 import dev.reprise.engine.Secrets;
 import dev.reprise.engine.source.FolderSource;
 import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Encoding;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.util.LinkedHashMap;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Opens one pipeline's sources and sinks by URL. */
 public final class Connectors {
@@ -39,10 +41,15 @@ public final class Connectors {
     return !parts.matches() || FOLDER_SCHEMES.contains(parts.group(1));
   }
 
+  /** Opens a source to plan it. */
   public Source source(String name, String url) throws IOException {
+    return source(name, url, null);
+  }
+
+  public Source source(String name, String url, @Nullable Encoding encoding) throws IOException {
     if (isFolder(url)) {
       FolderUrl folder = FolderUrl.parse(url);
-      return new FolderSource(Stores.open(folder.folder()), folder.follow());
+      return new FolderSource(Stores.open(folder.folder()), folder.follow(), encoding);
     }
     Connector connector = connector(url);
     Address address = address(name, InputUrl.parse(url).url());

@@ -6,6 +6,7 @@ import static org.apache.avro.file.DataFileConstants.SYNC_SIZE;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.bytes.Malformed;
+import dev.reprise.engine.codec.AvroSkip;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.MessageLines;
 import java.io.ByteArrayInputStream;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AvroFraming implements Framing {
   private static final Schema METADATA = Schema.createMap(Schema.create(Schema.Type.BYTES));
+  private static final int ENOUGH_BYTES = 512 << 10;
 
   /** Ends with the marker. */
   private byte[] header = {};
@@ -76,25 +78,34 @@ final class AvroFraming implements Framing {
           lines);
       return bytes.length();
     }
-    int end = afterMarker(bytes);
-    if (end < 0) {
-      if (last) {
-        Unreadable.write("the file ends in the middle of a block", bytes, lines);
+    int from = bytes.from();
+    do {
+      int end = afterMarker(new Bytes(bytes.array(), from, bytes.to()));
+      if (end < 0) {
+        break;
       }
-      return last ? bytes.length() : 0;
+      long blockOffset = offset + from - bytes.from();
+      if (blockOffset > 0) {
+        writeBlock(schema, new Bytes(bytes.array(), from, end), blockOffset, lines);
+      }
+      from = end;
+    } while (limit == Integer.MAX_VALUE && lines.size() < ENOUGH_BYTES);
+    if (from == bytes.from() && last) {
+      Unreadable.write("the file ends in the middle of a block", bytes, lines);
+      return bytes.length();
     }
-    var block = new Bytes(bytes.array(), bytes.from(), end);
+    return from - bytes.from();
+  }
+
+  private void writeBlock(Schema type, Bytes block, long offset, ByteWriter lines) {
     int before = lines.size();
     try {
-      if (offset > 0) {
-        writeRecords(schema, block, lines);
-      }
+      writeRecords(type, block, lines);
     } catch (IOException | RuntimeException e) {
       lines.size(before);
-      Unreadable.write(
-          "the block at byte " + offset + " is damaged: " + e.getMessage(), block, lines);
+      String problem = "the block at byte " + offset + " is damaged: " + e.getMessage();
+      Unreadable.write(problem, block, lines);
     }
-    return block.length();
   }
 
   private int afterMarker(Bytes bytes) {

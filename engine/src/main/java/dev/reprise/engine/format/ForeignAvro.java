@@ -2,6 +2,7 @@ package dev.reprise.engine.format;
 
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.codec.AvroSkip;
 import dev.reprise.engine.codec.Items;
 import dev.reprise.engine.codec.Kind;
 import dev.reprise.engine.codec.Scalars;

@@ -6,11 +6,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.engine.Secrets;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.json.BadLine;
+import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.MessageLines;
 import dev.reprise.store.Json;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -63,8 +65,23 @@ public final class SchemaRegistry {
     }
   }
 
-  /** The schemas that these messages name, as {@link AvroDecoder} takes them. */
-  public byte[] contextOf(Bytes lines) throws IOException {
+  /** The same messages, with the schemas that they name, as {@link AvroDecoder} takes them. */
+  public LogEntry.Lines withSchemas(LogEntry.Lines read) {
+    try {
+      return new LogEntry.Lines(
+          read.partition(),
+          read.name(),
+          read.offset(),
+          read.firstLine(),
+          read.then(),
+          Bytes.of(contextOf(read.lines())),
+          read.lines());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+
+  private byte[] contextOf(Bytes lines) throws IOException {
     Set<Integer> ids = new TreeSet<>();
     var reader = new MessageLines.Reader();
     for (var in = new ByteReader().reset(lines.array(), lines.from(), lines.to());

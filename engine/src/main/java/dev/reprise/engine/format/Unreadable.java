@@ -8,6 +8,7 @@ import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.json.BadLine;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.MessageLines;
+import dev.reprise.engine.record.Records;
 import java.util.Arrays;
 import java.util.List;
 
@@ -20,7 +21,10 @@ import java.util.List;
  * </pre>
  */
 public final class Unreadable {
-  private static final byte MARK = 0x1F;
+  public static final String TOO_LONG =
+      "it is longer than the limit of " + Records.MAX_BYTES + " bytes";
+
+  static final byte MARK = 0x1F;
   private static final int KEPT_BYTES = 1 << 20;
 
   private Unreadable() {}

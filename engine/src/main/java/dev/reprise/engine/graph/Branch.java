@@ -2,8 +2,10 @@ package dev.reprise.engine.graph;
 
 import dev.reprise.api.Emitter;
 import dev.reprise.api.Flow;
+import dev.reprise.api.Format;
 import dev.reprise.api.KeyedFlow;
-import dev.reprise.engine.json.JsonLines;
+import dev.reprise.engine.format.Formats;
+import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -58,10 +60,11 @@ record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points) imp
   }
 
   @Override
-  public void writeTo(String output) {
-    JsonLines.writer(type); // Refuses an unsupported type now, rather than on a node.
+  public void writeTo(String output, Format<? super T> format) {
+    Formats.writer(format, type); // Refuses an unsupported type now, rather than on a node.
+    var port = new Plan.Port(true, output, Formats.describe(format, type, output));
     for (Point point : points) {
-      point.steps.add(new Step.ToSink<>(point.stage.addPort(true, output), type));
+      point.steps.add(new Step.ToSink<>(point.stage.addPort(port), type, format));
     }
   }
 

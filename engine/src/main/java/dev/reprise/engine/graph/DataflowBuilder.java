@@ -1,14 +1,19 @@
 package dev.reprise.engine.graph;
 
+import dev.reprise.api.DeadLetter;
 import dev.reprise.api.Flow;
+import dev.reprise.api.Format;
 import dev.reprise.api.Input;
 import dev.reprise.api.Pipeline;
+import dev.reprise.engine.format.Formats;
+import dev.reprise.engine.format.SetAside;
 import dev.reprise.engine.graph.Logic.EventTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
@@ -23,14 +28,26 @@ final class DataflowBuilder implements Pipeline {
   private final List<Stage> stages = new ArrayList<>();
   private final Set<String> sourcesWithoutTime = new LinkedHashSet<>();
 
+  /** Added after a stage's other ports, which then keep their numbers with or without these. */
+  private final List<Runnable> lastPorts = new ArrayList<>();
+
   DataflowBuilder(Map<String, String> parameters) {
     this.parameters = parameters;
   }
 
   @Override
-  public <T> Input<T> read(String name, Class<T> type) {
+  public <T> Input<T> read(String name, Class<T> type, Format<? super T> format) {
+    Formats.decoder(format, type); // Refuses an unsupported type now, rather than on a node.
     sourcesWithoutTime.add(name);
     return new Input<>() {
+      private @Nullable String deadLetters;
+
+      @Override
+      public Input<T> deadLettersTo(String output) {
+        deadLetters = output;
+        return this;
+      }
+
       @Override
       public Flow<T> eventTime(ToLongFunction<? super T> timeMillis, Duration lag) {
         if (lag.isNegative() || lag.toMillis() > Logic.MAX_TIME) {
@@ -46,7 +63,17 @@ final class DataflowBuilder implements Pipeline {
 
       private Flow<T> source(@Nullable EventTime<T> eventTime) {
         sourcesWithoutTime.remove(name);
-        return add(name, new Logic.Source<>(type, eventTime), type);
+        var chosen = new SetAside(name, parameters);
+        var rule =
+            deadLetters == null && chosen.isEmpty()
+                ? null
+                : new Logic.DeadLetters(deadLetters != null, chosen, new ArrayList<>());
+        Branch<T> records = add(name, new Logic.Source<>(type, format, eventTime, rule), type);
+        if (rule != null) {
+          String output = Objects.requireNonNullElse(deadLetters, SetAside.OUTPUT);
+          lastPorts.add(() -> records.beside(DeadLetter.class, rule.steps()).writeTo(output));
+        }
+        return records;
       }
     };
   }
@@ -85,6 +112,7 @@ final class DataflowBuilder implements Pipeline {
     if (stages.isEmpty()) {
       throw new IllegalArgumentException("the pipeline reads no input");
     }
+    lastPorts.forEach(Runnable::run);
     return List.copyOf(stages);
   }
 

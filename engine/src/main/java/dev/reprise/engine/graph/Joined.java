@@ -36,13 +36,19 @@ public record Joined<K, A, B, R>(
   @Override
   public Schema stateSchema() {
     return SchemaBuilder.record("dev.reprise.Join")
+        .doc(
+            (outer ? "an outer join in " : "a join in ")
+                + reach
+                + " with "
+                + latenessMillis
+                + " ms of lateness")
         .fields()
         .requiredLong("next_part")
         .name("left")
-        .type(TreeSchemas.optionalTree("left", input.left().classes()))
+        .type(TreeSchemas.optionalTree("left", null, List.of(input.left().schema())))
         .noDefault()
         .name("right")
-        .type(TreeSchemas.optionalTree("right", input.right().classes()))
+        .type(TreeSchemas.optionalTree("right", null, List.of(input.right().schema())))
         .noDefault()
         .endRecord();
   }

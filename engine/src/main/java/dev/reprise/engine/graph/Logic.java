@@ -1,12 +1,14 @@
 package dev.reprise.engine.graph;
 
 import dev.reprise.api.Aggregate;
+import dev.reprise.api.Format;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.StateField;
 import dev.reprise.api.WindowedFlow;
 import dev.reprise.api.Windows;
 import dev.reprise.engine.codec.Codecs;
 import dev.reprise.engine.collection.TreeSchemas;
+import dev.reprise.engine.format.SetAside;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -33,7 +35,19 @@ public sealed interface Logic {
 
   record EventTime<T>(ToLongFunction<? super T> timeMillis, long lagMillis) {}
 
-  record Source<T>(Class<T> inputType, @Nullable EventTime<T> eventTime) implements Logic {
+  /**
+   * Which of a source's records go to {@code steps} instead of being handled.
+   *
+   * @param undecodable whether those that can't be decoded do, besides the {@code chosen}
+   */
+  record DeadLetters(boolean undecodable, SetAside chosen, List<Step> steps) {}
+
+  record Source<T>(
+      Class<T> inputType,
+      Format<? super T> format,
+      @Nullable EventTime<T> eventTime,
+      @Nullable DeadLetters deadLetters)
+      implements Logic {
     @Override
     public Carried<T> input() {
       return new Carried.One<>(inputType);
@@ -43,6 +57,7 @@ public sealed interface Logic {
   sealed interface Keyed extends Logic permits Processed, Windowed, Sessions, Joined {
     Class<?> keyType();
 
+    /** Its doc has the settings that give the state its meaning, which no upgrade may change. */
     Schema stateSchema();
   }
 
@@ -70,7 +85,9 @@ public sealed interface Logic {
 
     @Override
     public Schema stateSchema() {
-      return isPlain() ? Codecs.of(stateType).schema() : TreeSchemas.withFields(stateType, fields);
+      return isPlain()
+          ? Codecs.of(stateType).schema()
+          : TreeSchemas.withFields(Codecs.of(stateType).schema(), fields);
     }
 
     /** Whether a key's value is the pipeline's own and nothing more. */
@@ -104,12 +121,13 @@ public sealed interface Logic {
     public Schema stateSchema() {
       var pane = SchemaBuilder.record("dev.reprise.Pane").fields().requiredLong("start");
       return SchemaBuilder.record("dev.reprise.Panes")
+          .doc(windows + " with " + latenessMillis + " ms of lateness")
           .fields()
           .name("panes")
           .type(Schema.createArray(TreeSchemas.withTotals(pane, aggregates).endRecord()))
           .noDefault()
           .name("many")
-          .type(TreeSchemas.optionalTotals("ManyPanes", "panes", aggregates))
+          .type(TreeSchemas.optionalTotals("ManyPanes", "panes", List.of(), aggregates))
           .noDefault()
           .endRecord();
     }

@@ -29,12 +29,15 @@ public record Sessions<K, T, R>(
   public Schema stateSchema() {
     var newest =
         SchemaBuilder.record("dev.reprise.Sessions")
+            .doc("sessions with " + latenessMillis + " ms of lateness")
             .fields()
             .requiredLong("start")
             .requiredLong("end");
     return TreeSchemas.withTotals(newest, aggregates)
         .name("older")
-        .type(TreeSchemas.optionalTotals("OlderSessions", "sessions", aggregates))
+        .type(
+            TreeSchemas.optionalTotals(
+                "OlderSessions", "sessions", List.of(Long.class), aggregates))
         .noDefault()
         .endRecord();
   }

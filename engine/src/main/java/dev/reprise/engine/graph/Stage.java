@@ -1,6 +1,7 @@
 package dev.reprise.engine.graph;
 
 import dev.reprise.engine.codec.Codecs;
+import dev.reprise.engine.format.Formats;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,16 +32,16 @@ public final class Stage {
   }
 
   /** Adds a port, and returns its number. */
-  int addPort(boolean sink, String target) {
-    DataflowBuilder.checkName(target);
-    ports.add(new Plan.Port(sink, target));
+  int addPort(Plan.Port port) {
+    DataflowBuilder.checkName(port.target());
+    ports.add(port);
     return ports.size() - 1;
   }
 
   /** The port to an operator. All that a stage sends to one shares it, and so stays in order. */
   int portTo(String operator) {
     int port = ports.indexOf(new Plan.Port(false, operator));
-    return port < 0 ? addPort(false, operator) : port;
+    return port < 0 ? addPort(new Plan.Port(false, operator)) : port;
   }
 
   Plan.Operator describe(int parallelism, List<Plan.Partition> partitions) {
@@ -59,6 +60,9 @@ public final class Stage {
         keyed == null ? null : Codecs.of(keyed.keyType()).schema().toString(),
         keyed == null ? null : keyed.stateSchema().toString(),
         List.copyOf(ports),
-        partitions);
+        partitions,
+        logic instanceof Logic.Source<?> source
+            ? Formats.describe(source.format(), source.inputType(), name)
+            : null);
   }
 }

@@ -1,6 +1,7 @@
 package dev.reprise.engine.graph;
 
 import dev.reprise.api.Emitter;
+import dev.reprise.api.Format;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -31,5 +32,5 @@ public sealed interface Step {
   /** To the task of the next operator that has this task's index. */
   record Forwarded<T>(int port, Carried<T> type) implements Step {}
 
-  record ToSink<T>(int port, Class<T> type) implements Step {}
+  record ToSink<T>(int port, Class<T> type, Format<? super T> format) implements Step {}
 }

@@ -3,13 +3,16 @@ package dev.reprise.engine.run;
 import dev.reprise.api.connect.Source;
 import dev.reprise.engine.connect.InputUrl;
 import dev.reprise.engine.exchange.Barrier;
+import dev.reprise.engine.format.SchemaRegistry;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.source.Intake;
 import dev.reprise.engine.source.Lead;
 import dev.reprise.engine.source.RateLimit;
 import dev.reprise.engine.source.Sweeps;
 import dev.reprise.engine.task.SourceTask;
 import dev.reprise.engine.task.Task;
+import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.Run;
@@ -23,6 +26,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,15 +81,23 @@ final class SourceRunner extends TaskRunner {
 
   @Override
   Task open(Dataflow dataflow) throws IOException {
-    source = owner.connectors().source(self.operator().name(), url);
+    source = owner.connectors().source(self.operator().name(), url, self.operator().encoding());
     bounded = source.bounded();
-    intake = new Intake(source, self, restored(), input.idle(), this::apply);
+    intake = new Intake(source, self, restored(), input.idle(), causes());
     shareRate();
     long watermark = bounded && intake.start().isEmpty() ? Long.MAX_VALUE : Long.MIN_VALUE;
     task =
         new SourceTask(
             dataflow, owner.assignment.plan(), header(watermark, watermark, intake.start()));
     return task;
+  }
+
+  private Consumer<LogEntry.Lines> causes() {
+    if (self.operator().encoding() instanceof Encoding.RegistryAvro avro) {
+      var registry = new SchemaRegistry(avro.url());
+      return lines -> apply(registry.withSchemas(lines));
+    }
+    return this::apply;
   }
 
   private void shareRate() {

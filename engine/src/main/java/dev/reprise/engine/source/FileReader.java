@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.api.connect.Source.Status;
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.format.Unreadable;
+import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.Keys;
 import dev.reprise.engine.record.Records;
 import dev.reprise.store.Checked;
@@ -12,6 +15,7 @@ import dev.reprise.store.Store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
 
 /** Reads whole lines from one file of a folder. It does not keep the file open between calls. */
 final class FileReader implements Source.Reader {
@@ -33,6 +37,7 @@ final class FileReader implements Source.Reader {
   private final Store folder;
   private final String name;
   private final long length;
+  private final @Nullable FramedFile framed;
   private volatile ReadSoFar read;
   private volatile long linesRead;
   private volatile boolean gone;
@@ -51,6 +56,7 @@ final class FileReader implements Source.Reader {
     this.folder = source.folder;
     this.name = file.name();
     this.length = file.end();
+    this.framed = source.framed(name);
     this.read = ReadSoFar.of(from);
     this.checkedVersion = read.version();
   }
@@ -119,26 +125,61 @@ final class FileReader implements Source.Reader {
       int wanted = (int) Math.min(ask, left);
       byte[] buffer = source.buffer(START + wanted);
       int got = fill(buffer, wanted);
-      int end = maxLines < got ? endOfLines(buffer, got, maxLines) : 0;
+      int end =
+          framed != null
+              ? framed.cut(
+                  new Bytes(buffer, START, START + got),
+                  read.offset(),
+                  source.follow ? Long.MAX_VALUE : length,
+                  maxLines)
+              : maxLines < got ? endOfLines(buffer, got, maxLines) : 0;
       boolean limited = end > 0 && end < got;
-      if (end == 0) {
+      if (end == 0 && framed == null) {
         end = got == left ? got : endOfLastLine(buffer, got);
       }
       if (end > 0 || got < wanted || left == 0) {
         lengthSeen = got < wanted && !limited ? read.offset() + got : -1;
         if (end > 0) {
           read = read.plus(buffer, START, end);
-          into.lines(buffer, START, START + end);
+          if (framed == null) {
+            into.lines(buffer, START, START + end);
+          } else {
+            framed.passTo(into);
+          }
         }
         return end == left ? Status.ENDED : lengthSeen >= 0 ? Status.CAUGHT_UP : Status.MORE;
       }
       if (ask >= Records.MAX_BYTES) {
-        throw new IOException(
-            "%s line %d is longer than the limit of %d bytes"
-                .formatted(name, linesRead + 1, Records.MAX_BYTES));
+        return passLongLine(buffer, left, into);
       }
       ask = Math.min(ask * 4, Records.MAX_BYTES);
     }
+  }
+
+  /** Has the task fail on a line that fills the buffer, and moves past it once it has an end. */
+  private Status passLongLine(byte[] buffer, long left, Source.Receiver into) throws IOException {
+    if (framed != null && !framed.framing.isLines()) {
+      throw new IOException(
+          "%s has a block or a record at byte %d that can't be passed over: %s"
+              .formatted(name, read.offset(), Unreadable.TOO_LONG));
+    }
+    var line = new ByteWriter();
+    Unreadable.write(
+        Unreadable.TOO_LONG, new Bytes(buffer, START, START + Records.MAX_BYTES), line);
+    ReadSoFar before = read;
+    for (long rest = left; rest > 0; ) {
+      int got = fill(buffer, (int) Math.min(Records.MAX_BYTES, rest));
+      if (got == 0) {
+        lengthSeen = read.offset();
+        read = before;
+        return Status.CAUGHT_UP;
+      }
+      int end = endOfLines(buffer, got, 1);
+      read = read.plus(buffer, START, end > 0 ? end : got);
+      rest = end > 0 ? 0 : rest - got;
+    }
+    into.lines(line.array(), 0, line.size());
+    return read.offset() - before.offset() == left ? Status.ENDED : Status.MORE;
   }
 
   private int fill(byte[] buffer, int wanted) throws IOException {

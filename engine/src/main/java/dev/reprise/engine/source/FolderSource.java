@@ -1,7 +1,10 @@
 package dev.reprise.engine.source;
 
 import dev.reprise.api.connect.Source;
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.format.Framing;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Encoding;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +24,8 @@ public final class FolderSource implements Source {
 
   final Store folder;
   final boolean follow;
+  private final @Nullable Encoding encoding;
+  private final ByteWriter framedLines = new ByteWriter();
 
   /** Shared by the files, of which one is read at a time. */
   private byte[] buffer = new byte[0];
@@ -34,7 +39,8 @@ public final class FolderSource implements Source {
   record Listing(long nanos, Map<String, Long> lengths) {}
 
   /** The source closes the folder. */
-  public FolderSource(Store folder, boolean follow) {
+  public FolderSource(Store folder, boolean follow, @Nullable Encoding encoding) {
+    this.encoding = encoding;
     this.folder = folder;
     this.follow = follow;
   }
@@ -102,6 +108,13 @@ public final class FolderSource implements Source {
       toPatrol.add(file);
     }
     return file;
+  }
+
+  /** Null for JSON Lines, which tasks take as it is. */
+  @Nullable FramedFile framed(String file) {
+    return encoding == null
+        ? null
+        : new FramedFile(Framing.of(encoding), folder, file, framedLines);
   }
 
   /** An array of at least this length, whose contents are not kept. */

@@ -60,6 +60,20 @@ public interface KeyedState extends AutoCloseable {
   /** Sets one of the current key's parts, or with null removes it, without reading it. */
   void writePart(long id, byte @Nullable [] bytes);
 
+  /** Gives a key that holds nothing all that the cell has. */
+  default void put(Cell cell) {
+    byte[] key = cell.key();
+    select(key, 0, key.length, Runs.hash(key));
+    byte[] value = cell.value();
+    if (value != null) {
+      write(value, 0, value.length);
+    }
+    cell.parts().forEach(part -> writePart(part.id(), part.bytes()));
+    if (cell.wake() != NO_WAKE) {
+      wake(cell.wake());
+    }
+  }
+
   /**
    * All that the current key holds, leaving out the parts beyond about {@code maxPartBytes}. This
    * passes over all of the task's memory, so it is for crashes and single keys.

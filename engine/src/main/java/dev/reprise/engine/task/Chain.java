@@ -2,10 +2,10 @@ package dev.reprise.engine.task;
 
 import dev.reprise.api.Emitter;
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.format.Formats;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Stage;
 import dev.reprise.engine.graph.Step;
-import dev.reprise.engine.json.JsonLines;
 import dev.reprise.engine.log.LogHeader;
 import dev.reprise.engine.record.Keys;
 import dev.reprise.store.manifest.Plan;
@@ -57,10 +57,16 @@ final class Chain {
               consumers(edge.port()),
               keyGroups);
       case Step.Forwarded<?> forward -> link(new Step.ToEdge(forward.port(), ownKey(forward)));
-      case Step.ToSink<?> sink ->
-          specialized.create(
-              SinkWriter.class, JsonLines.writer(sink.type()), outbox, firstRoute(sink.port()));
+      case Step.ToSink<?> sink -> link(sink);
     };
+  }
+
+  private <T> Emitter<Object> link(Step.ToSink<T> sink) {
+    return specialized.create(
+        SinkWriter.class,
+        Formats.writer(sink.format(), sink.type()),
+        outbox,
+        firstRoute(sink.port()));
   }
 
   /** Gives every record the lowest number that belongs to the consumer with this task's index. */

@@ -2,20 +2,29 @@ package dev.reprise.engine.task;
 
 import dev.reprise.api.Emitter;
 import dev.reprise.engine.bytes.ByteReader;
+import dev.reprise.engine.format.RecordLines;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.json.LineReader;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes a line, gives it its event time, and emits it. */
 final class LineLogic<T> implements SourceTask.LineHandler {
+  /** Reads a plain line. For JSON it is the generated parser alone. */
   private final LineReader<T> reader;
+
+  private final LineReader<T> wrapped;
   private final Logic.@Nullable EventTime<T> eventTime;
   private final Outbox outbox;
   private final Emitter<T> out;
 
   LineLogic(
-      LineReader<T> reader, Logic.@Nullable EventTime<T> eventTime, Outbox outbox, Emitter<T> out) {
+      LineReader<T> reader,
+      LineReader<T> wrapped,
+      Logic.@Nullable EventTime<T> eventTime,
+      Outbox outbox,
+      Emitter<T> out) {
     this.reader = reader;
+    this.wrapped = wrapped;
     this.eventTime = eventTime;
     this.outbox = outbox;
     this.out = out;
@@ -23,7 +32,10 @@ final class LineLogic<T> implements SourceTask.LineHandler {
 
   @Override
   public long handle(ByteReader line) {
-    T record = reader.read(line);
+    T record =
+        RecordLines.mayBeWrapped(line.array()[line.position()])
+            ? wrapped.read(line)
+            : reader.read(line);
     if (record == null) {
       return Long.MIN_VALUE;
     }

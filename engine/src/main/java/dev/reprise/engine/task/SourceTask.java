@@ -2,8 +2,12 @@ package dev.reprise.engine.task;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.api.Format;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.Malformed;
+import dev.reprise.engine.format.Formats;
+import dev.reprise.engine.format.RecordLines;
+import dev.reprise.engine.format.SetAside;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.json.JsonLines;
@@ -19,6 +23,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes lines and keeps each partition's position and watermark. */
 public final class SourceTask implements Task {
@@ -35,7 +40,9 @@ public final class SourceTask implements Task {
               .thenComparingLong(Position::lines)
               .thenComparingInt(Position::partition));
   private final Outbox outbox;
+  private final RecordLines<?> decoder;
   private final LineHandler handler;
+  private final @Nullable DeadLetters deadLetters;
   private final ByteReader in = new ByteReader();
   private long watermark;
 
@@ -46,16 +53,27 @@ public final class SourceTask implements Task {
     }
     this.operator = plan.operator(start.operator());
     this.outbox = chain.outbox;
+    this.decoder = decoder(source);
     this.handler =
         chain.specialized.create(
             LineLogic.class,
-            JsonLines.reader(source.inputType()),
+            source.format() instanceof Format.Json ? JsonLines.reader(source.inputType()) : decoder,
+            decoder,
             source.eventTime(),
             outbox,
             chain.link(chain.stage.steps()));
+    Logic.DeadLetters rule = source.deadLetters();
+    this.deadLetters =
+        rule == null
+            ? null
+            : new DeadLetters(operator.name(), rule, handler, chain.link(rule.steps()));
     this.watermark = start.watermark();
     start.positions().forEach(this::moveTo);
     raiseWatermark();
+  }
+
+  private static <T> RecordLines<T> decoder(Logic.Source<T> source) {
+    return new RecordLines<>(Formats.decoder(source.format(), source.inputType()));
   }
 
   @Override
@@ -68,13 +86,16 @@ public final class SourceTask implements Task {
     String name = before == null ? chunk.name() : before.nameIn(operator);
     long reached = before == null ? Long.MIN_VALUE : before.watermark();
     outbox.enter();
+    decoder.context(chunk.context());
     long line = chunk.firstLine();
     Bytes bytes = chunk.lines();
     in.reset(bytes.array(), bytes.from(), bytes.to());
     for (; in.remaining() > 0; line++) {
       int start = in.position();
       try {
-        reached = Math.max(reached, handler.handle(in));
+        long allowed =
+            deadLetters == null ? handler.handle(in) : deadLetters.handle(name, line, in);
+        reached = Math.max(reached, allowed);
       } catch (Throwable e) {
         throw failed(name, chunk, start, line, e);
       }
@@ -125,15 +146,19 @@ public final class SourceTask implements Task {
 
   private static EventFailed failed(
       String partition, LogEntry.Lines chunk, int start, long line, Throwable thrown) {
-    byte[] array = chunk.lines().array();
-    int end = start;
-    while (end < chunk.lines().to() && array[end] != '\n') {
-      end++;
-    }
-    String text = new String(array, start, end - start, UTF_8);
-    var bytes = new Bytes(array, start, Math.min(end + 1, chunk.lines().to()));
+    var rest = new ByteReader().reset(chunk.lines().array(), start, chunk.lines().to());
+    SetAside.Found found = SetAside.Found.read(line, rest);
+    Bytes value = found.value();
     return new EventFailed(
-        partition + " line " + line + ": " + text, chunk.part(start, line, bytes), null, thrown);
+        "%s %s %d: %s"
+            .formatted(
+                partition,
+                found.isOffset() ? "offset" : "line",
+                found.position(),
+                new String(value.array(), value.from(), value.length(), UTF_8)),
+        chunk.part(start, line, new Bytes(rest.array(), start, rest.position())),
+        null,
+        thrown);
   }
 
   /** Every partition of this task. One that has ended has the highest watermark. */

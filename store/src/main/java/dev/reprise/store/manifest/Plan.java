@@ -30,6 +30,7 @@ public record Plan(int keyGroups, List<Operator> operators) {
    * A named stage. Schemas are Avro's, as JSON; a source has no key or state.
    *
    * @param partitions a source's input; partition {@code p} belongs to task {@code p % parallelism}
+   * @param encoding a source's, unless it reads JSON
    */
   public record Operator(
       String name,
@@ -39,12 +40,31 @@ public record Plan(int keyGroups, List<Operator> operators) {
       @Nullable String keySchema,
       @Nullable String stateSchema,
       List<Port> ports,
-      List<Partition> partitions) {}
+      List<Partition> partitions,
+      @Nullable Encoding encoding) {
+    public Operator(
+        String name,
+        Kind kind,
+        int parallelism,
+        String inputSchema,
+        @Nullable String keySchema,
+        @Nullable String stateSchema,
+        List<Port> ports,
+        List<Partition> partitions) {
+      this(name, kind, parallelism, inputSchema, keySchema, stateSchema, ports, partitions, null);
+    }
+  }
 
   /**
    * Where records leave an operator: for the output {@code target}, or the operator of that name.
+   *
+   * @param encoding an output's, unless it is JSON
    */
-  public record Port(boolean sink, String target) {}
+  public record Port(boolean sink, String target, @Nullable Encoding encoding) {
+    public Port(boolean sink, String target) {
+      this(sink, target, null);
+    }
+  }
 
   /**
    * One partition of a source, as it was when the pipeline was submitted.
@@ -109,7 +129,8 @@ public record Plan(int keyGroups, List<Operator> operators) {
                     it.keySchema,
                     it.stateSchema,
                     it.ports,
-                    it.partitions))
+                    it.partitions,
+                    it.encoding))
             .toList());
   }
 

@@ -1,4 +1,4 @@
-package dev.reprise.replay;
+package dev.reprise.engine.codec;
 
 import java.util.HashSet;
 import java.util.List;
@@ -8,12 +8,12 @@ import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 
 /** Whether two schemas give equal values equal bytes. Renaming or moving a class changes none. */
-final class SameBytes {
+public final class SameBytes {
   private final Set<List<String>> assumed = new HashSet<>();
 
   private SameBytes() {}
 
-  static boolean test(Schema was, Schema is) {
+  public static boolean test(Schema was, Schema is) {
     return new SameBytes().same(was, is);
   }
 

@@ -1,16 +1,13 @@
-package dev.reprise.engine.format;
+package dev.reprise.engine.codec;
 
 import dev.reprise.engine.bytes.ByteReader;
-import dev.reprise.engine.codec.Items;
-import dev.reprise.engine.codec.Scalars;
-import dev.reprise.engine.codec.Shape;
 import org.apache.avro.Schema;
 
 /** Passes over Avro values. Avro's own way has no limit on their depth. */
-final class AvroSkip {
+public final class AvroSkip {
   private AvroSkip() {}
 
-  static void skip(Schema schema, ByteReader in, int depth) {
+  public static void skip(Schema schema, ByteReader in, int depth) {
     switch (schema.getType()) {
       case NULL -> {}
       case BOOLEAN, INT, LONG, ENUM -> in.readVarint();
