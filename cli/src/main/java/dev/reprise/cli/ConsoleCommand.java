@@ -59,7 +59,7 @@ final class ConsoleCommand implements Callable<Integer> {
     // Other users of this machine can reach the port too.
     String pass = UUID.randomUUID().toString();
     var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
-    try (var server = new WebServer(loopback, null, pass, Tunnel.to(client))) {
+    try (var server = new WebServer(loopback, pass, Tunnel.to(client))) {
       Terminal.print("http://localhost:" + server.port() + "/?token=" + pass);
       Terminal.note("Open that link in a browser. It works until you press Ctrl-C.");
       Thread.currentThread().join();

@@ -86,7 +86,7 @@ final class NodeCommand implements Callable<Integer> {
   private WebServer serve(Console console, InetSocketAddress address) throws IOException {
     try (Store opened = store.open()) {
       var server =
-          new WebServer(address, null, ConsoleCommand.metricsToken(opened), console.metricsOnly());
+          new WebServer(address, ConsoleCommand.metricsToken(opened), console.metricsOnly());
       LoggerFactory.getLogger(Console.class).info("Serving metrics on port {}", server.port());
       return server;
     }

@@ -15,11 +15,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.ArrayList;
+import dev.reprise.replay.KeyHistory;
+import dev.reprise.replay.Moment;
+import dev.reprise.replay.Span;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 
 /** Answers one request that reads a pipeline's captures: a search, a key's history or a bundle. */
 record Forensics(Store store, Address address, Site.Reply reply) {
-  private static final int MATCHES = 100;
+  private static final int ROWS = 100;
 
   record Search(String match, String at, List<Hit> hits, String summary) {}
 
@@ -28,7 +33,11 @@ record Forensics(Store store, Address address, Site.Reply reply) {
 
   record Choice(String value, boolean chosen) {}
 
-  record KeyPage(List<Choice> operators, String key, long from, long to, String bundle) {}
+  record KeyPage(
+      List<Choice> operators, String key, String at, List<Event> events, List<String> notes) {}
+
+  /** {@code bundle} links to the key's whole epoch. */
+  record Event(Moment moment, String time, String bundle) {}
 
   Forensics {
     String refusal = Submission.refusalOfName(address.get("name"));
@@ -43,16 +52,14 @@ record Forensics(Store store, Address address, Site.Reply reply) {
 
   void find() throws IOException, CannotVerify {
     String match = address.get("match");
-    String at = address.get("at").strip();
     List<Hit> hits = new ArrayList<>();
     String summary = "";
     if (!match.isEmpty()) {
       var query =
-          new Finder.Query(
-              match, at.isEmpty() ? null : Moments.parse(at, Clock.systemUTC()), MATCHES);
+          new Finder.Query(match, at(), ROWS);
       summary = Finder.find(store, pipeline(), query, found -> hits.add(hit(found))).toString();
     }
-    send("find", "Search", new Search(match, at, hits, summary));
+    send("find", "Search", new Search(match, address.get("at"), hits, summary));
   }
 
   private Hit hit(Finder.Match found) {
@@ -61,33 +68,36 @@ record Forensics(Store store, Address address, Site.Reply reply) {
         found, listed ? Address.link("/bundle", "name", pipeline(), "output", found.id()) : "");
   }
 
-  void key() throws IOException {
-    History history = Archive.open(store, pipeline()).history();
+  void key() throws IOException, CannotVerify {
     String operator = address.get("operator");
     String key = address.get("key");
-    long to = address.number("to", history.lastEpoch());
-    long from = address.number("from", to);
     List<Choice> operators =
-        history.version().plan().operators().stream()
+        Archive.open(store, pipeline()).history().version().plan().operators().stream()
             .filter(it -> it.keySchema() != null)
             .map(it -> new Choice(it.name(), it.name().equals(operator)))
             .toList();
-    String bundle =
-        key.isEmpty()
-            ? ""
-            : Address.link(
-                "/bundle",
-                "name",
-                pipeline(),
-                "operator",
-                operator,
-                "key",
-                key,
-                "from",
-                from,
-                "to",
-                to);
-    send("key", "A key's history", new KeyPage(operators, key, from, to, bundle));
+    List<Event> events = List.of();
+    List<String> notes = List.of();
+    if (!key.isEmpty()) {
+      var span = Span.around(at(), Span.AROUND);
+      var query = new KeyHistory.Query(operator.isEmpty() ? null : operator, key, span, ROWS);
+      KeyHistory history = KeyHistory.read(store, pipeline(), query, Progress.NONE);
+      events = history.events().stream().map(moment -> event(moment, key)).toList();
+      notes = events.isEmpty() && history.notes().isEmpty() ? List.of("That key has no events.") : history.notes();
+    }
+    send("key", "A key's history", new KeyPage(operators, key, address.get("at"), events, notes));
+  }
+
+  private Event event(Moment moment, String key) {
+    return new Event(
+        moment,
+        moment.time() == null ? "" : Words.time(moment.time()),
+        Address.link("/bundle", "name", pipeline(), "operator", moment.operator(), "key", key, "epoch", moment.epoch()));
+  }
+
+  private @Nullable Instant at() {
+    String at = address.get("at").strip();
+    return at.isEmpty() ? null : Moments.parse(at, Clock.systemUTC());
   }
 
   void bundle() throws IOException, CannotVerify {
@@ -108,11 +118,8 @@ record Forensics(Store store, Address address, Site.Reply reply) {
     if (!address.get("output").isEmpty()) {
       return new Selection.Output(address.get("output"));
     }
-    return new Selection.Key(
-        address.get("operator"),
-        address.number("from", 0),
-        address.number("to", 0),
-        address.get("key"));
+    long epoch = address.number("epoch", 0);
+    return new Selection.Key(address.get("operator"), epoch, epoch, address.get("key"));
   }
 
   private void send(String template, String title, Object model) throws IOException {

@@ -102,7 +102,7 @@ record Graph(int width, int height, List<Box> boxes, List<String> curves) {
           .filter(snapshot -> snapshot.operator().equals(operator.name()))
           .flatMap(snapshot -> snapshot.positions().stream())
           .min(Comparator.comparingLong(Position::watermark))
-          .map(slowest -> operator.partitions().get(slowest.partition()).name())
+          .map(slowest -> slowest.nameIn(operator))
           .orElse(task);
     }
     return plan.operators().stream()

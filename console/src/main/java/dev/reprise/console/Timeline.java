@@ -6,6 +6,7 @@ import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import java.util.ArrayList;
 import java.util.List;
+import java.time.Instant;
 import java.util.TreeMap;
 
 /**
@@ -19,7 +20,7 @@ record Timeline(List<Cell> cells, List<Cell> incidents, String span, String earl
 
   /** {@code look} is listed, partial, gap, pending, expired, or open for an uncommitted epoch. */
   record Cell(
-      long epoch, String look, boolean restarted, String time, String sizes, List<String> notes) {}
+      long epoch, String look, boolean restarted, String time, String sizes, String search, List<String> notes) {}
 
   static Timeline of(String pipeline, History history, long upToEpoch) {
     List<Epoch> all = history.epochs().stream().filter(it -> it.number() <= upToEpoch).toList();
@@ -27,12 +28,12 @@ record Timeline(List<Cell> cells, List<Cell> incidents, String span, String earl
     List<Cell> cells = new ArrayList<>();
     for (int i = first; i < all.size(); i++) {
       Epoch epoch = all.get(i);
-      cells.add(cell(history, epoch, i > 0 && all.get(i - 1).attempt() != epoch.attempt()));
+      cells.add(cell(pipeline, history, epoch, i > 0 && all.get(i - 1).attempt() != epoch.attempt()));
     }
     long open = history.lastEpoch() + 1;
     List<String> failures = crashes(history, open);
     if (open <= upToEpoch && !failures.isEmpty()) {
-      cells.add(new Cell(open, "open", true, "not committed", "", failures));
+      cells.add(new Cell(open, "open", true, "not committed", "", "", failures));
     }
     return new Timeline(
         cells,
@@ -47,7 +48,7 @@ record Timeline(List<Cell> cells, List<Cell> incidents, String span, String earl
             : Address.link("/pipeline", "name", pipeline, "to", all.get(first - 1).number()));
   }
 
-  private static Cell cell(History history, Epoch epoch, boolean restarted) {
+  private static Cell cell(String pipeline, History history, Epoch epoch, boolean restarted) {
     List<String> notes = new ArrayList<>(crashes(history, epoch.number()));
     if (restarted) {
       notes.add("attempt " + epoch.attempt() + " began here");
@@ -66,6 +67,7 @@ record Timeline(List<Cell> cells, List<Cell> incidents, String span, String earl
         Counts.of(epoch.sizes().events(), "event")
             + ", "
             + Counts.ofBytes(epoch.sizes().logBytes()),
+        Address.link("/find", "name", pipeline, "at", Instant.ofEpochMilli(epoch.commitMillis())),
         notes);
   }
 

@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import dev.reprise.cluster.net.Tls;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a site over HTTP to those who hold a token, as a bearer or in a cookie. */
@@ -37,14 +38,14 @@ public final class WebServer implements AutoCloseable {
   private final ExecutorService threads =
       Executors.newFixedThreadPool(THREADS, Threads.shared("reprise-http"));
 
-  /** Starts serving, with TLS if there is a context for it. */
-  public WebServer(InetSocketAddress listen, @Nullable SSLContext tls, String token, Site site)
+  /** Starts serving, with TLS beyond loopback. */
+  public WebServer(InetSocketAddress listen, String token, Site site)
       throws IOException {
     this.site = site;
     this.token = token;
     // The JDK's server would otherwise wait for ever for a request that never ends.
     System.setProperty("sun.net.httpserver.maxReqTime", "10");
-    server = tls == null ? HttpServer.create() : secure(tls);
+    server = listen.getAddress().isLoopbackAddress() ? HttpServer.create() : secure();
     try {
       server.bind(listen, 0);
     } catch (BindException e) {
@@ -55,9 +56,9 @@ public final class WebServer implements AutoCloseable {
     server.start();
   }
 
-  private static HttpServer secure(SSLContext tls) throws IOException {
+  private static HttpServer secure() throws IOException {
     HttpsServer server = HttpsServer.create();
-    server.setHttpsConfigurator(new HttpsConfigurator(tls));
+    server.setHttpsConfigurator(new HttpsConfigurator(Tls.selfSigned()));
     return server;
   }
 

@@ -43,6 +43,7 @@ import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import java.nio.file.AccessDeniedException;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** A store under a prefix of an S3 bucket. The server checks every write against its CRC32C. */
@@ -55,6 +56,7 @@ final class S3Store implements Store {
 
   private static final int READ_BYTES = 128 << 10;
   private static final int CREATE_TRIES = 10;
+  private static final int FORBIDDEN = 403;
   private static final int CONFLICT = 409;
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
@@ -94,7 +96,7 @@ final class S3Store implements Store {
     }
     URI endpoint = url.endpoint();
     zeroCopy =
-        endpoint != null && "http".equals(endpoint.getScheme()) && ZeroCopyPut.AVAILABLE
+        endpoint != null && "http".equals(endpoint.getScheme()) && url.sse() == null && ZeroCopyPut.AVAILABLE
             ? new ZeroCopyPut(endpoint, url.bucket(), endpointRegion(), credentials, patience)
             : null;
     try {
@@ -237,7 +239,7 @@ final class S3Store implements Store {
                       .sourceBucket(other.url.bucket())
                       .sourceKey(other.key(original.name()))
                       .destinationBucket(url.bucket())
-                      .destinationKey(key(name))));
+                      .destinationKey(key(name)).serverSideEncryption(url.sse()).ssekmsKeyId(url.sseKey())));
     } else {
       Checked.copy(source, original, this, name);
     }
@@ -298,6 +300,8 @@ final class S3Store implements Store {
     return PutObjectRequest.builder()
         .bucket(url.bucket())
         .key(key(object.name()))
+        .serverSideEncryption(url.sse())
+.ssekmsKeyId(url.sseKey())
         .checksumCRC32C(base64(object.crc32c()));
   }
 
@@ -390,6 +394,8 @@ final class S3Store implements Store {
       case NoSuchKeyException _ -> new NoSuchFileException(name + " in " + url);
       case NoSuchBucketException _ ->
           new IOException("the bucket of " + url + " does not exist; create it first", e);
+      case S3Exception reply when reply.statusCode() == FORBIDDEN ->
+          new AccessDeniedException(name + " in " + url, null, "access denied: " + e.getMessage());
       case S3Exception reply when meansFull(reply) ->
           new StoreFull(url(), String.valueOf(e.getMessage()));
       default -> new IOException("'" + name + "' in " + url + ": " + e.getMessage(), e);

@@ -13,12 +13,13 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code s3://BUCKET/PREFIX?endpoint=URL&region=NAME}. URLs end up in manifests and logs, so one
+ * {@code s3://BUCKET/PREFIX?endpoint=URL&region=NAME&sse=KIND&sse-kms-id=ID}. URLs end up in manifests and logs, so one
  * that could hold a secret is refused, by a message that doesn't repeat it.
  *
  * @param prefix empty, or ending in a slash; taken literally, as the AWS command line does
+ * @param sse the server-side encryption that every write asks for, if not the bucket's default
  */
-record S3Url(String bucket, String prefix, @Nullable URI endpoint, @Nullable String region) {
+record S3Url(String bucket, String prefix, @Nullable URI endpoint, @Nullable String region, @Nullable String sse, @Nullable String sseKey) {
   private static final Pattern FORM =
       Pattern.compile("s3://([a-zA-Z0-9._-]+)(?:/([^?]*))?(?:\\?(.+))?");
 
@@ -29,17 +30,26 @@ record S3Url(String bucket, String prefix, @Nullable URI endpoint, @Nullable Str
     }
     URI endpoint = null;
     String region = null;
+    String sse = null;
+    String sseKey = null;
     for (String option : form.group(3) == null ? new String[0] : form.group(3).split("&", -1)) {
       if (option.startsWith("endpoint=")) {
         endpoint = parseEndpoint(option.substring("endpoint=".length()));
       } else if (option.matches("region=[\\w-]+")) {
         region = option.substring("region=".length());
+      } else if (option.matches("sse=(AES256|aws:kms|aws:kms:dsse)")) {
+        sse = option.substring("sse=".length());
+      } else if (option.matches("sse-kms-id=[\\w:/-]+")) {
+        sseKey = option.substring("sse-kms-id=".length());
       } else {
         throw refusal("it has an unknown or malformed option");
       }
     }
+    if (sseKey != null && (sse == null || !sse.startsWith("aws:kms"))) {
+      throw refusal("sse-kms-id needs sse=aws:kms");
+    }
     String prefix = form.group(2) == null ? "" : Names.inside(form.group(2));
-    return new S3Url(form.group(1), prefix, endpoint, region);
+    return new S3Url(form.group(1), prefix, endpoint, region, sse, sseKey);
   }
 
   @Override
@@ -50,6 +60,12 @@ record S3Url(String bucket, String prefix, @Nullable URI endpoint, @Nullable Str
     }
     if (region != null) {
       options.add("region=" + region);
+    }
+    if (sse != null) {
+      options.add("sse=" + sse);
+    }
+    if (sseKey != null) {
+      options.add("sse-kms-id=" + sseKey);
     }
     String path = prefix.isEmpty() ? "" : "/" + prefix.substring(0, prefix.length() - 1);
     return "s3://" + bucket + path + (options.isEmpty() ? "" : "?" + String.join("&", options));
@@ -73,7 +89,7 @@ record S3Url(String bucket, String prefix, @Nullable URI endpoint, @Nullable Str
     return new IllegalArgumentException(
         "bad S3 URL: "
             + reason
-            + ". Write s3://BUCKET/PREFIX[?endpoint=URL][&region=NAME], and give credentials"
+            + ". Write s3://BUCKET/PREFIX[?endpoint=URL][&region=NAME][&sse=AES256|aws:kms[&sse-kms-id=ID]], and give credentials"
             + " the usual AWS way, such as AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
   }
 }

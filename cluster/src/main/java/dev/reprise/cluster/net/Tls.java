@@ -15,6 +15,9 @@ import java.security.cert.Certificate;
 import java.util.HexFormat;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
+import io.netty.handler.ssl.JdkSslContext;
+import javax.net.ssl.SSLContext;
+import io.netty.handler.ssl.SslProvider;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Instead, both proofs of the {@link Handshake} cover the certificate's key. Someone in the middle
  * must show the caller another key, and then neither proof holds.
  */
-final class Tls {
+public final class Tls {
   private static final String PROTOCOL = "TLSv1.3";
 
   private @Nullable SslContext calling;
@@ -33,6 +36,11 @@ final class Tls {
   static boolean guards(Member node) {
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(node.host());
     return literal == null || !literal.isLoopbackAddress();
+  }
+
+  /** For a server whose callers can't check a certificate, but must not be overheard. */
+  public static SSLContext selfSigned() {
+    return ((JdkSslContext) build(withNewKey().sslProvider(SslProvider.JDK))).context();
   }
 
   synchronized SslContext calling() {
@@ -48,17 +56,20 @@ final class Tls {
 
   synchronized SslContext answering() {
     if (answering == null) {
-      try {
-        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-        generator.initialize(256);
-        KeyPair keys = generator.generateKeyPair();
-        answering =
-            build(SslContextBuilder.forServer(keys.getPrivate(), SelfSigned.certificate(keys)));
-      } catch (GeneralSecurityException e) {
-        throw new IllegalStateException("every JDK has ECDSA on P-256", e);
-      }
+      answering = build(withNewKey());
     }
     return answering;
+  }
+
+  private static SslContextBuilder withNewKey() {
+    try {
+      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+      generator.initialize(256);
+      KeyPair keys = generator.generateKeyPair();
+      return SslContextBuilder.forServer(keys.getPrivate(), SelfSigned.certificate(keys));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("every JDK has ECDSA on P-256", e);
+    }
   }
 
   /** The listener's public key as this end of the connection sees it, or "" without TLS. */

@@ -1,0 +1,193 @@
+package dev.reprise.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.reprise.fixtures.Programs;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+import org.openqa.selenium.WebDriver;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import javax.net.ssl.SSLContext;
+import java.util.regex.Pattern;
+import org.openqa.selenium.chrome.ChromeOptions;
+
+@Timeout(300)
+class ConsoleIT {
+  private static final String PARCEL = "<script>alert(1)</script>&é";
+
+  @TempDir static Path dir;
+  private static Shell shell;
+  private static Process node;
+  private static Process console;
+  private static URI link;
+
+  @BeforeAll
+  static void start() throws Exception {
+    shell = new Shell(dir);
+    String scan =
+        """
+        {"scan_id":%d,"parcel":"%s","ts":%d,"depot":"A","dest":"B","status":"ARRIVED","hops_left":1,"weight_g":1}
+        """;
+    Files.writeString(
+        Files.createDirectory(dir.resolve("scans")).resolve("a.jsonl"),
+        scan.formatted(1, PARCEL, 1000) + scan.formatted(2, PARCEL, 5000));
+    node =
+        shell
+            .command("node", "--dir", "node", "--metrics", "0.0.0.0:0")
+            .redirectError(dir.resolve("log").toFile())
+            .start();
+    while (metricsPort().isEmpty()) {
+      assertThat(node.isAlive()).isTrue();
+      Thread.sleep(50);
+    }
+    while (shell.run("nodes").code() != 0) {
+      assertThat(node.isAlive()).isTrue();
+    }
+    shell.ok((Object[])
+        ("submit %s --name eta --parallelism 2 --epoch 200ms --in scans=scans?follow=true"
+                + " --out estimates=e --out stalled=s --out lanes=l")
+            .formatted(Files.copy(Shell.PARCEL_ETA, dir.resolve("eta.jar")).getFileName())
+            .split(" "));
+    while (!shell.run("find", "eta", "--match", "\"scan_id\":2", "--json").out().contains("listed")) {
+      assertThat(node.isAlive()).isTrue();
+    }
+    console = shell.command("console").start();
+    link = URI.create(new BufferedReader(new InputStreamReader(console.getInputStream(), UTF_8)).readLine());
+  }
+
+  @AfterAll
+  static void stop() {
+    for (Process process : new Process[] {console, node}) {
+      if (process != null) {
+        process.destroyForcibly().onExit().join();
+      }
+    }
+  }
+
+  @Test
+  void aBrowserGoesFromThePipelinesToABundleThatReplays() throws Exception {
+    WebDriver browser = browser();
+    try {
+      browser.get(link.toString());
+      assertThat(browser.getCurrentUrl()).doesNotContain("token");
+      browser.get(browser.findElement(By.linkText("eta")).getDomProperty("href"));
+      assertThat(browser.getPageSource())
+          .contains("held by a.jsonl", "held by track", "back-pressured", "epoch listed");
+
+      browser.get(link.resolve("/key?name=eta").toString());
+      browser.findElement(By.name("key")).sendKeys(PARCEL + "\n");
+      assertThat(browser.findElement(By.xpath("//table[.//dl]")).getText())
+          .containsSubsequence("\"scan_id\":1", "after", "\"n\":1", "\"scan_id\":2", "\"n\":2", "to estimate");
+
+      browser.findElement(By.linkText("Search")).click();
+      browser.findElement(By.name("match")).sendKeys(PARCEL + "\n");
+      assertThat(browser.findElement(By.cssSelector("td code")).getText()).contains(PARCEL);
+      assertThat(browser.getPageSource()).doesNotContain("<script>alert(1)</script>&é");
+      browser.findElement(By.linkText("Bundle")).click();
+      while (!Files.exists(dir.resolve("eta.bundle"))) {
+        Thread.sleep(50);
+      }
+      assertThat(shell.ok("replay", "eta.bundle", "--print").out()).contains(PARCEL);
+    } finally {
+      browser.quit();
+    }
+  }
+
+  @Test
+  void nothingIsShownWithoutTheToken() throws Exception {
+    String token = link.getQuery().substring("token=".length());
+    for (String path : List.of("/", "/metrics", "/find?name=eta&match=scan", "/?token=")) {
+      assertThat(get(link.resolve(path), "wrong").statusCode()).isEqualTo(401);
+    }
+    assertThat(get(link.resolve("/"), token).body()).contains("1 pipeline on 1 node");
+    for (String path : List.of("/bundle?name=../private", "/pipeline?name=eta&to=%3Cb%3E")) {
+      HttpResponse<String> refusal = get(link.resolve(path), token);
+      assertThat(refusal.statusCode()).isEqualTo(400);
+      assertThat(refusal.body()).doesNotContain("'<b>'");
+    }
+  }
+
+  @Test
+  void aNodeServesMetricsAloneAndWithTlsBeyondLoopback() throws Exception {
+    String token = shell.ok("console", "--metrics-token").out().strip();
+    URI port = URI.create("https://localhost:" + metricsPort().orElseThrow());
+    assertThat(get(port.resolve("/healthz"), "").statusCode()).isEqualTo(200);
+    assertThat(get(port.resolve("/metrics"), "").statusCode()).isEqualTo(401);
+    assertThat(get(port.resolve("/find?name=eta&match=scan"), token).statusCode()).isEqualTo(404);
+    String metrics = get(port.resolve("/metrics"), token).body();
+    assertThat(metrics).contains("reprise_source_records_total{pipeline=\"eta\"} 2.0");
+    assertThat(
+            Pattern.compile("reprise_\\w+")
+                .matcher(Files.readString(Shell.REPOSITORY.resolve("deploy/alerts.yaml")))
+                .results())
+        .isNotEmpty()
+        .allSatisfy(alerted -> assertThat(metrics).contains("\n" + alerted.group() + "{"));
+  }
+
+  private static Optional<String> metricsPort() throws Exception {
+    return Files.readAllLines(dir.resolve("log")).stream()
+        .filter(line -> line.contains("Serving metrics on port"))
+        .map(line -> line.substring(line.lastIndexOf(' ') + 1))
+        .findFirst();
+  }
+
+  private static HttpResponse<String> get(URI uri, String token) throws Exception {
+    var tls = SSLContext.getInstance("TLS");
+    tls.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+    try (var client = HttpClient.newBuilder().sslContext(tls).build()) {
+      var request = HttpRequest.newBuilder(uri).header("Authorization", "Bearer " + token);
+      return client.send(request.build(), BodyHandlers.ofString());
+    }
+  }
+
+  private static WebDriver browser() throws Exception {
+    Optional<Path> driver = Programs.find("chromedriver");
+    Optional<Path> chromium = Programs.find("chromium");
+    if (driver.isEmpty() || chromium.isEmpty()) {
+      System.err.println("SKIPPED the console in a browser: chromium and chromedriver are not on the PATH");
+    }
+    assumeTrue(driver.isPresent() && chromium.isPresent());
+    var options =
+        new ChromeOptions()
+            .setBinary(chromium.get().toFile())
+            .addArguments(
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE localhost")
+            .setExperimentalOption("prefs", Map.of("download.default_directory", dir.toString()));
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox");
+    }
+    var browser =
+        new ChromeDriver(
+            new ChromeDriverService.Builder().usingDriverExecutable(driver.get().toFile()).build(), options);
+    browser.manage().timeouts().implicitlyWait(Duration.ofMinutes(1));
+    return browser;
+  }
+}

@@ -1,0 +1,38 @@
+groups:
+  - name: reprise
+    rules:
+      - alert: RepriseDown
+        expr: max(up{job="reprise"}) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: No node answers. Run reprise nodes.
+      - alert: RepriseNotCommitting
+        expr: >
+          time() - reprise_last_commit_timestamp_seconds > 3 * reprise_epoch_interval_seconds + 60
+          and on (pipeline) reprise_pipeline_state{state=~"starting|running|restarting|ending"}
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.pipeline }} has stopped committing. Run reprise status {{ $labels.pipeline }}."
+      - alert: RepriseCrashLoop
+        expr: increase(reprise_attempts_total[5m]) > 5
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.pipeline }} keeps restarting. Run reprise fetch {{ $labels.pipeline }} --crash."
+      - alert: RepriseOutputStuck
+        expr: reprise_unpublished_epochs > 3
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.pipeline }} can't publish its output."
+      - alert: RepriseLagging
+        expr: max by (pipeline) (reprise_operator_lag_seconds) > 600
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.pipeline }} is ten minutes behind. The console shows what holds its watermark."
+      - alert: RepriseNotRecording
+        expr: delta(reprise_gap_epochs[15m]) > 3 or avg_over_time(reprise_shed_operators[15m]) > 0.5
+        labels: {severity: ticket}
+        annotations:
+          summary: "An incident in {{ $labels.pipeline }} might not replay. Run reprise captures {{ $labels.pipeline }}."
