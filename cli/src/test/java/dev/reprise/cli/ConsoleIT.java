@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.reprise.fixtures.Programs;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.net.URI;
@@ -18,6 +19,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -27,9 +30,6 @@ import org.openqa.selenium.By;
 import org.openqa.selenium.WebDriver;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
-import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
-import javax.net.ssl.SSLContext;
-import java.util.regex.Pattern;
 import org.openqa.selenium.chrome.ChromeOptions;
 
 @Timeout(300)
@@ -64,16 +64,22 @@ class ConsoleIT {
     while (shell.run("nodes").code() != 0) {
       assertThat(node.isAlive()).isTrue();
     }
-    shell.ok((Object[])
-        ("submit %s --name eta --parallelism 2 --epoch 200ms --in scans=scans?follow=true"
-                + " --out estimates=e --out stalled=s --out lanes=l")
-            .formatted(Files.copy(Shell.PARCEL_ETA, dir.resolve("eta.jar")).getFileName())
-            .split(" "));
-    while (!shell.run("find", "eta", "--match", "\"scan_id\":2", "--json").out().contains("listed")) {
+    shell.ok(
+        (Object[])
+            ("submit %s --name eta --parallelism 2 --epoch 200ms --in scans=scans?follow=true"
+                    + " --out estimates=e --out stalled=s --out lanes=l")
+                .formatted(Files.copy(Shell.PARCEL_ETA, dir.resolve("eta.jar")).getFileName())
+                .split(" "));
+    while (!shell
+        .run("find", "eta", "--match", "\"scan_id\":2", "--json")
+        .out()
+        .contains("listed")) {
       assertThat(node.isAlive()).isTrue();
     }
     console = shell.command("console").start();
-    link = URI.create(new BufferedReader(new InputStreamReader(console.getInputStream(), UTF_8)).readLine());
+    link =
+        URI.create(
+            new BufferedReader(new InputStreamReader(console.getInputStream(), UTF_8)).readLine());
   }
 
   @AfterAll
@@ -98,7 +104,8 @@ class ConsoleIT {
       browser.get(link.resolve("/key?name=eta").toString());
       browser.findElement(By.name("key")).sendKeys(PARCEL + "\n");
       assertThat(browser.findElement(By.xpath("//table[.//dl]")).getText())
-          .containsSubsequence("\"scan_id\":1", "after", "\"n\":1", "\"scan_id\":2", "\"n\":2", "to estimate");
+          .containsSubsequence(
+              "\"scan_id\":1", "after", "\"n\":1", "\"scan_id\":2", "\"n\":2", "to estimate");
 
       browser.findElement(By.linkText("Search")).click();
       browser.findElement(By.name("match")).sendKeys(PARCEL + "\n");
@@ -165,7 +172,8 @@ class ConsoleIT {
     Optional<Path> driver = Programs.find("chromedriver");
     Optional<Path> chromium = Programs.find("chromium");
     if (driver.isEmpty() || chromium.isEmpty()) {
-      System.err.println("SKIPPED the console in a browser: chromium and chromedriver are not on the PATH");
+      System.err.println(
+          "SKIPPED the console in a browser: chromium and chromedriver are not on the PATH");
     }
     assumeTrue(driver.isPresent() && chromium.isPresent());
     var options =
@@ -186,7 +194,8 @@ class ConsoleIT {
     }
     var browser =
         new ChromeDriver(
-            new ChromeDriverService.Builder().usingDriverExecutable(driver.get().toFile()).build(), options);
+            new ChromeDriverService.Builder().usingDriverExecutable(driver.get().toFile()).build(),
+            options);
     browser.manage().timeouts().implicitlyWait(Duration.ofMinutes(1));
     return browser;
   }

@@ -3,24 +3,23 @@ package dev.reprise.console;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Fetcher;
 import dev.reprise.replay.Finder;
+import dev.reprise.replay.KeyHistory;
+import dev.reprise.replay.Moment;
 import dev.reprise.replay.Moments;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Selection;
+import dev.reprise.replay.Span;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.store.Store;
-import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
-import java.util.ArrayList;
-import dev.reprise.replay.KeyHistory;
-import dev.reprise.replay.Moment;
-import dev.reprise.replay.Span;
 import java.time.Instant;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Answers one request that reads a pipeline's captures: a search, a key's history or a bundle. */
 record Forensics(Store store, Address address, Site.Reply reply) {
@@ -55,8 +54,7 @@ record Forensics(Store store, Address address, Site.Reply reply) {
     List<Hit> hits = new ArrayList<>();
     String summary = "";
     if (!match.isEmpty()) {
-      var query =
-          new Finder.Query(match, at(), ROWS);
+      var query = new Finder.Query(match, at(), ROWS);
       summary = Finder.find(store, pipeline(), query, found -> hits.add(hit(found))).toString();
     }
     send("find", "Search", new Search(match, address.get("at"), hits, summary));
@@ -83,7 +81,10 @@ record Forensics(Store store, Address address, Site.Reply reply) {
       var query = new KeyHistory.Query(operator.isEmpty() ? null : operator, key, span, ROWS);
       KeyHistory history = KeyHistory.read(store, pipeline(), query, Progress.NONE);
       events = history.events().stream().map(moment -> event(moment, key)).toList();
-      notes = events.isEmpty() && history.notes().isEmpty() ? List.of("That key has no events.") : history.notes();
+      notes =
+          events.isEmpty() && history.notes().isEmpty()
+              ? List.of("That key has no events.")
+              : history.notes();
     }
     send("key", "A key's history", new KeyPage(operators, key, address.get("at"), events, notes));
   }
@@ -92,7 +93,16 @@ record Forensics(Store store, Address address, Site.Reply reply) {
     return new Event(
         moment,
         moment.time() == null ? "" : Words.time(moment.time()),
-        Address.link("/bundle", "name", pipeline(), "operator", moment.operator(), "key", key, "epoch", moment.epoch()));
+        Address.link(
+            "/bundle",
+            "name",
+            pipeline(),
+            "operator",
+            moment.operator(),
+            "key",
+            key,
+            "epoch",
+            moment.epoch()));
   }
 
   private @Nullable Instant at() {

@@ -4,9 +4,9 @@ import dev.reprise.replay.bundle.Counts;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.time.Instant;
 import java.util.TreeMap;
 
 /**
@@ -20,7 +20,13 @@ record Timeline(List<Cell> cells, List<Cell> incidents, String span, String earl
 
   /** {@code look} is listed, partial, gap, pending, expired, or open for an uncommitted epoch. */
   record Cell(
-      long epoch, String look, boolean restarted, String time, String sizes, String search, List<String> notes) {}
+      long epoch,
+      String look,
+      boolean restarted,
+      String time,
+      String sizes,
+      String search,
+      List<String> notes) {}
 
   static Timeline of(String pipeline, History history, long upToEpoch) {
     List<Epoch> all = history.epochs().stream().filter(it -> it.number() <= upToEpoch).toList();
@@ -28,7 +34,8 @@ record Timeline(List<Cell> cells, List<Cell> incidents, String span, String earl
     List<Cell> cells = new ArrayList<>();
     for (int i = first; i < all.size(); i++) {
       Epoch epoch = all.get(i);
-      cells.add(cell(pipeline, history, epoch, i > 0 && all.get(i - 1).attempt() != epoch.attempt()));
+      cells.add(
+          cell(pipeline, history, epoch, i > 0 && all.get(i - 1).attempt() != epoch.attempt()));
     }
     long open = history.lastEpoch() + 1;
     List<String> failures = crashes(history, open);

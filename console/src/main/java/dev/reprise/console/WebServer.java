@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import dev.reprise.cluster.net.Tls;
 import dev.reprise.engine.Threads;
 import io.netty.handler.codec.http.cookie.ServerCookieDecoder;
 import java.io.IOException;
@@ -18,9 +19,6 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLContext;
-import dev.reprise.cluster.net.Tls;
-import org.jspecify.annotations.Nullable;
 
 /** Serves a site over HTTP to those who hold a token, as a bearer or in a cookie. */
 public final class WebServer implements AutoCloseable {
@@ -39,8 +37,7 @@ public final class WebServer implements AutoCloseable {
       Executors.newFixedThreadPool(THREADS, Threads.shared("reprise-http"));
 
   /** Starts serving, with TLS beyond loopback. */
-  public WebServer(InetSocketAddress listen, String token, Site site)
-      throws IOException {
+  public WebServer(InetSocketAddress listen, String token, Site site) throws IOException {
     this.site = site;
     this.token = token;
     // The JDK's server would otherwise wait for ever for a request that never ends.

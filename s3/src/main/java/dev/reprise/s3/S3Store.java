@@ -11,6 +11,7 @@ import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,7 +44,6 @@ import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
-import java.nio.file.AccessDeniedException;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** A store under a prefix of an S3 bucket. The server checks every write against its CRC32C. */
@@ -96,7 +96,10 @@ final class S3Store implements Store {
     }
     URI endpoint = url.endpoint();
     zeroCopy =
-        endpoint != null && "http".equals(endpoint.getScheme()) && url.sse() == null && ZeroCopyPut.AVAILABLE
+        endpoint != null
+                && "http".equals(endpoint.getScheme())
+                && url.sse() == null
+                && ZeroCopyPut.AVAILABLE
             ? new ZeroCopyPut(endpoint, url.bucket(), endpointRegion(), credentials, patience)
             : null;
     try {
@@ -239,7 +242,9 @@ final class S3Store implements Store {
                       .sourceBucket(other.url.bucket())
                       .sourceKey(other.key(original.name()))
                       .destinationBucket(url.bucket())
-                      .destinationKey(key(name)).serverSideEncryption(url.sse()).ssekmsKeyId(url.sseKey())));
+                      .destinationKey(key(name))
+                      .serverSideEncryption(url.sse())
+                      .ssekmsKeyId(url.sseKey())));
     } else {
       Checked.copy(source, original, this, name);
     }
@@ -301,7 +306,7 @@ final class S3Store implements Store {
         .bucket(url.bucket())
         .key(key(object.name()))
         .serverSideEncryption(url.sse())
-.ssekmsKeyId(url.sseKey())
+        .ssekmsKeyId(url.sseKey())
         .checksumCRC32C(base64(object.crc32c()));
   }
 

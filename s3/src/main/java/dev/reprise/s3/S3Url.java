@@ -13,13 +13,20 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code s3://BUCKET/PREFIX?endpoint=URL&region=NAME&sse=KIND&sse-kms-id=ID}. URLs end up in manifests and logs, so one
- * that could hold a secret is refused, by a message that doesn't repeat it.
+ * {@code s3://BUCKET/PREFIX?endpoint=URL&region=NAME&sse=KIND&sse-kms-id=ID}. URLs end up in
+ * manifests and logs, so one that could hold a secret is refused, by a message that doesn't repeat
+ * it.
  *
  * @param prefix empty, or ending in a slash; taken literally, as the AWS command line does
  * @param sse the server-side encryption that every write asks for, if not the bucket's default
  */
-record S3Url(String bucket, String prefix, @Nullable URI endpoint, @Nullable String region, @Nullable String sse, @Nullable String sseKey) {
+record S3Url(
+    String bucket,
+    String prefix,
+    @Nullable URI endpoint,
+    @Nullable String region,
+    @Nullable String sse,
+    @Nullable String sseKey) {
   private static final Pattern FORM =
       Pattern.compile("s3://([a-zA-Z0-9._-]+)(?:/([^?]*))?(?:\\?(.+))?");
 
@@ -89,7 +96,9 @@ record S3Url(String bucket, String prefix, @Nullable URI endpoint, @Nullable Str
     return new IllegalArgumentException(
         "bad S3 URL: "
             + reason
-            + ". Write s3://BUCKET/PREFIX[?endpoint=URL][&region=NAME][&sse=AES256|aws:kms[&sse-kms-id=ID]], and give credentials"
-            + " the usual AWS way, such as AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+            + ". Write"
+            + " s3://BUCKET/PREFIX[?endpoint=URL][&region=NAME][&sse=AES256|aws:kms[&sse-kms-id=ID]],"
+            + " and give credentials the usual AWS way, such as AWS_ACCESS_KEY_ID and"
+            + " AWS_SECRET_ACCESS_KEY");
   }
 }

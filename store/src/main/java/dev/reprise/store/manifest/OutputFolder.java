@@ -160,7 +160,9 @@ public final class OutputFolder {
   }
 
   private List<String> notes() throws IOException {
-    return folder.list(marks, "").stream().map(Store.Listed::name).toList();
+    // MinIO refuses a prefix whose last part is a dot.
+    String inside = marks.substring(0, marks.length() - 1);
+    return folder.list(inside, "").stream().map(Store.Listed::name).toList();
   }
 
   private static String hidden(String pipeline) {
