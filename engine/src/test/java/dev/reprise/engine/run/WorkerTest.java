@@ -170,7 +170,10 @@ class WorkerTest {
   void aLinePastTheLimitIsRefused() throws Exception {
     Files.writeString(in.resolve("huge"), " ".repeat(Records.MAX_BYTES + 1));
     try (var run = new LocalPipeline(COUNT, in.toString()).start(1)) {
-      assertThat(run.await(Report.Failed.class).exception()).contains("huge line 1 is longer");
+      var failed = run.await(Report.Failed.class);
+      assertThat(failed.event()).startsWith("huge line 1:");
+      assertThat(failed.exception()).contains("longer than the limit");
+      assertThat(failed.crash()).isNotNull();
     }
   }
 
