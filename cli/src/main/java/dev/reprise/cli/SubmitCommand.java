@@ -129,6 +129,7 @@ public final class SubmitCommand implements Callable<Integer> {
     try (Store store = storeOption.open();
         var client = ClusterClient.connect(store)) {
       PipelineStatus submitted = client.submit(job);
+      CheckCommand.warn(jar);
       PipelineStatus status = waits ? WaitCommand.await(client, name) : submitted;
       Terminal.print(format.of(status));
       return waits ? WaitCommand.exitCodeOnceEnded(status) : Exit.OK;

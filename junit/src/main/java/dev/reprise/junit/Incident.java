@@ -1,10 +1,15 @@
 package dev.reprise.junit;
 
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.engine.code.Reloaded;
+import dev.reprise.replay.Answers;
 import dev.reprise.replay.Approval;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Transcript;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bundle in a test.
@@ -21,6 +26,7 @@ public final class Incident {
   }
 
   private final Path bundle;
+  private final Answers answers = new Answers();
 
   private Incident(Path bundle) {
     this.bundle = bundle;
@@ -36,13 +42,35 @@ public final class Incident {
     return new Incident(bundle);
   }
 
+  /** Says what a lookup answers to a question that production did not ask. */
+  public Incident answering(String lookup, Object question, @Nullable Object answer) {
+    answers.add(lookup, question, answer);
+    return this;
+  }
+
+  /** As {@link #answering}, from a file like that of {@code reprise replay --answers}. */
+  public Incident answeringFrom(String resource) {
+    try {
+      answers.read(Path.of(Approval.RESOURCES, resource));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return this;
+  }
+
+  /** Makes a lookup fail for a question that production did not ask. */
+  public Incident failing(String lookup, Object question) {
+    answers.addFailure(lookup, question, "the test says that " + lookup + " fails");
+    return this;
+  }
+
   /**
    * Runs the bundle's events through the definition's operator, on this thread. A bundle that is
    * missing or damaged, or that the code can't read, fails the test.
    */
   public Replayed replay(PipelineDefinition definition) {
     try {
-      return new Replayed(Transcript.of(bundle, () -> definition));
+      return new Replayed(Transcript.of(bundle, answers.givenTo(Reloaded.of(() -> definition))));
     } catch (CannotVerify e) {
       throw new AssertionError("cannot verify " + bundle + ": " + e.getMessage(), e);
     }

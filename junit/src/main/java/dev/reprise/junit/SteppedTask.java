@@ -52,7 +52,7 @@ abstract sealed class SteppedTask permits SteppedSource, SteppedKeyed {
     Outbox outbox = task().outbox();
     outbox.beginEpoch(false);
     if (hasCause()) {
-      applyCause();
+      stepper.outside.around(header(Long.MIN_VALUE, List.of()), outbox, this::applyCause);
       outbox.checkNoneStrayed();
     }
     ship(outbox);
@@ -91,6 +91,7 @@ abstract sealed class SteppedTask permits SteppedSource, SteppedKeyed {
         Long.MIN_VALUE,
         positions,
         Set.of(),
-        Map.of());
+        Map.of(),
+        stepper.outside.origin());
   }
 }

@@ -26,6 +26,7 @@ final class Stepper implements AutoCloseable {
   final Map<String, String> parameters;
   final Random random;
   final Plan plan;
+  final TestOutside outside;
 
   private final Supplier<PipelineDefinition> code;
   private final long seed;
@@ -44,7 +45,9 @@ final class Stepper implements AutoCloseable {
       Map<String, String> parameters,
       Map<String, Integer> partitions,
       int parallelism,
-      long seed) {
+      long seed,
+      TestOutside outside) {
+    this.outside = outside;
     this.code = code;
     this.parameters = parameters;
     this.seed = seed;

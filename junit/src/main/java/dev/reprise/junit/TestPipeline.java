@@ -3,6 +3,7 @@ package dev.reprise.junit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.PipelineDefinition;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ public final class TestPipeline implements AutoCloseable {
   private final Supplier<PipelineDefinition> code;
   private final Map<String, String> parameters = new HashMap<>();
   private final Map<String, Integer> partitions = new HashMap<>();
+  private final TestOutside outside = new TestOutside();
   private int parallelism = 3;
   private long seed = Long.getLong("reprise.seed", 1);
   private @Nullable Stepper stepper;
@@ -103,6 +105,27 @@ public final class TestPipeline implements AutoCloseable {
     return run();
   }
 
+  /** Says what a lookup answers to a question. No client is called, so any other fails the test. */
+  public TestPipeline answering(String lookup, Object question, @Nullable Object answer) {
+    outside.answers.add(lookup, question, answer);
+    return this;
+  }
+
+  /** Makes a lookup throw {@link dev.reprise.api.LookupFailed} for a question. */
+  public TestPipeline failing(String lookup, Object question) {
+    outside.answers.addFailure(lookup, question, "the test says that " + lookup + " fails");
+    return this;
+  }
+
+  /**
+   * Handles all that is queued, and then moves the clock on. It starts in 2000, and stands still.
+   */
+  public TestPipeline advanceClock(Duration by) {
+    run();
+    outside.clock += by.toMillis();
+    return run();
+  }
+
   /** Ends every input, which fires all remaining windows and timers. */
   public TestPipeline finish() {
     stepper().endInputs();
@@ -124,7 +147,7 @@ public final class TestPipeline implements AutoCloseable {
 
   private Stepper stepper() {
     if (stepper == null) {
-      stepper = new Stepper(code, parameters, partitions, parallelism, seed);
+      stepper = new Stepper(code, parameters, partitions, parallelism, seed, outside.seeded(seed));
     }
     return stepper;
   }

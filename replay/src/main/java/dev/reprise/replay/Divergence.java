@@ -41,6 +41,8 @@ public record Divergence(
     TIMER("other timers fired"),
     WATERMARK("the emitted watermark differs"),
     TOTALS("the counts or the state digest differ"),
+    UNRECORDED(
+        "the replay asked for something that production did not, and can be given --answers"),
     EXCEPTION("the exception differs");
 
     private final String sentence;

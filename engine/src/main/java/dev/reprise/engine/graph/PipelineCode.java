@@ -1,8 +1,8 @@
 package dev.reprise.engine.graph;
 
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.engine.code.RedirectingLoader;
 import java.io.IOException;
-import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -13,8 +13,8 @@ import java.util.ServiceLoader;
 import java.util.function.Supplier;
 
 /**
- * A pipeline's jar, in a class loader that sees the JDK and the API but none of Reprise's other
- * libraries. Each {@link #get} makes a new instance of its definition.
+ * A pipeline's jar, in a {@link RedirectingLoader} of its own. Each {@link #get} makes a new
+ * instance of its definition.
  */
 public final class PipelineCode implements Supplier<PipelineDefinition>, AutoCloseable {
   private final URLClassLoader loader;
@@ -29,7 +29,7 @@ public final class PipelineCode implements Supplier<PipelineDefinition>, AutoClo
     if (!Files.exists(jar)) {
       throw new NoSuchFileException(jar.toString());
     }
-    var loader = new URLClassLoader("pipeline", new URL[] {jar.toUri().toURL()}, new ApiOnly());
+    var loader = new RedirectingLoader(jar.toUri().toURL());
     try {
       var found = ServiceLoader.load(PipelineDefinition.class, loader).stream().toList();
       if (found.size() != 1) {
@@ -60,19 +60,5 @@ public final class PipelineCode implements Supplier<PipelineDefinition>, AutoClo
   @Override
   public void close() throws IOException {
     loader.close();
-  }
-
-  private static final class ApiOnly extends ClassLoader {
-    ApiOnly() {
-      super("api", ClassLoader.getPlatformClassLoader());
-    }
-
-    @Override
-    protected Class<?> findClass(String name) throws ClassNotFoundException {
-      if (name.startsWith("dev.reprise.api.") || name.startsWith("org.jspecify.annotations.")) {
-        return PipelineDefinition.class.getClassLoader().loadClass(name);
-      }
-      throw new ClassNotFoundException(name);
-    }
   }
 }

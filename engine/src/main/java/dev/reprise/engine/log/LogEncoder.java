@@ -17,7 +17,7 @@ import dev.reprise.store.Json;
  *           name's length, name, context (the rest)
  * Input     channel, channel's watermark: i64, watermark: i64   records
  * Timers    time: i64, key (the rest)                           fired timers
- * Effects   watermark: i64                                      trace
+ * Effects   watermark: i64, readings (the rest)                 trace
  * Aligned   channel
  * Output    route                                               records
  * Anchors                                                       anchors
@@ -57,6 +57,8 @@ public final class LogEncoder {
     switch (entry) {
       case LogEntry.Effects effects -> {
         fields.writeFixedLong(effects.watermark());
+        Bytes readings = effects.readings();
+        fields.write(readings.array(), readings.from(), readings.length());
         write(EFFECTS, effects.trace());
       }
       case LogEntry.Input input -> {

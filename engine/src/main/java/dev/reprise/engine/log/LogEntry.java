@@ -72,8 +72,14 @@ public sealed interface LogEntry {
    *
    * @param watermark the task's emitted watermark afterwards
    * @param trace see {@link Trace}
+   * @param readings see {@link Readings}
    */
-  record Effects(long watermark, Bytes trace) implements LogEntry {}
+  record Effects(long watermark, Bytes trace, Bytes readings) implements LogEntry {
+    /** Of a cause that learnt nothing from outside. */
+    public Effects(long watermark, Bytes trace) {
+      this(watermark, trace, Bytes.EMPTY);
+    }
+  }
 
   /** The channel's barrier arrived, so it is held until the epoch ends. */
   record Aligned(int channel) implements LogEntry {}

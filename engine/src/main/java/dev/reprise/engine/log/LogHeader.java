@@ -5,6 +5,7 @@ import dev.reprise.store.manifest.Position;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a log starts. The attempt pins the graph, schemas and key groups, which are in its plan.
@@ -15,6 +16,7 @@ import java.util.Set;
  * @param positions a source's partitions
  * @param captured the operators recorded in this epoch; this log holds its own output to any other
  * @param environment the engine's version and the JVM's settings that could change a result
+ * @param origin null in a log of release 0.1.0
  */
 public record LogHeader(
     String pipeline,
@@ -28,4 +30,34 @@ public record LogHeader(
     long emittedWatermark,
     List<Position> positions,
     Set<String> captured,
-    Map<String, String> environment) {}
+    Map<String, String> environment,
+    @Nullable Origin origin) {
+  public LogHeader(
+      String pipeline,
+      long attempt,
+      long epoch,
+      String operator,
+      int task,
+      StoredObject code,
+      Map<String, String> parameters,
+      long watermark,
+      long emittedWatermark,
+      List<Position> positions,
+      Set<String> captured,
+      Map<String, String> environment) {
+    this(
+        pipeline,
+        attempt,
+        epoch,
+        operator,
+        task,
+        code,
+        parameters,
+        watermark,
+        emittedWatermark,
+        positions,
+        captured,
+        environment,
+        null);
+  }
+}

@@ -40,12 +40,9 @@ public final class LogReader {
       case LogEncoder.INPUT ->
           new LogEntry.Input(
               (int) fields.readVarint(), fields.readFixedLong(), fields.readFixedLong(), payload);
-      case LogEncoder.TIMERS ->
-          new LogEntry.Timers(
-              fields.readFixedLong(),
-              new Bytes(fields.array(), fields.position(), fields.limit()),
-              payload);
-      case LogEncoder.EFFECTS -> new LogEntry.Effects(fields.readFixedLong(), payload);
+      case LogEncoder.TIMERS -> new LogEntry.Timers(fields.readFixedLong(), rest(fields), payload);
+      case LogEncoder.EFFECTS ->
+          new LogEntry.Effects(fields.readFixedLong(), payload, rest(fields));
       case LogEncoder.ALIGNED -> new LogEntry.Aligned((int) fields.readVarint());
       case LogEncoder.OUTPUT -> new LogEntry.Output((int) fields.readVarint(), payload);
       case LogEncoder.ANCHORS -> new LogEntry.Anchors(payload);
@@ -72,8 +69,12 @@ public final class LogReader {
         offset,
         firstLine,
         LogEntry.Lines.Then.values()[then],
-        new Bytes(fields.array(), fields.position(), fields.limit()),
+        rest(fields),
         payload);
+  }
+
+  private static Bytes rest(ByteReader fields) {
+    return new Bytes(fields.array(), fields.position(), fields.limit());
   }
 
   private static LogEntry header(long version, Bytes json) throws IOException {

@@ -152,7 +152,7 @@ final class Slot {
   /** The key's state before this event. */
   Cell before() {
     if (parts != null) {
-      parts.checkReads();
+      parts.discard();
     }
     return state.cell(CRASH_PART_BYTES);
   }

@@ -71,7 +71,7 @@ final class SlotParts implements Parts {
   }
 
   /** Parts are read inside the pipeline's code, which may have caught the failure to read one. */
-  void checkReads() {
+  private void checkReads() {
     if (failure != null) {
       throw failure;
     }
@@ -86,6 +86,17 @@ final class SlotParts implements Parts {
       hash ^= bytes == null ? 0 : Keys.hash(bytes, 0, bytes.length);
     }
     return hash;
+  }
+
+  /** Forgets the changes of an event that failed. */
+  void discard() {
+    read.clear();
+    changed.clear();
+    RuntimeException unread = failure;
+    failure = null;
+    if (unread != null) {
+      throw unread;
+    }
   }
 
   void commit() {

@@ -40,7 +40,8 @@ public sealed interface Frame permits Frame.Opening, Step, Frame.Closing {
               emittedWatermark,
               header.positions(),
               header.captured(),
-              header.environment()),
+              header.environment(),
+              header.origin()),
           plan);
     }
   }

@@ -3,6 +3,7 @@ package dev.reprise.replay.bundle;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.log.Readings;
 import dev.reprise.engine.log.Trace;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.Records;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
 
 /**
@@ -159,12 +161,14 @@ public record Step(
       }
       Trace.writeEnd(trace, event.fingerprint());
     }
+    List<Long> keptNumbers = kept.stream().map(Event::number).toList();
+    Readings readings = Readings.decode(effects.readings()).only(new TreeSet<>(keptNumbers));
     return new Step(
         kept.getFirst().number(),
         kept.size(),
-        kept.stream().map(Event::number).toList(),
+        keptNumbers,
         causeOf(kept.getFirst(), Bytes.of(inputs)),
-        new LogEntry.Effects(effects.watermark(), Bytes.of(trace)),
+        new LogEntry.Effects(effects.watermark(), Bytes.of(trace), readings.encode()),
         sent.entrySet().stream()
             .map(route -> new LogEntry.Output(route.getKey(), Bytes.of(route.getValue())))
             .toList());
@@ -209,7 +213,7 @@ public record Step(
         cause instanceof LogEntry.Input batch
             ? new LogEntry.Input(batch.channel(), input, input, batch.records())
             : cause,
-        new LogEntry.Effects(emitted, effects.trace()),
+        new LogEntry.Effects(emitted, effects.trace(), effects.readings()),
         outputs);
   }
 

@@ -1,0 +1,94 @@
+package dev.reprise.engine.code;
+
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.engine.effects.Redirected;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.JarURLConnection;
+import java.net.URI;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.net.URLConnection;
+import java.security.CodeSigner;
+import java.security.CodeSource;
+import java.util.jar.Manifest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads a pipeline's classes and libraries with the {@link Redirects} applied. They see the JDK and
+ * the API, but none of Reprise's other classes or libraries.
+ */
+public class RedirectingLoader extends URLClassLoader {
+  static {
+    registerAsParallelCapable();
+  }
+
+  public RedirectingLoader(URL... jars) {
+    super("pipeline", jars, new ApiOnly());
+  }
+
+  /** Whether a pipeline gets this class from Reprise, whatever its jar holds. */
+  static boolean isShared(String name) {
+    return name.startsWith("dev.reprise.api.")
+        || name.startsWith("org.jspecify.annotations.")
+        || name.startsWith(Redirected.class.getPackageName() + ".");
+  }
+
+  @Override
+  protected Class<?> findClass(String name) throws ClassNotFoundException {
+    String path = name.replace('.', '/') + ".class";
+    URL url = findResource(path);
+    if (url == null) {
+      throw new ClassNotFoundException(name);
+    }
+    try {
+      URLConnection connection = url.openConnection();
+      connection.setUseCaches(false); // A cached jar would stay open for good.
+      try (InputStream in = connection.getInputStream()) {
+        byte[] bytes = rewrite(name, in.readAllBytes());
+        URL origin;
+        if (connection instanceof JarURLConnection jar) {
+          origin = jar.getJarFileURL();
+          describePackage(name, jar, origin);
+        } else {
+          origin = URI.create(url.toString().replace(path, "")).toURL();
+        }
+        var source = new CodeSource(origin, (CodeSigner[]) null);
+        return defineClass(name, bytes, 0, bytes.length, source);
+      }
+    } catch (IOException e) {
+      throw new ClassNotFoundException(name, e);
+    }
+  }
+
+  private static byte[] rewrite(String name, byte[] bytes) {
+    try {
+      return Rewriter.rewrite(bytes);
+    } catch (IllegalArgumentException e) {
+      throw new LinkageError("can't read the class " + name + ": " + e.getMessage(), e);
+    }
+  }
+
+  private synchronized void describePackage(String className, JarURLConnection jar, URL origin)
+      throws IOException {
+    String name = className.substring(0, Math.max(0, className.lastIndexOf('.')));
+    @Nullable Manifest manifest = getDefinedPackage(name) == null ? jar.getManifest() : null;
+    if (manifest != null) {
+      definePackage(name, manifest, origin);
+    }
+  }
+
+  private static final class ApiOnly extends ClassLoader {
+    ApiOnly() {
+      super("api", ClassLoader.getPlatformClassLoader());
+    }
+
+    @Override
+    protected Class<?> findClass(String name) throws ClassNotFoundException {
+      if (isShared(name)) {
+        return PipelineDefinition.class.getClassLoader().loadClass(name);
+      }
+      throw new ClassNotFoundException(name);
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package dev.reprise.engine.code;
+
+import dev.reprise.engine.effects.PortableMath;
+import dev.reprise.engine.effects.Redirected;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The calls into the JDK that are made faithful, and the instructions that replace each. */
+public final class Redirects {
+  /**
+   * A call in a pipeline's class.
+   *
+   * @param leavesResult false if it is a constructor's call of its superclass's
+   */
+  record Call(Opcode opcode, MemberRefEntry method, MethodTypeDesc type, boolean leavesResult) {
+    boolean constructs() {
+      return opcode == Opcode.INVOKESPECIAL;
+    }
+  }
+
+  interface Redirect {
+    void emit(Call call, CodeBuilder code);
+  }
+
+  private static final ClassDesc REDIRECTED = ClassDesc.of(Redirected.class.getName());
+  private static final String STRING = "Ljava/lang/String;";
+  private static final String LOCALE = "Ljava/util/Locale;";
+  private static final String ZONE = "Ljava/time/ZoneId;";
+  private static final String TIME_ZONE = "Ljava/util/TimeZone;";
+  private static final String CLOCK = "Ljava/time/Clock;";
+  private static final String FORMAT = STRING + "[Ljava/lang/Object;";
+  private static final Redirect AS_IS = (call, code) -> code.invoke(call.opcode, call.method);
+  private static final Redirect FORMAT_LOCALE = adding("formatLocale", "()" + LOCALE);
+
+  /** By the method's class, name and parameters. */
+  private static final Map<String, Redirect> ALL = new HashMap<>();
+
+  static {
+    clocks();
+    randomValues();
+    zonesAndLocales();
+    calendars();
+    Redirect portable = in(ClassDesc.of(PortableMath.class.getName()), null);
+    Redirect strict = in(ClassDesc.of(StrictMath.class.getName()), null);
+    add("lang/Math", "sin cos tan sinh tanh exp log log10 cbrt", "D", portable);
+    add("lang/Math", "pow", "DD", portable);
+    add("lang/Math", "asin acos atan cosh expm1 log1p", "D", strict);
+    add("lang/Math", "atan2 hypot", "DD", strict);
+  }
+
+  private Redirects() {}
+
+  private static void clocks() {
+    String times =
+        "time/LocalDate time/LocalTime time/LocalDateTime time/OffsetTime time/OffsetDateTime"
+            + " time/ZonedDateTime time/Year time/YearMonth time/MonthDay time/chrono/HijrahDate"
+            + " time/chrono/JapaneseDate time/chrono/MinguoDate time/chrono/ThaiBuddhistDate";
+    add("lang/System", "currentTimeMillis", "", to(null));
+    add("time/Instant", "now", "", to(null));
+    add("time/InstantSource", "system", "", to(null));
+    add("time/Clock", "systemUTC systemDefaultZone", "", to(null));
+    add("time/Clock", "system tickMillis tickSeconds tickMinutes", ZONE, to(null));
+    add(times, "now", "", adding("systemDefaultZone", "()" + CLOCK));
+    add(times, "now", ZONE, adding("system", "(" + ZONE + ")" + CLOCK));
+    add("util/Date", "<init>", "", adding("currentTimeMillis", "()J"));
+    Redirect wait =
+        (call, code) -> {
+          AS_IS.emit(call, code);
+          code.invokestatic(REDIRECTED, "waited", MethodTypeDesc.ofDescriptor("()V"));
+        };
+    add("lang/Thread util/concurrent/TimeUnit", "sleep", "J", wait);
+    add("lang/Thread", "sleep", "Ljava/time/Duration;", wait);
+  }
+
+  private static void randomValues() {
+    add("lang/Math lang/StrictMath", "random", "", to(null));
+    add("util/UUID", "randomUUID", "", to(null));
+    add("util/Random", "<init>", "", then(AS_IS, "insteadOf"));
+    add("util/SplittableRandom", "<init>", "", adding("seed", "()J"));
+    add("util/random/RandomGenerator", "getDefault", "", to("generator"));
+    add(
+        "util/Collections",
+        "shuffle",
+        "Ljava/util/List;",
+        adding("shared", "()Ljava/util/Random;"));
+  }
+
+  private static void zonesAndLocales() {
+    Redirect locale = adding("locale", "()" + LOCALE);
+    add("time/ZoneId time/ZoneOffset", "systemDefault", "", to(null));
+    add("util/TimeZone", "getDefault", "", to("timeZone"));
+    add("util/Locale", "getDefault", "", to("locale"));
+    add("util/Locale", "getDefault", "Ljava/util/Locale$Category;", to("locale"));
+    add("lang/String", "toUpperCase toLowerCase", "", locale);
+    add("text/Collator", "getInstance", "", locale);
+    add("lang/String", "format", FORMAT, to(null));
+    add("lang/String", "formatted", "[Ljava/lang/Object;", to("format"));
+    add("text/MessageFormat", "format", FORMAT, to("message"));
+    add("text/MessageFormat", "<init>", STRING, FORMAT_LOCALE);
+    add("time/format/DateTimeFormatter", "ofPattern", STRING, FORMAT_LOCALE);
+    add("time/format/DateTimeFormatterBuilder", "toFormatter", "", FORMAT_LOCALE);
+    add("text/DecimalFormatSymbols", "<init> getInstance", "", FORMAT_LOCALE);
+    add(
+        "text/NumberFormat text/DecimalFormat",
+        "getInstance getNumberInstance getIntegerInstance getPercentInstance getCurrencyInstance",
+        "",
+        FORMAT_LOCALE);
+    add(
+        "text/DecimalFormat",
+        "<init>",
+        STRING,
+        adding("symbols", "()Ljava/text/DecimalFormatSymbols;"));
+  }
+
+  private static void calendars() {
+    add("text/SimpleDateFormat", "<init>", STRING, then(FORMAT_LOCALE, "zoned"));
+    add("text/SimpleDateFormat", "<init>", STRING + LOCALE, then(AS_IS, "zoned"));
+    add("text/DateFormat", "getDateInstance getTimeInstance", "I", then(FORMAT_LOCALE, "zoned"));
+    add("util/Calendar", "getInstance", "", then(to("calendar"), "atNow"));
+    add("util/Calendar", "getInstance", LOCALE, then(to("calendar"), "atNow"));
+    add("util/Calendar", "getInstance", TIME_ZONE, then(FORMAT_LOCALE, "atNow"));
+    add("util/Calendar", "getInstance", TIME_ZONE + LOCALE, then(AS_IS, "atNow"));
+    add("util/GregorianCalendar", "<init>", "", then(AS_IS, "insteadOf"));
+  }
+
+  private static void add(String classes, String names, String parameters, Redirect redirect) {
+    for (String owner : classes.split(" ", -1)) {
+      for (String name : names.split(" ", -1)) {
+        ALL.put("java/" + owner + "." + name + "(" + parameters, redirect);
+      }
+    }
+  }
+
+  static @Nullable Redirect of(MemberRefEntry method) {
+    String owner = method.owner().asInternalName();
+    if (!owner.startsWith("java/")) {
+      return null;
+    }
+    String type = method.type().stringValue();
+    return ALL.get(owner + "." + method.name() + type.substring(0, Math.max(0, type.indexOf(')'))));
+  }
+
+  private static Redirect to(@Nullable String name) {
+    return in(REDIRECTED, name);
+  }
+
+  /** Calls a static method instead, by default one of the same name. */
+  private static Redirect in(ClassDesc target, @Nullable String name) {
+    return (call, code) ->
+        code.invokestatic(
+            target,
+            name == null ? call.method.name().stringValue() : name,
+            call.opcode == Opcode.INVOKESTATIC
+                ? call.type
+                : call.type.insertParameterTypes(0, call.method.owner().asSymbol()));
+  }
+
+  /** Calls the overload whose last argument is what a helper makes of the last ones, if any. */
+  private static Redirect adding(String helper, String descriptor) {
+    return (call, code) -> {
+      var makes = MethodTypeDesc.ofDescriptor(descriptor);
+      int kept = call.type.parameterCount() - makes.parameterCount();
+      MethodTypeDesc overload =
+          MethodTypeDesc.of(call.type.returnType(), call.type.parameterList().subList(0, kept))
+              .insertParameterTypes(kept, makes.returnType());
+      code.invokestatic(REDIRECTED, helper, makes)
+          .invoke(
+              call.opcode,
+              call.method.owner().asSymbol(),
+              call.method.name().stringValue(),
+              overload,
+              false);
+    };
+  }
+
+  /** Passes what the call made through a helper. */
+  private static Redirect then(Redirect first, String helper) {
+    return (call, code) -> {
+      first.emit(call, code);
+      if (call.leavesResult) {
+        ClassDesc made =
+            call.constructs() ? call.method.owner().asSymbol() : call.type.returnType();
+        code.invokestatic(REDIRECTED, helper, MethodTypeDesc.of(made, made));
+      }
+    };
+  }
+}

@@ -1,0 +1,140 @@
+package dev.reprise.engine.effects;
+
+import dev.reprise.engine.log.Readings;
+import dev.reprise.engine.log.Readings.Answer;
+import dev.reprise.engine.log.Readings.Question;
+import dev.reprise.engine.record.Bytes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/** Production's outside, which notes all that it tells a cause's events. */
+public final class LiveOutside extends Outside implements AutoCloseable {
+  /** The real clock is read for each read that finds it has moved, and then ever more rarely. */
+  private static final int LONGEST_STRIDE = 64;
+
+  /** Set when an event makes a call that was not started for it. */
+  public boolean surprised;
+
+  final Calls calls = new Calls();
+
+  private final LongSupplier events;
+  private final Consumer<CompletableFuture<?>> await;
+  private final List<Readings.Tick> ticks = new ArrayList<>();
+  private final List<Readings.Asked> asked = new ArrayList<>();
+
+  /** The calls that this cause's events use. Those that ask the same share one. */
+  private Map<Question, CompletableFuture<Answer>> atHand = new HashMap<>();
+
+  private long firstClock = Readings.NO_CLOCK;
+  private long clock;
+  private int stride;
+  private int readsLeft;
+  private long readingEvent;
+  private long reads;
+
+  /**
+   * Makes a task's outside.
+   *
+   * @param events how many events have ended in the epoch
+   * @param await returns once a call has ended, or throws if the task must stop
+   */
+  public LiveOutside(LongSupplier events, Consumer<CompletableFuture<?>> await) {
+    this.events = events;
+    this.await = await;
+  }
+
+  @Override
+  long event() {
+    return events.getAsLong();
+  }
+
+  @Override
+  long millis() {
+    long event = event();
+    reads = event == readingEvent ? reads + 1 : 1;
+    readingEvent = event;
+    if (--readsLeft < 0) {
+      readClock();
+    }
+    return clock;
+  }
+
+  private void readClock() {
+    long now = Math.max(clock, System.currentTimeMillis());
+    if (firstClock == Readings.NO_CLOCK) {
+      firstClock = now;
+    } else if (now != clock) {
+      ticks.add(new Readings.Tick(readingEvent, reads - 1, now));
+    }
+    stride = now - clock > 1 ? 0 : Math.min(2 * stride + 1, LONGEST_STRIDE);
+    readsLeft = stride;
+    clock = now;
+  }
+
+  @Override
+  public void waited() {
+    readsLeft = 0;
+  }
+
+  /** Whether the task has ever made a lookup. */
+  public boolean looksUp() {
+    return calls.inUse();
+  }
+
+  /** Gives the next cause the calls that were started for it. */
+  void prepared(Map<Question, CompletableFuture<Answer>> started) {
+    atHand = started;
+  }
+
+  @Override
+  void expect(DeclaredLookup<?, ?> lookup, List<Question> questions) {
+    for (Question question : questions) {
+      var _ = call(lookup, question);
+    }
+  }
+
+  private CompletableFuture<Answer> call(DeclaredLookup<?, ?> lookup, Question question) {
+    surprised |= !atHand.containsKey(question);
+    return atHand.computeIfAbsent(question, _ -> calls.start(lookup, question));
+  }
+
+  @Override
+  Answer answer(DeclaredLookup<?, ?> lookup, Question question) {
+    CompletableFuture<Answer> call = call(lookup, question);
+    if (!call.isDone()) {
+      await.accept(call);
+      waited();
+    }
+    Answer answer = call.join();
+    asked.add(new Readings.Asked(event(), question, answer));
+    return answer;
+  }
+
+  /** What the cause has been told so far. It has the time even if the code never asked for it. */
+  public Bytes readings() {
+    if (firstClock == Readings.NO_CLOCK) {
+      readClock();
+    }
+    return new Readings(firstClock, ticks, asked).encode();
+  }
+
+  /** Ends a cause. */
+  public void forget() {
+    firstClock = Readings.NO_CLOCK;
+    readsLeft = 0;
+    reads = 0;
+    ticks.clear();
+    asked.clear();
+    atHand.clear();
+  }
+
+  @Override
+  public void close() {
+    calls.close();
+  }
+}

@@ -1,0 +1,166 @@
+package dev.reprise.engine.effects;
+
+import java.text.DateFormat;
+import java.text.DecimalFormatSymbols;
+import java.text.MessageFormat;
+import java.text.SimpleDateFormat;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Calendar;
+import java.util.GregorianCalendar;
+import java.util.Locale;
+import java.util.Random;
+import java.util.TimeZone;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+
+/**
+ * What a pipeline's classes call in place of the JDK; {@link dev.reprise.engine.code.Redirects}
+ * says where. During an event each goes through its {@link Outside}, and otherwise to the JDK.
+ */
+@SuppressWarnings({"JavaTimeDefaultTimeZone", "AnnotateFormatMethod"})
+public final class Redirected {
+  private Redirected() {}
+
+  public static long currentTimeMillis() {
+    Outside outside = Outside.current();
+    return outside == null ? System.currentTimeMillis() : outside.millis();
+  }
+
+  public static Instant now() {
+    Outside outside = Outside.current();
+    return outside == null ? Instant.now() : Instant.ofEpochMilli(outside.millis());
+  }
+
+  public static InstantSource system() {
+    return Redirected::now;
+  }
+
+  public static Clock system(ZoneId zone) {
+    return system().withZone(zone);
+  }
+
+  public static Clock systemUTC() {
+    return system(ZoneOffset.UTC);
+  }
+
+  public static Clock systemDefaultZone() {
+    return system(systemDefault());
+  }
+
+  public static Clock tickMillis(ZoneId zone) {
+    return Clock.tick(system(zone), Duration.ofMillis(1));
+  }
+
+  public static Clock tickSeconds(ZoneId zone) {
+    return Clock.tick(system(zone), Duration.ofSeconds(1));
+  }
+
+  public static Clock tickMinutes(ZoneId zone) {
+    return Clock.tick(system(zone), Duration.ofMinutes(1));
+  }
+
+  public static void waited() {
+    Outside outside = Outside.current();
+    if (outside != null) {
+      outside.waited();
+    }
+  }
+
+  public static double random() {
+    return EventRandom.current().nextDouble();
+  }
+
+  public static long seed() {
+    return EventRandom.draw();
+  }
+
+  public static Random shared() {
+    return EventRandom.current();
+  }
+
+  public static RandomGenerator generator() {
+    return EventRandom.current();
+  }
+
+  public static Random insteadOf(Random unseeded) {
+    return new EventRandom();
+  }
+
+  public static UUID randomUUID() {
+    Outside outside = Outside.current();
+    return outside == null
+        ? UUID.randomUUID()
+        : new UUID(
+            (outside.nextLong() & ~0xF000L) | 0x4000, (outside.nextLong() >>> 2) | Long.MIN_VALUE);
+  }
+
+  public static ZoneId systemDefault() {
+    Outside outside = Outside.current();
+    return outside == null ? ZoneId.systemDefault() : outside.zone();
+  }
+
+  public static TimeZone timeZone() {
+    Outside outside = Outside.current();
+    return outside == null ? TimeZone.getDefault() : TimeZone.getTimeZone(outside.zone());
+  }
+
+  public static Locale locale() {
+    Outside outside = Outside.current();
+    return outside == null ? Locale.getDefault() : outside.locale();
+  }
+
+  public static Locale locale(Locale.Category category) {
+    Outside outside = Outside.current();
+    return outside == null ? Locale.getDefault(category) : outside.locale();
+  }
+
+  public static Locale formatLocale() {
+    return locale(Locale.Category.FORMAT);
+  }
+
+  public static DecimalFormatSymbols symbols() {
+    return DecimalFormatSymbols.getInstance(formatLocale());
+  }
+
+  public static String format(String format, Object[] arguments) {
+    return String.format(formatLocale(), format, arguments);
+  }
+
+  public static String message(String pattern, Object[] arguments) {
+    return new MessageFormat(pattern, formatLocale()).format(arguments);
+  }
+
+  public static DateFormat zoned(DateFormat format) {
+    format.setTimeZone(timeZone());
+    return format;
+  }
+
+  public static SimpleDateFormat zoned(SimpleDateFormat format) {
+    format.setTimeZone(timeZone());
+    return format;
+  }
+
+  public static Calendar calendar(Locale locale) {
+    return Calendar.getInstance(timeZone(), locale);
+  }
+
+  public static Calendar calendar() {
+    return calendar(formatLocale());
+  }
+
+  public static Calendar atNow(Calendar calendar) {
+    calendar.setTimeInMillis(currentTimeMillis());
+    return calendar;
+  }
+
+  public static GregorianCalendar insteadOf(GregorianCalendar local) {
+    var calendar = new GregorianCalendar(timeZone(), formatLocale());
+    calendar.setTimeInMillis(currentTimeMillis());
+    return calendar;
+  }
+}

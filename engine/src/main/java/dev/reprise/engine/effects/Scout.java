@@ -1,0 +1,266 @@
+package dev.reprise.engine.effects;
+
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.Malformed;
+import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.log.LogHeader;
+import dev.reprise.engine.log.Readings.Answer;
+import dev.reprise.engine.log.Readings.Question;
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.record.Keys;
+import dev.reprise.engine.record.Records;
+import dev.reprise.engine.state.KeyedState;
+import dev.reprise.engine.task.EventFailed;
+import dev.reprise.engine.task.Task;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a task's lookups overlap while its events stay in order. It tries the events that are
+ * waiting on a second task, whose state is a {@link Draft} and whose outputs go nowhere. A try that
+ * asks something new starts the call and is abandoned, to be repeated once the answer is in;
+ * meanwhile other keys go on. The real task takes a cause when all its tries have ended.
+ *
+ * <p>Nothing that it does is recorded or need be right. If the real event asks something else, it
+ * makes that call itself, and waits.
+ */
+public final class Scout {
+  /** The tries of one cause, and the calls that they started. */
+  public static final class Survey {
+    private final Map<Question, CompletableFuture<Answer>> calls = new HashMap<>();
+    private final List<Lane> lanes = new ArrayList<>();
+    private int unfinished;
+
+    public boolean finished() {
+      return unfinished == 0;
+    }
+  }
+
+  private record Try(Survey survey, LogEntry.Cause event) {}
+
+  /** Tries that must be made in order: one key's, or else a single one. */
+  private static final class Lane {
+    final @Nullable Bytes key;
+    final Queue<Try> tries = new ArrayDeque<>(2);
+    final Map<Bytes, Draft.Copy> state = new HashMap<>(2);
+    int events;
+
+    Lane(@Nullable Bytes key) {
+      this.key = key;
+    }
+  }
+
+  /** Abandons a try. */
+  private static final class Pending extends Error {
+    private static final long serialVersionUID = 1;
+
+    private Pending() {
+      super("this try of the event waits for a lookup, and will be repeated", null, false, false);
+    }
+  }
+
+  private final LiveOutside live;
+  private final @Nullable KeyedState real;
+  private final @Nullable Draft draft;
+  private final Task task;
+  private final Runnable wake;
+  private final Trying outside = new Trying();
+  private final Map<Bytes, Lane> lanes = new HashMap<>();
+  private final Queue<Lane> runnable = new ConcurrentLinkedQueue<>();
+  private int events;
+
+  /**
+   * Makes a task's scout.
+   *
+   * @param real null for a source
+   * @param tasks makes a task like the real one, with functions of its own
+   * @param wake is called from any thread when {@link #advance} has more to do
+   */
+  public Scout(
+      LiveOutside live,
+      LogHeader header,
+      @Nullable KeyedState real,
+      Function<@Nullable KeyedState, Task> tasks,
+      Runnable wake) {
+    this.live = live;
+    this.real = real;
+    this.draft = real == null ? null : new Draft(real);
+    this.task = tasks.apply(draft);
+    this.wake = wake;
+    task.outbox().beginEpoch(false);
+    outside.begin(header);
+  }
+
+  /** How many events have been surveyed, and not yet handed over. */
+  public int events() {
+    return events;
+  }
+
+  public Survey survey(LogEntry.Lines chunk) {
+    var survey = new Survey();
+    Bytes lines = chunk.lines();
+    for (int from = lines.from(), to = from; to < lines.to(); from = to) {
+      while (to < lines.to() && lines.array()[to++] != '\n') {}
+      add(survey, new Lane(null), chunk.part(from, 1, new Bytes(lines.array(), from, to)));
+    }
+    return survey;
+  }
+
+  public Survey survey(int channel, Bytes batch, long watermark) {
+    var survey = new Survey();
+    for (var all = new Records().reset(batch.array(), batch.from(), batch.to()); all.next(); ) {
+      var key = new Bytes(all.array(), all.keyOffset(), all.keyOffset() + all.keyLength());
+      var record = new Bytes(all.array(), all.start(), all.end());
+      add(
+          survey,
+          lanes.computeIfAbsent(Bytes.of(key.toArray()), Lane::new),
+          new LogEntry.Input(channel, watermark, watermark, record));
+    }
+    return survey;
+  }
+
+  /**
+   * The state shows only its first timer, so each is cleared to see the next, and then set again.
+   */
+  public Survey surveyTimers(long watermark, int limit) {
+    var survey = new Survey();
+    Map<Bytes, Long> due = new LinkedHashMap<>();
+    var key = new ByteWriter();
+    for (long time;
+        real != null
+            && due.size() < limit
+            && (time = real.firstDue(watermark, key)) != KeyedState.NO_WAKE; ) {
+      due.put(Bytes.of(key.toArray()), time);
+      setWake(real, key.toArray(), KeyedState.NO_WAKE);
+    }
+    for (var timer : due.entrySet()) {
+      setWake(real, timer.getKey().array(), timer.getValue());
+      add(
+          survey,
+          new Lane(null),
+          new LogEntry.Timers(timer.getValue(), timer.getKey(), Bytes.EMPTY));
+    }
+    return survey;
+  }
+
+  private static void setWake(@Nullable KeyedState state, byte[] key, long time) {
+    if (state != null) {
+      state.select(key, 0, key.length, Keys.hash(key, 0, key.length));
+      state.wake(time);
+    }
+  }
+
+  private void add(Survey survey, Lane lane, LogEntry.Cause event) {
+    if (lane.tries.isEmpty()) {
+      runnable.add(lane);
+    }
+    lane.tries.add(new Try(survey, event));
+    lane.events++;
+    survey.lanes.add(lane);
+    survey.unfinished++;
+    events++;
+  }
+
+  /** Makes the tries that can be made now. */
+  public void advance() {
+    for (Lane lane; (lane = runnable.poll()) != null; ) {
+      while (!lane.tries.isEmpty() && ended(lane, lane.tries.element())) {
+        lane.tries.remove().survey.unfinished--;
+      }
+    }
+  }
+
+  private boolean ended(Lane lane, Try next) {
+    if (draft != null) {
+      draft.use(lane.state, next.event instanceof LogEntry.Timers timer ? timer.key() : null);
+    }
+    outside.survey = next.survey;
+    outside.awaited = null;
+    outside.enter();
+    try {
+      task.apply(next.event);
+    } catch (EventFailed | Malformed | IllegalStateException _) {
+      // If it is not the draft's doing, the real event will fail too.
+    } finally {
+      outside.leave();
+    }
+    if (draft != null) {
+      draft.checkReads();
+    }
+    for (int route = 0; route < task.outbox().routes().size(); route++) {
+      task.outbox().buffer(route).clear();
+    }
+    CompletableFuture<Answer> awaited = outside.awaited;
+    if (awaited != null) {
+      var _ =
+          awaited.whenComplete((_, _) -> {
+            runnable.add(lane);
+            wake.run();
+          });
+    }
+    return awaited == null;
+  }
+
+  /** Gives a finished survey's calls to the real task, and returns how many events it had. */
+  public int handOver(Survey survey) {
+    live.prepared(survey.calls);
+    events -= survey.lanes.size();
+    for (Lane lane : survey.lanes) {
+      if (--lane.events == 0 && lane.key != null) {
+        lanes.remove(lane.key);
+      }
+    }
+    return survey.lanes.size();
+  }
+
+  private final class Trying extends Outside {
+    Survey survey = new Survey();
+    @Nullable CompletableFuture<Answer> awaited;
+
+    @Override
+    long event() {
+      return -1;
+    }
+
+    @Override
+    long millis() {
+      return System.currentTimeMillis();
+    }
+
+    @Override
+    void expect(DeclaredLookup<?, ?> lookup, List<Question> questions) {
+      for (Question question : questions) {
+        var _ = call(lookup, question);
+      }
+    }
+
+    private CompletableFuture<Answer> call(DeclaredLookup<?, ?> lookup, Question question) {
+      if (awaited != null) {
+        throw new Pending();
+      }
+      return survey.calls.computeIfAbsent(question, _ -> live.calls.start(lookup, question));
+    }
+
+    @Override
+    Answer answer(DeclaredLookup<?, ?> lookup, Question question) {
+      CompletableFuture<Answer> call = call(lookup, question);
+      if (call.isDone()) {
+        return call.join();
+      }
+      awaited = call;
+      if (draft != null) {
+        draft.frozen = true;
+      }
+      throw new Pending();
+    }
+  }
+}

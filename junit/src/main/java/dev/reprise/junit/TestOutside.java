@@ -1,0 +1,47 @@
+package dev.reprise.junit;
+
+import dev.reprise.engine.effects.RecordedOutside;
+import dev.reprise.engine.log.LogHeader;
+import dev.reprise.engine.log.Origin;
+import dev.reprise.engine.log.Readings;
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.task.Outbox;
+import dev.reprise.replay.Answers;
+import java.time.Instant;
+import java.util.SplittableRandom;
+
+/** A test's clock, random values and answers, none of which depends on when or where it runs. */
+final class TestOutside {
+  final Answers answers = new Answers();
+  long clock = Instant.parse("2000-01-01T00:00:00Z").toEpochMilli();
+  private SplittableRandom seeds = new SplittableRandom(0);
+
+  TestOutside seeded(long seed) {
+    seeds = new SplittableRandom(seed);
+    return this;
+  }
+
+  Origin origin() {
+    return new Origin(clock, seeds.nextLong(), seeds.nextLong());
+  }
+
+  void around(LogHeader header, Outbox outbox, Runnable cause) {
+    var outside = new RecordedOutside(header);
+    outside.supply(this::answer);
+    outside.play(Bytes.EMPTY, outbox::events);
+    outside.enter();
+    try {
+      cause.run();
+    } finally {
+      outside.leave();
+    }
+  }
+
+  private Readings.Answer answer(Readings.Question question) {
+    Readings.Answer answer = answers.to(question);
+    if (answer == null) {
+      throw new AssertionError("the code asked " + question + "; say what it gets with answering");
+    }
+    return answer;
+  }
+}
