@@ -23,6 +23,7 @@
     <module>replay</module>
     <module>junit</module>
     <module>s3</module>
+    <module>kafka</module>
     <module>cluster</module>
     <module>console</module>
     <module>examples/parcel-eta</module>
@@ -36,6 +37,7 @@
   </modules>
 
   <properties>
+    <kafka.version>4.4.0</kafka.version>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.*</errorprone>

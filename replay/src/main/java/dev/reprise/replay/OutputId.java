@@ -1,6 +1,7 @@
 package dev.reprise.replay;
 
 import dev.reprise.replay.stored.Capture;
+import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.StagedPart;
 import java.io.IOException;
@@ -46,6 +47,6 @@ public record OutputId(String operator, int task, long attempt, long epoch, int 
 
   @Override
   public String toString() {
-    return operator + "." + task + ".a" + attempt + ".e" + epoch + ".r" + route + "." + line;
+    return Layout.outputIds(operator, task, attempt, epoch, route) + line;
   }
 }

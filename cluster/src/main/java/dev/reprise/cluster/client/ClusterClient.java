@@ -5,6 +5,7 @@ import dev.reprise.cluster.control.PipelineStatus;
 import dev.reprise.cluster.control.Reply;
 import dev.reprise.cluster.control.Request;
 import dev.reprise.cluster.net.Secret;
+import dev.reprise.engine.connect.Connectors;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.engine.run.Planner;
 import dev.reprise.store.Checked;
@@ -31,6 +32,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -83,20 +85,18 @@ public final class ClusterClient implements AutoCloseable {
    * this returns, the pipeline is in the manifest, and outlives any node.
    */
   public PipelineStatus submit(Job job) throws IOException {
-    byte[] jar = readJar(job.jar());
+    checkJar(job.jar());
     Folders.checkPlaces(job, store);
     Plan plan = plan(job, job.parallelism() > 0 ? job.parallelism() : defaultParallelism());
     List<Plan.Operator> captured =
         job.capture() == null
             ? plan.operators()
             : job.capture().stream().distinct().map(plan::operator).toList();
-    // Nothing is stored unless a cluster is up. A name that is taken is the leader's to refuse.
+    // A name that is taken is the leader's to refuse.
     if (!overview().leaders().containsKey(job.name())) {
       Folders.claim(job, store);
     }
-    StoredObject code =
-        Checked.describe(Layout.code(job.name(), sha256(jar)), ByteBuffer.wrap(jar));
-    store.put(code.name(), ByteBuffer.wrap(jar));
+    StoredObject code = storeJar(job);
     Submission submission =
         new Submission(
             job.name(),
@@ -200,10 +200,43 @@ public final class ClusterClient implements AutoCloseable {
     };
   }
 
-  private static Plan plan(Job job, int parallelism) throws IOException {
+  private Plan plan(Job job, int parallelism) throws IOException {
     try (PipelineCode code = PipelineCode.load(job.jar())) {
-      return Planner.plan(code, job.parameters(), job.inputs(), job.outputs(), parallelism);
+      boolean onlyFolders =
+          Stream.concat(job.inputs().values().stream(), job.outputs().values().stream())
+              .allMatch(Connectors::isFolder);
+      if (onlyFolders) {
+        return Planner.plan(code, job.parameters(), job.inputs(), job.outputs(), parallelism);
+      }
+      StoredObject jar = storeJar(job);
+      var here = new Connectors(job.name(), Connectors.class.getClassLoader());
+      Plan plan =
+          Planner.plan(
+              code,
+              job.parameters(),
+              job.inputs(),
+              job.outputs(),
+              parallelism,
+              (name, url) ->
+                  Connectors.isFolder(url)
+                      ? Planner.partitions(here, name, url)
+                      : new Survey(job.name(), jar, true, name, url).ask(this));
+      for (var output : job.outputs().entrySet()) {
+        if (!Connectors.isFolder(output.getValue())) {
+          new Survey(job.name(), jar, false, output.getKey(), output.getValue()).ask(this);
+        }
+      }
+      return plan;
     }
+  }
+
+  private StoredObject storeJar(Job job) throws IOException {
+    byte[] jar = Files.readAllBytes(job.jar());
+    StoredObject code =
+        Checked.describe(Layout.code(job.name(), sha256(jar)), ByteBuffer.wrap(jar));
+    nodes(); // Nothing is stored unless a cluster is up.
+    store.put(code.name(), ByteBuffer.wrap(jar));
+    return code;
   }
 
   /** A task for each core, counting once the cores of nodes that share a host. */
@@ -218,7 +251,7 @@ public final class ClusterClient implements AutoCloseable {
     return Math.clamp(cores, 1, MAX_DEFAULT_PARALLELISM);
   }
 
-  private static byte[] readJar(Path jar) throws IOException {
+  private static void checkJar(Path jar) throws IOException {
     if (!Files.isRegularFile(jar)) {
       throw new IllegalArgumentException(jar + " is not a file; build the pipeline's jar first");
     }
@@ -226,7 +259,6 @@ public final class ClusterClient implements AutoCloseable {
       throw new IllegalArgumentException(
           jar + " is larger than the limit of " + (MAX_JAR_BYTES >> 20) + " MiB");
     }
-    return Files.readAllBytes(jar);
   }
 
   private static String sha256(byte[] bytes) {

@@ -1,9 +1,12 @@
 package dev.reprise.cluster.control;
 
+import dev.reprise.api.connect.Sink;
 import dev.reprise.engine.run.Assignment;
 import dev.reprise.engine.run.Deployment;
 import dev.reprise.engine.run.Report;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Submission;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -49,7 +52,10 @@ public interface Environment {
   /**
    * Opens an output folder, which the caller closes. It may block: call it only from {@link Work}.
    */
-  Store open(String url) throws Exception;
+  Store open(String url) throws IOException;
+
+  /** Likewise, opens an output that is not a folder. */
+  Sink sink(Submission submission, String output, String url) throws IOException;
 
   /** Runs {@code work} on a thread of its own, then one of the callbacks. */
   <T> void io(Work<T> work, Consumer<T> done, Consumer<Exception> failed);

@@ -1,28 +1,32 @@
 package dev.reprise.cluster.control;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.reprise.api.connect.Sink;
+import dev.reprise.engine.connect.Connectors;
+import dev.reprise.engine.connect.OutputUrl;
+import dev.reprise.engine.sink.FolderSink;
+import dev.reprise.engine.sink.StagedOutput;
+import dev.reprise.store.Identity;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
-import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
-import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
-import dev.reprise.store.manifest.OutputFolder;
-import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.Submission;
-import dev.reprise.store.manifest.TaskSnapshot;
+import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies committed epochs' staged output to its folders, an epoch at a time and in order. Any
- * leader may try an epoch any number of times: see {@link OutputFolder}.
+ * Gives committed epochs' staged output to its sinks, an epoch at a time and in order. Any leader
+ * may try an epoch any number of times: see {@link Sink#publish}.
  */
 final class Publisher {
   /** With this many epochs unpublished, no further one ends. */
@@ -31,16 +35,18 @@ final class Publisher {
   /** A full backlog that does not move for this long stops the tasks, which go on staging. */
   private static final long STALL_MILLIS = 30_000;
 
+  private static final int IDENTITY_CHARS = 13;
+
   private record Target(String output, String url) {}
 
   private final Context context;
   private final Manifest manifest;
   private final Job job;
 
-  /** By URL. Only the job's work touches it. */
-  private final Map<String, Store> folders = new HashMap<>();
+  /** Only the job's work touches these. */
+  private final Map<Target, Sink> sinks = new ConcurrentHashMap<>();
 
-  private final Map<Target, OutputFolder> claimed = new HashMap<>();
+  private @Nullable String identity;
 
   private boolean opened;
   private long published;
@@ -52,7 +58,7 @@ final class Publisher {
     job = new Job(context, "publish its output", wake);
   }
 
-  /** The last epoch whose output is in its folders. */
+  /** The last epoch whose output is out. */
   long published() {
     return published;
   }
@@ -88,61 +94,81 @@ final class Publisher {
     }
   }
 
-  /** Closes the folders, unless they are in use. The job wakes its owner to call this again. */
+  /** Closes the sinks, unless they are in use. The job wakes its owner to call this again. */
   void close() {
     if (opened && !job.running()) {
       opened = false;
       job.run(
           () -> {
-            folders.values().forEach(Store::close);
-            folders.clear();
-            claimed.clear();
+            closeAllBut(Set.of());
             return true;
           },
           _ -> {});
     }
   }
 
-  private long publish(History history, Epoch epoch) throws Exception {
-    Submission submission = history.version(epoch.attempt()).submission();
-    Map<String, Map<String, StoredObject>> files = new TreeMap<>();
-    for (TaskSnapshot task :
-        epoch.number() == history.lastEpoch() ? history.snapshots() : manifest.snapshots(epoch)) {
-      for (int i = 0; i < task.staged().size(); i++) {
-        StagedPart part = task.staged().get(i);
-        files
-            .computeIfAbsent(part.output(), _ -> new HashMap<>())
-            .put(Layout.published(submission.name(), epoch, task, i), part.object());
+  private void closeAllBut(Collection<Target> kept) throws IOException {
+    for (var sink : Map.copyOf(sinks).entrySet()) {
+      if (!kept.contains(sink.getKey())) {
+        sinks.remove(sink.getKey());
+        sink.getValue().close();
       }
     }
+  }
+
+  private long publish(History history, Epoch epoch) throws IOException {
+    Submission submission = history.version(epoch.attempt()).submission();
     Store store = context.env.store();
-    Executor threads = context.env.threads();
-    List<Map.Entry<OutputFolder, Map<String, StoredObject>>> work = new ArrayList<>();
-    for (var output : files.entrySet()) {
-      work.add(Map.entry(claim(submission, output.getKey()), output.getValue()));
+    if (identity == null) {
+      identity = Identity.of(store).substring(0, IDENTITY_CHARS);
     }
+    String publisher = submission.name() + "-" + identity;
+    Map<String, List<Sink.Part>> parts =
+        StagedOutput.of(
+            store,
+            submission.name(),
+            epoch,
+            epoch.number() == history.lastEpoch()
+                ? history.snapshots()
+                : manifest.snapshots(epoch));
+    List<Target> targets = new ArrayList<>();
+    new TreeMap<>(submission.outputs()).forEach((name, url) -> targets.add(new Target(name, url)));
+    closeAllBut(targets);
+    targets.removeIf(
+        target -> !parts.containsKey(target.output) || OutputUrl.parse(target.url).atOnce());
     Parallel.forEach(
-        threads, work, one -> one.getKey().publish(epoch.number(), one.getValue(), store, threads));
+        context.env.threads(),
+        targets,
+        target ->
+            publish(
+                submission,
+                target,
+                new Sink.Output(
+                    publisher, epoch.number(), requireNonNull(parts.get(target.output)))));
     return epoch.number();
   }
 
-  private OutputFolder claim(Submission submission, String output) throws Exception {
-    var target = new Target(output, Objects.requireNonNull(submission.outputs().get(output)));
-    OutputFolder folder = claimed.get(target);
-    if (folder == null) {
-      folder =
-          OutputFolder.claim(context.env.store(), submission.name(), output, folder(target.url));
-      claimed.put(target, folder);
+  /** A sink that fails is opened again, with its secrets as they then are. */
+  private void publish(Submission submission, Target target, Sink.Output output)
+      throws IOException {
+    Sink kept = sinks.remove(target);
+    Sink sink = kept != null ? kept : open(submission, target);
+    try {
+      sink.publish(output);
+    } catch (IOException | RuntimeException e) {
+      try (sink) {
+        throw e;
+      }
     }
-    return folder;
+    sinks.put(target, sink);
   }
 
-  private Store folder(String url) throws Exception {
-    Store folder = folders.get(url);
-    if (folder == null) {
-      folder = context.env.open(url);
-      folders.put(url, folder);
+  private Sink open(Submission submission, Target target) throws IOException {
+    Environment env = context.env;
+    if (!Connectors.isFolder(target.url)) {
+      return env.sink(submission, target.output, target.url);
     }
-    return folder;
+    return new FolderSink(
+        env.store(), env.open(target.url), submission.name(), target.output, env.threads());
   }
 }

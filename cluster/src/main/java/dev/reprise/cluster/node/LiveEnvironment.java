@@ -1,5 +1,6 @@
 package dev.reprise.cluster.node;
 
+import dev.reprise.api.connect.Sink;
 import dev.reprise.cluster.control.ControlPlane;
 import dev.reprise.cluster.control.Environment;
 import dev.reprise.cluster.control.Farewell;
@@ -16,6 +17,7 @@ import dev.reprise.engine.run.Report;
 import dev.reprise.engine.run.Worker;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
@@ -42,6 +44,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   private final Store store;
   private final Worker worker;
   private final Deployer deployer;
+  private final Endpoints endpoints;
   private final Node.Service service;
   private final Semaphore queries = new Semaphore(QUERIES_AT_ONCE);
   private final ControlThread control;
@@ -63,7 +66,8 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
       Consumer<Throwable> onCrash) {
     this.store = store;
     this.worker = worker;
-    this.service = service;
+    this.endpoints = new Endpoints(jars);
+    this.service = endpoints.before(service);
     this.control = new ControlThread(onCrash);
     int cores = Runtime.getRuntime().availableProcessors();
     this.transport = new Transport(secret, Math.ceilDiv(cores, CORES_A_NETWORK_THREAD), this);
@@ -157,6 +161,11 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   @Override
   public Store store() {
     return store;
+  }
+
+  @Override
+  public Sink sink(Submission submission, String output, String url) throws IOException {
+    return endpoints.sink(submission, output, url);
   }
 
   @Override

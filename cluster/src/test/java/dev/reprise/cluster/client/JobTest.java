@@ -25,7 +25,12 @@ class JobTest {
         "s3://bucket/in?endpoint=https://key:hunter2@host",
         "s3://bucket/in?endpoint=https%3A%2F%2Fkey%3Ahunter2%40host",
         "s3://bucket/in?rate=1&secretKey=hunter2",
-        "s3://bucket/in?X-Amz-Signature=hunter2"
+        "s3://bucket/in?X-Amz-Signature=hunter2",
+        "kafka://host:9092/t?sasl.username=me&sasl.password=hunter2",
+        "kafka://host:9092/t?ssl.keystore.key=hunter2",
+        "kafka://host:9092/t?sasl.jaas.config=M required username=\"${secret:u}\""
+            + " password=\"hunter2\";",
+        "kafka://host:9092/t?sasl.jaas.config=M%20required%20password%3D%22hunter2%22;"
       })
   void credentialsAreRefusedAndNotRepeated(String url) {
     assertThatIllegalArgumentException()
@@ -36,7 +41,13 @@ class JobTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"/in?rate=5", "file:/in", "s3://bucket/me@home/keys?endpoint=http://host:9000"})
+      strings = {
+        "/in?rate=5",
+        "file:/in",
+        "s3://bucket/me@home/keys?endpoint=http://host:9000",
+        "kafka://a:1,b:2/keys?ssl.keystore.location=/etc/k.p12&ssl.keystore.password=${secret:key}",
+        "kafka://a:1/t?sasl.jaas.config=M required username=\"me\" password=\"${secret:password}\";"
+      })
   void anAbsoluteUrlIsLeftAlone(String url) {
     assertThat(job("parcel-eta_v1.2", url).inputs()).containsEntry("in", url);
   }

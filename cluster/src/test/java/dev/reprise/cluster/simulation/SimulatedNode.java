@@ -1,5 +1,6 @@
 package dev.reprise.cluster.simulation;
 
+import dev.reprise.api.connect.Sink;
 import dev.reprise.cluster.control.ControlPlane;
 import dev.reprise.cluster.control.Environment;
 import dev.reprise.cluster.control.Member;
@@ -8,6 +9,7 @@ import dev.reprise.engine.run.Assignment;
 import dev.reprise.engine.run.Deployment;
 import dev.reprise.engine.run.Report;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletionException;
@@ -72,6 +74,11 @@ final class SimulatedNode extends Host implements Environment {
   @Override
   public Store store() {
     return store;
+  }
+
+  @Override
+  public Sink sink(Submission submission, String output, String url) {
+    throw new AssertionError("simulated outputs are folders");
   }
 
   @Override

@@ -18,6 +18,30 @@ import java.util.function.Supplier;
 public final class Planner {
   private Planner() {}
 
+  /** Finds an input's partitions. */
+  @FunctionalInterface
+  public interface Surveyor {
+    List<Plan.Partition> partitions(String input, String url) throws IOException;
+  }
+
+  /** Plans a pipeline whose inputs can be opened here. */
+  public static Plan plan(
+      Supplier<PipelineDefinition> code,
+      Map<String, String> parameters,
+      Map<String, String> inputs,
+      Map<String, String> outputs,
+      int parallelism)
+      throws IOException {
+    var connectors = new Connectors("", code.get().getClass().getClassLoader());
+    return plan(
+        code,
+        parameters,
+        inputs,
+        outputs,
+        parallelism,
+        (name, url) -> partitions(connectors, name, url));
+  }
+
   /**
    * Plans a pipeline.
    *
@@ -28,10 +52,10 @@ public final class Planner {
       Map<String, String> parameters,
       Map<String, String> inputs,
       Map<String, String> outputs,
-      int parallelism)
+      int parallelism,
+      Surveyor surveyor)
       throws IOException {
-    PipelineDefinition definition = code.get();
-    Dataflow dataflow = Dataflow.of(definition, parameters);
+    Dataflow dataflow = Dataflow.of(code.get(), parameters);
     Set<String> reads = new TreeSet<>();
     Set<String> writes = new TreeSet<>();
     for (Plan.Operator operator : dataflow.plan(parallelism, Map.of()).operators()) {
@@ -42,10 +66,9 @@ public final class Planner {
     }
     checkBound("--in", reads, inputs.keySet());
     checkBound("--out", writes, outputs.keySet());
-    var connectors = new Connectors("", definition.getClass().getClassLoader());
     Map<String, List<Plan.Partition>> partitions = new HashMap<>();
     for (var input : inputs.entrySet()) {
-      partitions.put(input.getKey(), partitions(connectors, input.getKey(), input.getValue()));
+      partitions.put(input.getKey(), surveyor.partitions(input.getKey(), input.getValue()));
     }
     return dataflow.plan(parallelism, partitions);
   }
@@ -58,7 +81,7 @@ public final class Planner {
     }
   }
 
-  private static List<Plan.Partition> partitions(Connectors connectors, String name, String url)
+  public static List<Plan.Partition> partitions(Connectors connectors, String name, String url)
       throws IOException {
     try (Source source = connectors.source(name, url)) {
       return source.plan().stream()

@@ -1,6 +1,7 @@
 package dev.reprise.engine.run;
 
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.connect.OutputUrl;
 import dev.reprise.engine.exchange.Barrier;
 import dev.reprise.engine.exchange.Batch;
 import dev.reprise.engine.exchange.Outlet;
@@ -8,12 +9,14 @@ import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.Mark;
 import dev.reprise.engine.log.SegmentNotes;
 import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.sink.Courier;
 import dev.reprise.engine.sink.Stager;
 import dev.reprise.engine.task.Outbox;
 import dev.reprise.engine.task.Task;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.StagedPart;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -51,9 +54,9 @@ final class Shipper {
 
   private record Edge(int route, String consumer, Outlet outlet) implements Exit {}
 
-  private record Sink(int route, Stager stager) implements Exit {}
+  private record Sink(int route, Stager stager, @Nullable Courier courier) implements Exit {}
 
-  Shipper(TaskRunner runner, Task task) {
+  Shipper(TaskRunner runner, Task task) throws IOException {
     this.runner = runner;
     this.task = task;
     this.outbox = task.outbox();
@@ -72,7 +75,7 @@ final class Shipper {
                 route.target(),
                 number,
                 () -> runner.objectName(Layout.Kind.OUTPUT));
-        sinks.add(new Sink(number, stager));
+        sinks.add(new Sink(number, stager, courier(route.target())));
         exits.add(sinks.getLast());
       } else {
         int count = channels.computeIfAbsent(route.target(), _ -> plan.channels(consumer).size());
@@ -84,6 +87,19 @@ final class Shipper {
     }
     this.lingerNanos = Math.clamp(edges.size() * LINGER_NANOS_A_CHANNEL, 1_000_000, 25_000_000);
     outbox.whenFull(Math.clamp(OUTBOX_BYTES / (exits.size() + 1), 2 << 10, 32 << 10), this::empty);
+  }
+
+  private @Nullable Courier courier(String output) throws IOException {
+    String url = runner.owner.assignment.submission().outputs().get(output);
+    if (url == null || !OutputUrl.parse(url).atOnce()) {
+      return null;
+    }
+    try {
+      return new Courier(runner.owner.connectors().sink(output, url));
+    } catch (IOException | RuntimeException e) {
+      discard();
+      throw e;
+    }
   }
 
   private static List<String> describe(List<Plan.Route> routes) {
@@ -116,6 +132,9 @@ final class Shipper {
     SegmentNotes notes = outbox.notes();
     if (notes != null) {
       notes.sawLines(sink.route, outbox.buffer(sink.route).array());
+    }
+    if (sink.courier != null) {
+      sink.courier.send(Bytes.of(outbox.buffer(sink.route)), runner.outputIds(sink.route));
     }
     try {
       sink.stager.append(outbox.buffer(sink.route), outbox.outputs(sink.route));
@@ -157,8 +176,17 @@ final class Shipper {
         send(edge, null);
       }
     }
+    for (Sink sink : sinks) {
+      if (isUrgent(sink)) {
+        stage(sink);
+      }
+    }
     flushedAt = now;
     watermarksSentAt = quietChannelsToo ? now : watermarksSentAt;
+  }
+
+  private boolean isUrgent(Sink sink) {
+    return sink.courier != null && outbox.buffer(sink.route).size() > 0;
   }
 
   private boolean hasNews(Edge edge) {
@@ -182,6 +210,9 @@ final class Shipper {
       }
       wait = hasNews(edge) ? untilWatermarks : wait;
     }
+    for (Sink sink : sinks) {
+      wait = isUrgent(sink) ? Math.min(wait, flushedAt + lingerNanos - now) : wait;
+    }
     if (wait > 0) {
       return wait;
     }
@@ -195,6 +226,9 @@ final class Shipper {
     List<CompletableFuture<StagedPart>> parts = new ArrayList<>();
     for (Sink sink : sinks) {
       stage(sink);
+      if (sink.courier != null) {
+        sink.courier.endEpoch();
+      }
       try {
         parts.addAll(sink.stager.endEpoch(outbox.outputs(sink.route)));
       } catch (InterruptedException e) {
@@ -229,6 +263,11 @@ final class Shipper {
   }
 
   void discard() {
-    sinks.forEach(sink -> sink.stager.discard());
+    for (Sink sink : sinks) {
+      sink.stager.discard();
+      if (sink.courier != null) {
+        sink.courier.discard();
+      }
+    }
   }
 }

@@ -291,6 +291,11 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
         .toList();
   }
 
+  final String outputIds(int route) {
+    return Layout.outputIds(
+        self.operator().name(), self.index(), owner.assignment.attempt(), epoch, route);
+  }
+
   final String objectName(Layout.Kind kind) {
     return owner.objectName(epoch, kind);
   }

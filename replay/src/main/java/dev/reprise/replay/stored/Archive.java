@@ -50,6 +50,11 @@ public record Archive(Store store, String pipeline, Manifest manifest, History h
           "%s is from attempt %s, which was rolled back; attempt %s ran epoch %s again. Find the line again"
               .formatted(id, attempt, committed.get().attempt(), number));
     }
+    if (number > history.lastEpoch() && (attempt < history.attempt() || history.ended())) {
+      throw new IOException(
+          "%s is from attempt %s, which was rolled back before it committed epoch %s"
+              .formatted(id, attempt, number));
+    }
   }
 
   /** Why an operator has no capture of an epoch, to follow "epoch 7". */

@@ -3,6 +3,7 @@ package dev.reprise.replay.stored;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.connect.Connectors;
 import dev.reprise.engine.log.Mark;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.Keys;
@@ -136,11 +137,12 @@ public final class CommittedOutput implements AutoCloseable {
       return read(archive.store(), object, buffer);
     } catch (NoSuchFileException e) {
       var outputs = archive.history().version(epoch.attempt()).submission().outputs();
+      String url = Objects.requireNonNull(outputs.get(part.output()));
+      if (!Connectors.isFolder(url)) {
+        throw e;
+      }
       String name = Layout.published(archive.pipeline(), epoch, task, place);
-      return read(
-          folder(Objects.requireNonNull(outputs.get(part.output()))),
-          new StoredObject(name, object.length(), object.crc32c()),
-          buffer);
+      return read(folder(url), new StoredObject(name, object.length(), object.crc32c()), buffer);
     }
   }
 

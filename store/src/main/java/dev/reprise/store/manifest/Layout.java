@@ -76,6 +76,11 @@ public final class Layout {
         + ".jsonl";
   }
 
+  /** What the ids of a route's outputs in an epoch start with. Each ends in its count from 0. */
+  public static String outputIds(String operator, int task, long attempt, long epoch, int route) {
+    return operator + "." + task + ".a" + attempt + ".e" + epoch + ".r" + route + ".";
+  }
+
   /** Whether a file in an output folder has a name that {@link #published} gives the pipeline. */
   public static boolean isPublished(String pipeline, String file) {
     return file.matches(Pattern.quote(pipeline) + "-e\\d{10}-a\\d+-.+\\.jsonl");

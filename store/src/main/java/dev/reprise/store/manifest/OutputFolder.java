@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
+import dev.reprise.store.Identity;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Renaming;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -59,21 +59,10 @@ public final class OutputFolder {
   /** Takes the folder for the pipeline of that name in {@code store}. It may be repeated. */
   public static OutputFolder claim(Store store, String pipeline, String output, Store folder)
       throws IOException {
-    if (!folder.create(hidden(pipeline) + ".owner", identity(store))) {
+    if (!folder.create(hidden(pipeline) + ".owner", Identity.of(store).getBytes(UTF_8))) {
       throw new Taken(folder, pipeline);
     }
     return new OutputFolder(folder, hidden(pipeline) + output + "/.");
-  }
-
-  /** Not the store's URL, which differs between machines and outlives the store's contents. */
-  private static byte[] identity(Store store) throws IOException {
-    String name = "cluster/identity";
-    try {
-      return store.read(name);
-    } catch (NoSuchFileException _) {
-      store.create(name, UUID.randomUUID().toString().getBytes(UTF_8));
-      return store.read(name);
-    }
   }
 
   /** Whether anything has been published here, even if it has been moved away. */

@@ -1,0 +1,108 @@
+package dev.reprise.cluster.node;
+
+import dev.reprise.api.connect.Sink;
+import dev.reprise.cluster.client.Survey;
+import dev.reprise.engine.connect.Connectors;
+import dev.reprise.engine.connect.OutputUrl;
+import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.engine.run.Planner;
+import dev.reprise.store.Json;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Submission;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Opens sources and sinks outside any task: to publish, and to answer a client's {@link Survey}.
+ */
+final class Endpoints {
+  private final JarCache jars;
+
+  Endpoints(JarCache jars) {
+    this.jars = jars;
+  }
+
+  /** A pipeline's code, for the sake of any connectors in it. */
+  private final class Loan implements Closeable {
+    private final StoredObject jar;
+    private final Path file;
+    private final PipelineCode code;
+
+    Loan(StoredObject jar) throws IOException {
+      this.jar = jar;
+      this.file = jars.take(jar);
+      try {
+        this.code = PipelineCode.load(file);
+      } catch (IOException | RuntimeException e) {
+        jars.giveBack(jar, file);
+        throw e;
+      }
+    }
+
+    Connectors connectors(String pipeline) {
+      return new Connectors(pipeline, code.get().getClass().getClassLoader());
+    }
+
+    @Override
+    public void close() throws IOException {
+      code.close();
+      jars.giveBack(jar, file);
+    }
+  }
+
+  Sink sink(Submission submission, String output, String url) throws IOException {
+    var loan = new Loan(submission.code());
+    Sink sink;
+    try {
+      sink = loan.connectors(submission.name()).sink(output, url);
+    } catch (IOException | RuntimeException e) {
+      loan.close();
+      throw e;
+    }
+    return new Sink() {
+      @Override
+      public void publish(Output epoch) throws IOException {
+        sink.publish(epoch);
+      }
+
+      @Override
+      public void close() throws IOException {
+        try (loan) {
+          sink.close();
+        }
+      }
+    };
+  }
+
+  /** Answers surveys, and leaves any other query to {@code others}. */
+  Node.Service before(Node.Service others) {
+    return (store, request, reply) -> {
+      Survey survey = Survey.in(request);
+      if (survey == null) {
+        others.serve(store, request, reply);
+      } else {
+        reply.write(Json.bytes(answer(survey)));
+      }
+    };
+  }
+
+  private Survey.Answer answer(Survey survey) {
+    try (var loan = new Loan(survey.jar())) {
+      Connectors connectors = loan.connectors(survey.pipeline());
+      if (survey.input()) {
+        return new Survey.Answer(Planner.partitions(connectors, survey.name(), survey.url()), null);
+      }
+      try (Sink sink = connectors.sink(survey.name(), survey.url())) {
+        sink.check();
+        if (OutputUrl.parse(survey.url()).atOnce()) {
+          sink.writer();
+        }
+      }
+      return new Survey.Answer(List.of(), null);
+    } catch (IOException | IllegalArgumentException e) {
+      return new Survey.Answer(List.of(), e.getMessage() == null ? e.toString() : e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package dev.reprise.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.reprise.api.Message;
+import dev.reprise.api.connect.Address;
+import dev.reprise.api.connect.Sink;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.clients.producer.Callback;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
+
+/** One topic. Committed output goes through a few {@link Lane}s side by side. */
+final class KafkaSink implements Sink {
+  static final String ID_HEADER = "reprise-id";
+
+  /** It can never change: each lane's marker says how far the tasks in that lane have come. */
+  private static final int LANES = 4;
+
+  private final Settings settings;
+  private final String name;
+  private final String topic;
+  private final Map<Integer, Lane> lanes = new ConcurrentHashMap<>();
+  private @Nullable Producer<byte[], byte[]> direct;
+
+  KafkaSink(Address address) {
+    settings = new Settings(address, List.of("prefix"));
+    if (settings.topics.size() > 1) {
+      throw new IllegalArgumentException(address.name() + " can go to only one topic");
+    }
+    name = address.name();
+    topic = settings.topics.getFirst();
+  }
+
+  @Override
+  public void check() throws IOException {
+    try (var topics = new Topics(settings)) {
+      topics.await(topics.partitions());
+    }
+    settings.producer(Map.of()).close(Duration.ZERO);
+  }
+
+  @Override
+  public void publish(Output output) throws IOException {
+    List<Callable<Boolean>> work = new ArrayList<>();
+    output.parts().stream()
+        .collect(groupingBy(part -> part.task() % LANES))
+        .forEach((number, parts) ->
+            work.add(() -> {
+              lane(output.publisher(), number).publish(output.epoch(), parts);
+              return true;
+            }));
+    try (var threads = Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory())) {
+      for (Future<Boolean> done : threads.invokeAll(work)) {
+        done.get();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    } catch (ExecutionException e) {
+      throw failed(e.getCause());
+    }
+  }
+
+  private IOException failed(@Nullable Throwable cause) {
+    return new IOException("writing to %s at %s".formatted(topic, settings.brokers()), cause);
+  }
+
+  private Lane lane(String publisher, int number) {
+    String id =
+        String.join("-", settings.option("prefix", "reprise"), publisher, name, "" + number);
+    return lanes.computeIfAbsent(number, _ -> new Lane(settings, topic, id));
+  }
+
+  @SuppressWarnings("NullAway") // Kafka takes a null key or value, and does not say so.
+  static ProducerRecord<byte[], byte[]> record(String topic, String id, Message message) {
+    Long timestamp = message.timestamp() < 0 ? null : message.timestamp();
+    var record = new ProducerRecord<>(topic, null, timestamp, message.key(), message.value());
+    for (Message.Header header : message.headers()) {
+      record.headers().add(header.name(), header.value());
+    }
+    record.headers().add(ID_HEADER, id.getBytes(UTF_8));
+    return record;
+  }
+
+  @Override
+  public Writer writer() {
+    Producer<byte[], byte[]> producer = settings.producer(Map.of());
+    direct = producer;
+    var failure = new AtomicReference<@Nullable Exception>();
+    Callback answered = (_, thrown) -> failure.compareAndSet(null, thrown);
+    return new Writer() {
+      @Override
+      public void accept(String id, Message message) throws IOException {
+        var _ = producer.send(record(topic, id, message), answered);
+        check();
+      }
+
+      @Override
+      public void flush() throws IOException {
+        producer.flush();
+        check();
+      }
+
+      private void check() throws IOException {
+        if (failure.get() != null) {
+          throw failed(failure.get());
+        }
+      }
+    };
+  }
+
+  @Override
+  public void close() {
+    lanes.values().forEach(Lane::close);
+    if (direct != null) {
+      direct.close(Duration.ZERO);
+    }
+  }
+}
