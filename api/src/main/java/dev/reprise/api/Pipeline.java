@@ -1,5 +1,8 @@
 package dev.reprise.api;
 
+import java.time.InstantSource;
+import java.util.random.RandomGenerator;
+
 /** Where a dataflow starts. Deployment binds the names of its inputs and outputs to folders. */
 public interface Pipeline {
   /** Adds a source operator called {@code name}, which reads the input of that name as JSON. */
@@ -14,4 +17,16 @@ public interface Pipeline {
 
   /** The value given with {@code --set key=value}, or {@code fallback}. */
   String parameter(String key, String fallback);
+
+  /** Declares a lookup. Questions and answers may be of any type that a record may hold. */
+  <Q, A> Lookup.Builder<Q, A> lookup(String name, Class<Q> questionType, Class<A> answerType);
+
+  /**
+   * The recorded clock. {@code Instant.now()} and its like read the same one, except in a test
+   * whose definition is a lambda or has fields.
+   */
+  InstantSource clock();
+
+  /** Values that replay, as do those of {@code new Random()} where {@link #clock} says. */
+  RandomGenerator random();
 }

@@ -1,6 +1,7 @@
 package dev.reprise.replay;
 
 import dev.reprise.engine.codec.SameBytes;
+import dev.reprise.engine.effects.Unanswered;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.state.Cell;
@@ -178,9 +179,15 @@ final class Comparison {
 
   Divergence exception(long number, Contents.@Nullable Thrown was, EventFailed failure) {
     Cell before = failure.before();
+    String key = before == null ? null : player.production.key(Bytes.of(before.key()));
+    if (failure.thrown() instanceof Unanswered asked) {
+      Side replay = Side.words(asked.replay());
+      return at(
+          number, key, failure.event(), Kind.UNRECORDED, Side.words(asked.production()), replay);
+    }
     return at(
         number,
-        before == null ? null : player.production.key(Bytes.of(before.key())),
+        key,
         failure.event(),
         Kind.EXCEPTION,
         Side.words(was == null ? "did not throw" : "threw " + was),

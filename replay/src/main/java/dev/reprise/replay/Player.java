@@ -2,6 +2,9 @@ package dev.reprise.replay;
 
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.Malformed;
+import dev.reprise.engine.effects.RecordedOutside;
+import dev.reprise.engine.effects.Unanswered;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.LogHeader;
@@ -39,6 +42,7 @@ final class Player {
   private final Dataflow dataflow;
   private final KeyedState state;
   private final Task task;
+  private final RecordedOutside outside;
   private final ClassLoader loader;
   private final @Nullable StateUpgrade upgrade;
   private final ByteWriter dueKey = new ByteWriter();
@@ -59,6 +63,11 @@ final class Player {
     this.opening = opening;
     this.state = state;
     this.production = new Describer(opening.plan(), opening.task());
+    this.outside = new RecordedOutside(header);
+    if (code instanceof Answers.Supplied supplied) {
+      outside.supply(supplied.answers()::to);
+    }
+    outside.enter(); // Constants that are made now get production's zone and locale.
     try {
       this.dataflow =
           before != null && before.opening.header().attempt() == header.attempt()
@@ -76,6 +85,8 @@ final class Player {
           "this code can't replay %s: %s"
               .formatted(
                   header.operator(), e instanceof IllegalArgumentException ? e.getMessage() : e));
+    } finally {
+      outside.leave();
     }
     this.loader = dataflow.definedBy().getClassLoader();
   }
@@ -102,23 +113,24 @@ final class Player {
     state.select(key, 0, key.length, hash);
   }
 
-  /** Plays a step's cause, and gives the events the step's numbers. */
-  Played play(Step recorded) {
-    return play(recorded.cause(), recorded.firstEvent(), recorded.numbers());
-  }
-
   /** Fires the first timer at or before {@code upTo}, if there is one. */
   @Nullable Played fireFirst(long upTo, long number) {
     long time =
         task instanceof KeyedTask
             ? state.firstDue(Math.min(upTo, task.watermark()), dueKey)
             : KeyedState.NO_WAKE;
+    var timer = new LogEntry.Timers(time, Bytes.of(dueKey), Bytes.EMPTY);
+    var none = new LogEntry.Effects(upTo, Bytes.EMPTY);
     return time == KeyedState.NO_WAKE
         ? null
-        : play(new LogEntry.Timers(time, Bytes.of(dueKey), Bytes.EMPTY), number, List.of());
+        : play(new Step(number, 0, List.of(), timer, none, List.of()));
   }
 
-  private Played play(LogEntry.Cause cause, long firstEvent, List<Long> numbers) {
+  /** Plays a step's cause with its readings, and gives the events the step's numbers. */
+  Played play(Step recorded) {
+    LogEntry.Cause cause = recorded.cause();
+    Bytes readings = recorded.effects().readings();
+    outside.play(readings, new EventNumbers(recorded, task));
     Outbox outbox = task.outbox();
     int routes = outbox.routes().size();
     outbox.trace().clear();
@@ -137,21 +149,29 @@ final class Player {
         cause instanceof LogEntry.Timers timers && task instanceof KeyedTask keyed
             ? new LogEntry.Timers(timers.time(), timers.key(), keyed.fired())
             : cause;
-    var effects = new LogEntry.Effects(task.emittedWatermark(), Bytes.of(outbox.trace()));
+    var effects = new LogEntry.Effects(task.emittedWatermark(), Bytes.of(outbox.trace()), readings);
     int events = (int) (outbox.events() - before);
-    return new Played(new Step(firstEvent, events, numbers, played, effects, outputs), failure);
+    return new Played(
+        new Step(recorded.firstEvent(), events, recorded.numbers(), played, effects, outputs),
+        failure);
   }
 
   private @Nullable EventFailed apply(LogEntry.Cause cause) {
     Thread thread = Thread.currentThread();
     ClassLoader own = thread.getContextClassLoader();
     thread.setContextClassLoader(loader);
+    outside.enter();
     try {
       task.apply(cause);
+      Unanswered caught = outside.unanswered();
+      if (caught != null) {
+        throw new Malformed(caught.getMessage() + ", and it must not catch the error that says so");
+      }
       return null;
     } catch (EventFailed e) {
       return e;
     } finally {
+      outside.leave();
       thread.setContextClassLoader(own);
       Thread.interrupted(); // As in production, a flag that the code leaves must not fail a read.
     }

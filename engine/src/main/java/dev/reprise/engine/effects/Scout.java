@@ -3,6 +3,7 @@ package dev.reprise.engine.effects;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.log.LogEntry.Lines.Then;
 import dev.reprise.engine.log.LogHeader;
 import dev.reprise.engine.log.Readings.Answer;
 import dev.reprise.engine.log.Readings.Question;
@@ -110,7 +111,11 @@ public final class Scout {
     Bytes lines = chunk.lines();
     for (int from = lines.from(), to = from; to < lines.to(); from = to) {
       while (to < lines.to() && lines.array()[to++] != '\n') {}
-      add(survey, new Lane(null), chunk.part(from, 1, new Bytes(lines.array(), from, to)));
+      var line = new Bytes(lines.array(), from, to);
+      add(
+          survey,
+          new Lane(null),
+          new LogEntry.Lines(0, "ahead", 0, 1, Then.MORE, chunk.context(), line));
     }
     return survey;
   }

@@ -4,10 +4,12 @@ import dev.reprise.store.manifest.Plan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +62,13 @@ public final class Inbox {
       }
       held.add(next);
     }
+  }
+
+  /** The batches that are here, in about the order that they will be polled. */
+  public Iterator<Arrival> waiting() {
+    return Stream.concat(released.stream(), arrived.stream())
+        .filter(next -> !aligned[next.channel])
+        .iterator();
   }
 
   private void take(int channel, Batch batch) {

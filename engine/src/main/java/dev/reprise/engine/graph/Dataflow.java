@@ -12,8 +12,10 @@ public final class Dataflow {
 
   private final Class<?> definedBy;
   private final List<Stage> stages;
+  private final boolean hasLookups;
 
-  private Dataflow(Class<?> definedBy, List<Stage> stages) {
+  private Dataflow(Class<?> definedBy, List<Stage> stages, boolean hasLookups) {
+    this.hasLookups = hasLookups;
     this.definedBy = definedBy;
     this.stages = stages;
   }
@@ -33,11 +35,15 @@ public final class Dataflow {
       String where = e.getStackTrace().length == 0 ? "" : " at " + e.getStackTrace()[0];
       throw new IllegalArgumentException("the pipeline's define threw " + e + where, e);
     }
-    return new Dataflow(definition.getClass(), builder.finish());
+    return new Dataflow(definition.getClass(), builder.finish(), builder.hasLookups());
   }
 
   public Class<?> definedBy() {
     return definedBy;
+  }
+
+  public boolean hasLookups() {
+    return hasLookups;
   }
 
   /** Each stage comes after the one that feeds it. */

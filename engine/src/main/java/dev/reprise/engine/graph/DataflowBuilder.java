@@ -4,18 +4,24 @@ import dev.reprise.api.DeadLetter;
 import dev.reprise.api.Flow;
 import dev.reprise.api.Format;
 import dev.reprise.api.Input;
+import dev.reprise.api.Lookup;
 import dev.reprise.api.Pipeline;
+import dev.reprise.engine.effects.DeclaredLookup;
+import dev.reprise.engine.effects.Redirected;
 import dev.reprise.engine.format.Formats;
 import dev.reprise.engine.format.SetAside;
 import dev.reprise.engine.graph.Logic.EventTime;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +32,7 @@ final class DataflowBuilder implements Pipeline {
 
   private final Map<String, String> parameters;
   private final List<Stage> stages = new ArrayList<>();
+  private final Set<String> lookups = new HashSet<>();
   private final Set<String> sourcesWithoutTime = new LinkedHashSet<>();
 
   /** Added after a stage's other ports, which then keep their numbers with or without these. */
@@ -91,6 +98,29 @@ final class DataflowBuilder implements Pipeline {
   @Override
   public String parameter(String key, String fallback) {
     return parameters.getOrDefault(key, fallback);
+  }
+
+  @Override
+  public <Q, A> Lookup.Builder<Q, A> lookup(String name, Class<Q> question, Class<A> answer) {
+    checkName(name);
+    if (!lookups.add(name)) {
+      throw new IllegalArgumentException("two lookups are called '" + name + "'");
+    }
+    return new DeclaredLookup.Settings<>(name, question, answer);
+  }
+
+  boolean hasLookups() {
+    return !lookups.isEmpty();
+  }
+
+  @Override
+  public InstantSource clock() {
+    return Redirected.system();
+  }
+
+  @Override
+  public RandomGenerator random() {
+    return Redirected.generator();
   }
 
   /** Adds a stage, and returns its results. */
