@@ -1,5 +1,7 @@
 package dev.reprise.api;
 
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,33 @@ public sealed interface Format<T> {
       }
     };
   }
+
+  /**
+   * For an input whose keys, headers, timestamps or tombstones matter: without this, records are
+   * only the values, and tombstones are passed over.
+   *
+   * @param toRecord is given a null value for a tombstone, and returns null to pass over a message
+   */
+  static <V, T> Format<T> messages(
+      Class<V> valueType,
+      Format<? super V> value,
+      BiFunction<Message, @Nullable V, @Nullable T> toRecord) {
+    return new Messages<>(valueType, value, toRecord);
+  }
+
+  /** For an output whose records have keys, headers or timestamps, or may be tombstones. */
+  static <T> Format<T> envelope(Format<? super T> value, BiConsumer<T, Envelope> address) {
+    return new Enveloped<>(value, address);
+  }
+
+  record Messages<V, T>(
+      Class<V> valueType,
+      Format<? super V> value,
+      BiFunction<Message, @Nullable V, @Nullable T> toRecord)
+      implements Format<T> {}
+
+  record Enveloped<T>(Format<? super T> value, BiConsumer<T, Envelope> address)
+      implements Format<T> {}
 
   record Json() implements Format<Object> {}
 

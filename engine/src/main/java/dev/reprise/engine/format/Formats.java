@@ -23,6 +23,9 @@ public final class Formats {
       case Format.Avro _ -> new AvroDecoder<>(Codecs.of(type), false);
       case Format.RegistryAvro _ -> new AvroDecoder<>(Codecs.of(type), true);
       case Format.Custom<?> custom -> new CustomFormat<>(custom, type);
+      case Format.Messages<?, ?> messages -> new MessageDecoder<>(messages, type);
+      case Format.Enveloped<?> _ ->
+          throw new IllegalArgumentException("an input takes Format.messages, not Format.envelope");
     };
   }
 
@@ -42,6 +45,9 @@ public final class Formats {
       case Format.Text _ -> (value, out) -> Utf8.encode(Texts.oneLine((String) value), out);
       case Format.Csv csv -> new CsvEncoder<>(csv, Codecs.of(type));
       case Format.Custom<?> custom -> new CustomFormat<>(custom, type);
+      case Format.Messages<?, ?> _, Format.Enveloped<?> _ ->
+          throw new IllegalArgumentException(
+              "an output takes one Format.envelope, and no Format.messages");
     };
   }
 
@@ -50,17 +56,24 @@ public final class Formats {
     if (isStagedAsJson(format)) {
       return JsonLines.writer(type);
     }
+    if (format instanceof Format.Enveloped<? super T> enveloped) {
+      return new EnvelopeWriter<>(enveloped, type);
+    }
     Encoder<T> encoder = encoder(format, type);
     var bytes = new ByteWriter();
     return (value, out) -> {
       bytes.clear();
       encoder.encode(value, bytes);
-      if (bytes.size() > Records.MAX_BYTES) {
-        throw new IllegalArgumentException(
-            "a record takes " + bytes.size() + " bytes, and the limit is " + Records.MAX_BYTES);
-      }
+      checkSize(bytes.size());
       Texts.writeLine(bytes.array(), 0, bytes.size(), out);
     };
+  }
+
+  static void checkSize(int bytes) {
+    if (bytes > Records.MAX_BYTES) {
+      throw new IllegalArgumentException(
+          "a record takes " + bytes + " bytes, and the limit is " + Records.MAX_BYTES);
+    }
   }
 
   public static boolean isStagedAsJson(Format<?> format) {
@@ -88,6 +101,8 @@ public final class Formats {
       }
       case Format.Custom<?> custom ->
           custom.isLines() ? new Encoding.Lines() : new Encoding.Delimited();
+      case Format.Messages<?, ?> messages -> describe(messages.value(), messages.valueType(), name);
+      case Format.Enveloped<?> enveloped -> describe(enveloped.value(), type, name);
     };
   }
 }

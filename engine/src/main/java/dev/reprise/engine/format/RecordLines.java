@@ -35,6 +35,9 @@ public final class RecordLines<T> implements LineReader<T> {
     if (value != null && value.length() > Records.MAX_BYTES) {
       throw new BadLine(Unreadable.TOO_LONG);
     }
+    if (decoder instanceof MessageDecoder<?, T> whole) {
+      return whole.decode(message.message());
+    }
     return value == null ? null : decoder.decode(value);
   }
 }
