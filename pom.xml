@@ -31,6 +31,7 @@
     <module>bench/referee</module>
     <module>cli</module>
     <module>bench/profiles</module>
+    <module>bench/nexmark</module>
     <module>bench/traffic</module>
     <module>bench/runner</module>
     <module>faults</module>

@@ -41,7 +41,12 @@ class BucketAccessIT {
 
         Shell reader = new Shell(dir).with(readerOfEta(endpoint, store));
         String id =
-            reader.ok("find", "eta", "--match", "\"eta\"", "--limit", 1, "--json").json().getFirst().get("id").asText();
+            reader
+                .ok("find", "eta", "--match", "\"eta\"", "--limit", 1, "--json")
+                .json()
+                .getFirst()
+                .get("id")
+                .asText();
         reader.ok("captures", "eta");
         reader.ok("fetch", "eta", "--output", id, "-o", "bundle");
         reader.ok("replay", "bundle");
@@ -68,19 +73,38 @@ class BucketAccessIT {
 
   private static Object[] submit(String name, String out) {
     return new Object[] {
-      "submit", Shell.PARCEL_ETA, "--name", name, "--parallelism", 1, "--wait", "--in", "scans=scans",
-      "--out", "estimates=" + out, "--out", "stalled=stalled", "--out", "lanes=lanes"
+      "submit",
+      Shell.PARCEL_ETA,
+      "--name",
+      name,
+      "--parallelism",
+      1,
+      "--wait",
+      "--in",
+      "scans=scans",
+      "--out",
+      "estimates=" + out,
+      "--out",
+      "stalled=stalled",
+      "--out",
+      "lanes=lanes"
     };
   }
 
   private static void assertEverythingIsEncrypted(URI endpoint) {
     try (var s3 =
-        S3Client.builder().endpointOverride(endpoint).region(Region.US_EAST_1).forcePathStyle(true).build()) {
+        S3Client.builder()
+            .endpointOverride(endpoint)
+            .region(Region.US_EAST_1)
+            .forcePathStyle(true)
+            .build()) {
       var objects = s3.listObjectsV2(list -> list.bucket(Minio.BUCKET)).contents();
       assertThat(objects)
           .anyMatch(it -> it.key().startsWith("out/") && it.size() > 1 << 20)
           .allSatisfy(it ->
-              assertThat(s3.headObject(head -> head.bucket(Minio.BUCKET).key(it.key())).serverSideEncryptionAsString())
+              assertThat(
+                      s3.headObject(head -> head.bucket(Minio.BUCKET).key(it.key()))
+                          .serverSideEncryptionAsString())
                   .as(it.key())
                   .isEqualTo("aws:kms"));
     }
@@ -94,7 +118,8 @@ class BucketAccessIT {
             .replace("PREFIX", "store")
             .replace("PIPELINE", "eta");
     Credentials granted;
-    try (var sts = StsClient.builder().endpointOverride(endpoint).region(Region.US_EAST_1).build()) {
+    try (var sts =
+        StsClient.builder().endpointOverride(endpoint).region(Region.US_EAST_1).build()) {
       granted = sts.assumeRole(role -> role.policy(policy)).credentials();
     }
     Files.writeString(
@@ -103,7 +128,8 @@ class BucketAccessIT {
         {"Version":1,"AccessKeyId":"%s","SecretAccessKey":"%s","SessionToken":"%s"}
         """
             .formatted(granted.accessKeyId(), granted.secretAccessKey(), granted.sessionToken()));
-    Files.writeString(dir.resolve("config"), "[profile reader]\ncredential_process = cat granted.json\n");
+    Files.writeString(
+        dir.resolve("config"), "[profile reader]\ncredential_process = cat granted.json\n");
     return Map.of(
         "REPRISE_STORE", store,
         "AWS_CONFIG_FILE", "config",

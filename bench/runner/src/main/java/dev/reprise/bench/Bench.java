@@ -54,6 +54,12 @@ public final class Bench implements Callable<Integer> {
   @Option(names = "--scans", paramLabel = "N", description = "How many scans to make.")
   long scans = 30_000_000;
 
+  @Option(
+      names = "--nexmark",
+      paramLabel = "QUERY",
+      description = "Run that query in place of parcel-eta, and print a digest of its results.")
+  @Nullable Integer nexmark;
+
   @Option(names = "--seed", paramLabel = "N", description = "The input's seed.")
   long seed = 1;
 
@@ -205,7 +211,9 @@ public final class Bench implements Callable<Integer> {
     String timers =
         unchecked
             ? "check=skipped"
-            : "check=pass timers_prompt=" + check(in, work.output(), events);
+            : nexmark != null
+                ? "results=" + LineDigest.of(work.output().resolve("results"))
+                : "check=pass timers_prompt=" + check(in, work.output(), events);
     System.out.printf(
         Locale.ROOT,
         "%s wall_s=%.2f cpu_s=%.2f peak_rss_mib=%d%n",
@@ -224,6 +232,9 @@ public final class Bench implements Callable<Integer> {
   }
 
   private Path generate(Path in) throws IOException, InterruptedException {
+    if (nexmark != null) {
+      return NexmarkInput.generate(in, scans, seed);
+    }
     var command =
         Programs.command(
             "bench/yardstick",
@@ -255,6 +266,9 @@ public final class Bench implements Callable<Integer> {
             tasks,
             "--epoch",
             epoch.toMillis() + "ms");
+    if (nexmark != null) {
+      command.addAll(List.of("--nexmark", nexmark.toString()));
+    }
     if (engine == Engine.FLINK_ROCKSDB) {
       command.addAll(List.of("--state", "rocksdb"));
     }

@@ -107,14 +107,17 @@ final class ClusterRun {
   }
 
   private Job job(Path in) {
+    boolean eta = options.nexmark == null;
     Map<String, String> outputs =
-        Stream.of("estimates", "stalled", "lanes")
+        (eta ? Stream.of("estimates", "stalled", "lanes") : Stream.of("results"))
             .collect(toMap(name -> name, name -> work.output().resolve(name).toString()));
     return new Job(
         NAME,
-        Programs.inHome("examples/parcel-eta/target/parcel-eta.jar"),
-        Map.of(),
-        Map.of("scans", in + (options.rate == null ? "" : "?rate=" + options.rate)),
+        Programs.inHome(
+            eta ? "examples/parcel-eta/target/parcel-eta.jar" : "bench/nexmark/target/nexmark.jar"),
+        eta ? Map.of() : Map.of("query", String.valueOf(options.nexmark)),
+        Map.of(
+            eta ? "scans" : "events", in + (options.rate == null ? "" : "?rate=" + options.rate)),
         outputs,
         parallelism,
         options.epoch,

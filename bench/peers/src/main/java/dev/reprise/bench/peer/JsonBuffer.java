@@ -1,5 +1,6 @@
 package dev.reprise.bench.peer;
 
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import dev.reprise.bench.peer.Model.Estimate;
 import dev.reprise.bench.peer.Model.LaneWindow;
@@ -72,7 +73,7 @@ public final class JsonBuffer {
     return line;
   }
 
-  private JsonBuffer put(byte[] before, long number) {
+  public JsonBuffer put(byte[] before, long number) {
     bytes.put(before).position(NumberOutput.outputLong(number, bytes.array(), bytes.position()));
     return this;
   }
@@ -82,12 +83,17 @@ public final class JsonBuffer {
     return this;
   }
 
-  private JsonBuffer end(byte[] rest) {
+  public JsonBuffer put(byte[] before, String text) {
+    bytes.put(before).put(JsonStringEncoder.getInstance().quoteAsUTF8(text));
+    return this;
+  }
+
+  public JsonBuffer end(byte[] rest) {
     bytes.put(rest);
     return this;
   }
 
-  private static byte[][] template(String line) {
+  public static byte[][] template(String line) {
     return Arrays.stream((line.replace('\'', '"') + "\n").split("\\?"))
         .map(part -> part.getBytes(StandardCharsets.UTF_8))
         .toArray(byte[][]::new);

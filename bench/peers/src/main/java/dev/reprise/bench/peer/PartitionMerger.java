@@ -2,7 +2,6 @@ package dev.reprise.bench.peer;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
-import dev.reprise.bench.peer.Model.Scan;
 import dev.reprise.bench.referee.Folders;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
@@ -13,16 +12,14 @@ import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /** Reads several partitions at once, always advancing the one with the lowest watermark. */
-public final class PartitionMerger implements Closeable {
+public final class PartitionMerger<T> implements Closeable {
   private static final JsonFactory JSON = new JsonFactory();
-  private static final char[] DELIVERED = "DELIVERED".toCharArray();
   private static final int BATCH = 128;
 
   /** How far a partition has been read. {@code rank} is its place in order of size. */
@@ -34,8 +31,25 @@ public final class PartitionMerger implements Closeable {
     }
   }
 
+  /** Reads the rest of an object that has been opened. */
+  public interface Parser<T> extends Serializable {
+    T parse(JsonParser json) throws IOException;
+  }
+
+  public interface EventTime<T> extends Serializable {
+    long of(T record);
+  }
+
+  public record Decoder<T>(Parser<T> parser, EventTime<T> time, long lagMillis)
+      implements Serializable {}
+
+  private final Decoder<T> decoder;
   private final PriorityQueue<Cursor> cursors =
       new PriorityQueue<>(Comparator.comparingLong(c -> c.watermark));
+
+  public PartitionMerger(Decoder<T> decoder) {
+    this.decoder = decoder;
+  }
 
   public static List<Position> start(Path input) {
     var positions = new ArrayList<Position>();
@@ -68,16 +82,17 @@ public final class PartitionMerger implements Closeable {
     return isFinished() ? Long.MAX_VALUE : cursors.peek().watermark;
   }
 
-  public void readBatch(Consumer<Scan> consumer) throws IOException {
+  public void readBatch(ObjLongConsumer<T> consumer) throws IOException {
     Cursor cursor = cursors.remove();
     for (int i = 0; i < BATCH; i++) {
       if (cursor.json.nextToken() == null) {
         cursor.json.close();
         return;
       }
-      Scan scan = parse(cursor.json);
-      cursor.watermark = Math.max(cursor.watermark, scan.ts() - Model.WATERMARK_LAG_MS);
-      consumer.accept(scan);
+      T record = decoder.parser.parse(cursor.json);
+      long time = decoder.time.of(record);
+      cursor.watermark = Math.max(cursor.watermark, time - decoder.lagMillis);
+      consumer.accept(record, time);
     }
     cursors.add(cursor);
   }
@@ -87,44 +102,6 @@ public final class PartitionMerger implements Closeable {
     for (Cursor cursor : cursors) {
       cursor.json.close();
     }
-  }
-
-  private static Scan parse(JsonParser json) throws IOException {
-    long id = 0;
-    long ts = 0;
-    Text parcel = null;
-    Text depot = null;
-    Text dest = null;
-    boolean delivered = false;
-    int hopsLeft = 0;
-    int weight = 0;
-    for (String name; (name = json.nextFieldName()) != null; ) {
-      json.nextToken();
-      switch (name) {
-        case "scan_id" -> id = json.getLongValue();
-        case "parcel" -> parcel = text(json);
-        case "ts" -> ts = json.getLongValue();
-        case "depot" -> depot = text(json);
-        case "dest" -> dest = text(json);
-        case "status" ->
-            delivered =
-                Arrays.equals(
-                    json.getTextCharacters(),
-                    json.getTextOffset(),
-                    json.getTextOffset() + json.getTextLength(),
-                    DELIVERED,
-                    0,
-                    DELIVERED.length);
-        case "hops_left" -> hopsLeft = json.getIntValue();
-        case "weight_g" -> weight = json.getIntValue();
-        default -> json.skipChildren();
-      }
-    }
-    return new Scan(id, parcel, ts, depot, dest, delivered, hopsLeft, weight);
-  }
-
-  private static Text text(JsonParser json) throws IOException {
-    return Text.of(json.getTextCharacters(), json.getTextOffset(), json.getTextLength());
   }
 
   private static final class Cursor {

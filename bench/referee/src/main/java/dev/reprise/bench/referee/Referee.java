@@ -12,7 +12,7 @@ public final class Referee {
                            [--scans-per-event-second 10000] [--hot-parcels 0.01] [--stalled-parcels 0.02]
              yardstick check --in DIR --out DIR [--prefix]
              yardstick flink --in DIR --out DIR [--parallelism CORES] [--state heap|rocksdb] [--epoch 10s]
-                             [--plain] [--restart-after 15s] [--set KEY=VALUE,...]
+                             [--plain] [--restart-after 15s] [--set KEY=VALUE,...] [--nexmark QUERY]
              yardstick jet --in DIR --out DIR [--parallelism CORES] [--epoch 10s] [--restart-after 15s]\
       """;
 

@@ -48,8 +48,7 @@ final class Codec<T> extends TypeSerializer<T> {
   /** Null for an immutable type. */
   private final SerializableFunction<T, T> copier;
 
-  private Codec(
-      Class<T> type, Reader<T> reader, Writer<T> writer, SerializableFunction<T, T> copier) {
+  Codec(Class<T> type, Reader<T> reader, Writer<T> writer, SerializableFunction<T, T> copier) {
     this.type = type;
     this.reader = reader;
     this.writer = writer;

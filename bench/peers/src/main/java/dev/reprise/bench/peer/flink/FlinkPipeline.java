@@ -11,6 +11,7 @@ import dev.reprise.bench.peer.Model.Scan;
 import dev.reprise.bench.peer.Model.Stalled;
 import dev.reprise.bench.peer.Model.Track;
 import dev.reprise.bench.peer.PartitionMerger;
+import dev.reprise.bench.peer.ScanJson;
 import dev.reprise.bench.peer.Text;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -46,7 +47,7 @@ final class FlinkPipeline {
   static void define(StreamExecutionEnvironment env, Path in, Path out, boolean plain) {
     DataStream<Scan> scans =
         env.fromSource(
-            new ScanSource(PartitionMerger.start(in)),
+            new InterleavedSource<>(PartitionMerger.start(in), ScanJson.DECODER),
             WatermarkStrategy.noWatermarks(),
             "scans",
             Codec.SCAN.info());
@@ -162,7 +163,7 @@ final class FlinkPipeline {
     }
   }
 
-  private interface Printer<T> extends Serializable {
+  interface Printer<T> extends Serializable {
     void print(JsonBuffer buffer, T value);
   }
 
@@ -170,7 +171,7 @@ final class FlinkPipeline {
    * A bulk format, unlike a row format, may buffer many lines for each write, and rolls only on
    * checkpoints.
    */
-  private static <T> void write(DataStream<T> stream, Path folder, Printer<T> printer) {
+  static <T> void write(DataStream<T> stream, Path folder, Printer<T> printer) {
     BulkWriter.Factory<T> format = file -> new LineWriter<>(file, printer, new JsonBuffer());
     stream
         .sinkTo(

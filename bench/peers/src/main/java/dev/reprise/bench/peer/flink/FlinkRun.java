@@ -32,6 +32,7 @@ public final class FlinkRun {
     Options.require(state.equals("heap") || state.equals("rocksdb"), "--state is heap or rocksdb");
     Duration epoch = options.duration("epoch", Duration.ofSeconds(10));
     Duration restartAfter = options.duration("restart-after", Duration.ZERO);
+    int nexmark = options.get("nexmark", 0, Integer::parseInt);
     boolean plain = options.flag("plain");
     List<String> overrides = options.get("set", List.of(), text -> List.of(text.split(",")));
     Path out = options.emptyFolder("out");
@@ -52,7 +53,11 @@ public final class FlinkRun {
     }
     Configuration config = Configuration.fromMap(settings);
     var env = new StreamExecutionEnvironment(config);
-    FlinkPipeline.define(env, in, out, plain);
+    if (nexmark == 0) {
+      FlinkPipeline.define(env, in, out, plain);
+    } else {
+      NexmarkJobs.define(env, nexmark, in, out);
+    }
     JobGraph job = env.getStreamGraph().getJobGraph();
 
     String figures;

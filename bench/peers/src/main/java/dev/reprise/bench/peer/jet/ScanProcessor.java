@@ -9,6 +9,7 @@ import dev.reprise.bench.peer.Model;
 import dev.reprise.bench.peer.Model.Scan;
 import dev.reprise.bench.peer.PartitionMerger;
 import dev.reprise.bench.peer.PartitionMerger.Position;
+import dev.reprise.bench.peer.ScanJson;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -23,7 +24,7 @@ final class ScanProcessor extends AbstractProcessor {
   private final List<Position> restored = new ArrayList<>();
   private List<Position> start;
   private Context context;
-  private PartitionMerger merger;
+  private PartitionMerger<Scan> merger;
   private long emittedWatermark = Long.MIN_VALUE;
 
   ScanProcessor(List<Position> start, EventTimePolicy<? super Scan> policy) {
@@ -44,7 +45,7 @@ final class ScanProcessor extends AbstractProcessor {
       return true;
     }
     try {
-      merger.readBatch(scan -> unsent.add(policy.wrapFn().apply(scan, scan.ts())));
+      merger.readBatch((scan, time) -> unsent.add(policy.wrapFn().apply(scan, time)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -82,9 +83,9 @@ final class ScanProcessor extends AbstractProcessor {
     }
   }
 
-  private PartitionMerger merger() {
+  private PartitionMerger<Scan> merger() {
     if (merger == null) {
-      merger = new PartitionMerger();
+      merger = new PartitionMerger<>(ScanJson.DECODER);
       start.stream()
           .filter(p -> p.reader(context.totalParallelism()) == context.globalProcessorIndex())
           .forEach(merger::add);

@@ -1,7 +1,6 @@
 package dev.reprise.bench.peer.flink;
 
 import dev.reprise.bench.peer.Model;
-import dev.reprise.bench.peer.Model.Scan;
 import dev.reprise.bench.peer.PartitionMerger;
 import dev.reprise.bench.peer.PartitionMerger.Position;
 import java.io.IOException;
@@ -23,10 +22,11 @@ import org.apache.flink.core.io.SimpleVersionedSerializer;
 import org.apache.flink.util.InstantiationUtil;
 
 /**
- * The stock FileSource reads one file after another, which would make scans late. This source
+ * The stock FileSource reads one file after another, which would make records late. This source
  * interleaves them.
  */
-final class ScanSource implements Source<Scan, ScanSource.Split, List<ScanSource.Split>> {
+final class InterleavedSource<T>
+    implements Source<T, InterleavedSource.Split, List<InterleavedSource.Split>> {
   record Split(Position position) implements SourceSplit, Serializable {
     @Override
     public String splitId() {
@@ -35,8 +35,10 @@ final class ScanSource implements Source<Scan, ScanSource.Split, List<ScanSource
   }
 
   private final List<Split> splits;
+  private final PartitionMerger.Decoder<T> decoder;
 
-  ScanSource(List<Position> positions) {
+  InterleavedSource(List<Position> positions, PartitionMerger.Decoder<T> decoder) {
+    this.decoder = decoder;
     splits = positions.stream().map(Split::new).toList();
   }
 
@@ -46,8 +48,8 @@ final class ScanSource implements Source<Scan, ScanSource.Split, List<ScanSource
   }
 
   @Override
-  public SourceReader<Scan, Split> createReader(SourceReaderContext context) {
-    return new Reader();
+  public SourceReader<T, Split> createReader(SourceReaderContext context) {
+    return new Reader<>(new PartitionMerger<>(decoder));
   }
 
   @Override
@@ -72,22 +74,26 @@ final class ScanSource implements Source<Scan, ScanSource.Split, List<ScanSource
     return new JavaSerializer<>();
   }
 
-  private static final class Reader implements SourceReader<Scan, Split> {
-    private final PartitionMerger merger = new PartitionMerger();
+  private static final class Reader<T> implements SourceReader<T, Split> {
+    private final PartitionMerger<T> merger;
 
     /** No watermark is safe until the reader has all its partitions. */
     private final CompletableFuture<Void> assigned = new CompletableFuture<>();
 
     private long emittedWatermark = Long.MIN_VALUE;
 
+    Reader(PartitionMerger<T> merger) {
+      this.merger = merger;
+    }
+
     @Override
-    public InputStatus pollNext(ReaderOutput<Scan> output) throws IOException {
+    public InputStatus pollNext(ReaderOutput<T> output) throws IOException {
       if (!assigned.isDone()) {
         return InputStatus.NOTHING_AVAILABLE;
       } else if (merger.isFinished()) {
         return InputStatus.END_OF_INPUT;
       }
-      merger.readBatch(scan -> output.collect(scan, scan.ts()));
+      merger.readBatch(output::collect);
       if (!merger.isFinished()
           && merger.watermark() >= emittedWatermark + Model.WATERMARK_STEP_MS) {
         emittedWatermark = merger.watermark();
@@ -172,7 +178,7 @@ final class ScanSource implements Source<Scan, ScanSource.Split, List<ScanSource
     @Override
     public T deserialize(int version, byte[] bytes) throws IOException {
       try {
-        return InstantiationUtil.deserializeObject(bytes, ScanSource.class.getClassLoader());
+        return InstantiationUtil.deserializeObject(bytes, InterleavedSource.class.getClassLoader());
       } catch (ClassNotFoundException e) {
         throw new IOException(e);
       }
