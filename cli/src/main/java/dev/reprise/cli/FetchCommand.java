@@ -1,5 +1,6 @@
 package dev.reprise.cli;
 
+import dev.reprise.replay.Fetcher;
 import dev.reprise.replay.Selection;
 import dev.reprise.store.Store;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import picocli.CommandLine.Option;
     name = "fetch",
     customSynopsis = {
       "reprise fetch NAME --output ID -o FILE",
+      "       reprise fetch NAME --chain ID [--epochs N] [--wide] -o FILE",
       "       reprise fetch NAME --operator OP --epoch N[..M] (--task I | --key K) -o FILE",
       "       reprise fetch NAME --crash -o FILE"
     },
@@ -27,9 +29,13 @@ import picocli.CommandLine.Option;
       "",
       "Examples:",
       "  reprise fetch eta --output \"$ID_FROM_FIND\" -o incident.bundle",
+      "  reprise fetch eta --chain estimate.4.a1.e12.r0.64 -o chain.bundle",
       "  reprise fetch eta --operator track --epoch 7..9 --key HG0000012345GB -o parcel.bundle"
     })
 final class FetchCommand extends PipelineCommand {
+  static final String EPOCHS_HELP =
+      "go N epochs back, however long that takes. Default: up to 120, while it is quick.";
+
   private static final Pattern EPOCHS = Pattern.compile("([0-9]{1,18})(?:\\.\\.([0-9]{1,18}))?");
 
   @Option(
@@ -37,6 +43,21 @@ final class FetchCommand extends PipelineCommand {
       paramLabel = "ID",
       description = "The output line with this id, as find prints it.")
   @Nullable String output;
+
+  @Option(
+      names = "--chain",
+      paramLabel = "ID",
+      description = "All that led to this output or event, in every operator and earlier epochs.")
+  @Nullable String chain;
+
+  @Option(names = "--epochs", paramLabel = "N", description = "With --chain: " + EPOCHS_HELP)
+  @Nullable Integer reach;
+
+  @Option(
+      names = "--wide",
+      description =
+          "With --chain: follow every record of its keys upstream, even where logs are large.")
+  boolean wide;
 
   @Option(names = "--operator", paramLabel = "OP", description = "The operator to replay.")
   @Nullable String operator;
@@ -72,14 +93,24 @@ final class FetchCommand extends PipelineCommand {
 
   @Override
   int run(Store store) throws Exception {
-    Terminal.print(near.remote(store, name).fetch(selection(), file, new ProgressNotes()));
+    Fetcher.Fetched fetched =
+        near.remote(store, name).fetch(selection(), file, new ProgressNotes());
+    Terminal.print(fetched);
+    fetched.limits().forEach(Terminal::note);
     return Exit.OK;
   }
 
   Selection selection() {
     long given =
-        Stream.of(output, operator, epochs, task, key).filter(Objects::nonNull).count()
+        Stream.of(output, chain, operator, epochs, task, key).filter(Objects::nonNull).count()
             + (crash ? 1 : 0);
+    if (given == 1 && chain != null) {
+      return new Selection.Chain(
+          chain, reach, wide ? Selection.Chain.Width.ALL : Selection.Chain.Width.CHEAP);
+    }
+    if (reach != null || wide) {
+      throw new IllegalArgumentException("--epochs and --wide go with --chain ID alone");
+    }
     if (given == 1 && crash) {
       return new Selection.Crash();
     }
@@ -102,7 +133,7 @@ final class FetchCommand extends PipelineCommand {
       }
     }
     throw new IllegalArgumentException(
-        "say what to fetch, in one way: --output ID, or --crash, or --operator OP --epoch N with"
-            + " either --task I or --key K");
+        "say what to fetch, in one way: --output ID, or --chain ID, or --crash, or --operator OP"
+            + " --epoch N with either --task I or --key K");
   }
 }

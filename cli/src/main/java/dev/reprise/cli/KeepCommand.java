@@ -2,6 +2,8 @@ package dev.reprise.cli;
 
 import dev.reprise.replay.Keeper;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -12,13 +14,15 @@ import picocli.CommandLine.Parameters;
     name = "keep",
     description = {
       "Turn a bundle into a JUnit test.",
-      "Adds the test, a small bundle and the fixed code's output, as approved output, to a Maven"
-          + " project."
+      "Cuts it to the fewest events that tell the bug from the fix, confirms that the test fails on"
+          + " production's jar and passes on yours, and adds the test, the events and the approved"
+          + " output to a Maven project. It says what production data those hold."
     },
     footer = {
       "",
-      "Example:",
-      "  reprise keep incident.bundle --code target/fixed.jar --project . --name skewed-eta"
+      "Examples:",
+      "  reprise keep incident.bundle --code target/fixed.jar --project . --name skewed-eta",
+      "  reprise keep incident.bundle --code target/fixed.jar --project . --pseudonyms parcel,dest"
     })
 final class KeepCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", description = "A bundle from fetch.")
@@ -41,12 +45,19 @@ final class KeepCommand implements Callable<Integer> {
   @Option(
       names = "--name",
       paramLabel = "NAME",
-      description = "Names the test and its files. Default: the bundle's name.")
+      description = "Names the test and its files. Default: after the operator and the epoch.")
   @Nullable String name;
+
+  @Option(
+      names = "--pseudonyms",
+      paramLabel = "FIELD",
+      split = ",",
+      description = "Replace these fields' values with random ones of the same shape.")
+  List<String> pseudonyms = new ArrayList<>();
 
   @Override
   public Integer call() throws Exception {
-    Terminal.print(Keeper.keep(bundle, code, project, name));
+    Terminal.print(Keeper.keep(bundle, code, project, name, pseudonyms, new ProgressNotes()));
     return Exit.OK;
   }
 }

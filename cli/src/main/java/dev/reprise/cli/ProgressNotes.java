@@ -3,6 +3,7 @@ package dev.reprise.cli;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.bundle.Counts;
 import java.time.Duration;
+import java.util.Locale;
 
 /** Says how long work is going, every two seconds. Short work says nothing. */
 final class ProgressNotes implements Progress {
@@ -11,10 +12,22 @@ final class ProgressNotes implements Progress {
   private long lastNanos = System.nanoTime();
 
   @Override
-  public synchronized void advanced(String what, long doneBytes, long totalBytes) {
-    if (System.nanoTime() - lastNanos >= PAUSE_NANOS) {
-      lastNanos = System.nanoTime();
+  public void advanced(String what, long doneBytes, long totalBytes) {
+    if (isDue()) {
       Terminal.note(what + ": " + Counts.ofBytes(doneBytes) + " of " + Counts.ofBytes(totalBytes));
     }
+  }
+
+  @Override
+  public void counted(String what, long done, long total) {
+    if (isDue()) {
+      Terminal.note(String.format(Locale.ROOT, "%s: %,d of %,d", what, done, total));
+    }
+  }
+
+  private synchronized boolean isDue() {
+    boolean due = System.nanoTime() - lastNanos >= PAUSE_NANOS;
+    lastNanos = due ? System.nanoTime() : lastNanos;
+    return due;
   }
 }

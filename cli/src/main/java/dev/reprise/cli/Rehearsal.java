@@ -46,6 +46,9 @@ final class Rehearsal {
       run("find eta --store store --match P --json");
       run("fetch eta --store store --operator estimate --epoch 1 --key A -o bundle");
       run("fetch eta --store store --output estimate.0.a1.e1.r0.0 -o bundle");
+      run("trace eta --store store estimate.0.a1.e1.r0.0");
+      run("trace eta --store store --key P");
+      run("show bundle");
       askANode();
     }
     readFromS3();
@@ -60,7 +63,7 @@ final class Rehearsal {
     try (Store store = Stores.open("store");
         var client = ClusterClient.connect(store)) {
       var remote = new Remote(store, "eta", client::query);
-      remote.find(new Finder.Query("P", null, 1), _ -> {});
+      remote.find(new Finder.Query("P", null, 1), _ -> {}, Progress.NONE);
       remote.fetch(new Selection.Key("estimate", 1, 1, "A"), Path.of("bundle"), Progress.NONE);
     }
   }

@@ -1,7 +1,12 @@
 package dev.reprise.cli;
 
+import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.Change;
+import dev.reprise.replay.Changes;
 import dev.reprise.replay.Replay;
+import dev.reprise.replay.Tally;
 import dev.reprise.replay.Verdict;
+import dev.reprise.replay.bundle.Counts;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,16 +28,21 @@ import picocli.CommandLine.Parameters;
       "",
       "Examples:",
       "  reprise replay incident.bundle --print",
-      "  reprise replay incident.bundle --code target/fixed.jar"
+      "  reprise replay incident.bundle --code target/fixed.jar",
+      "  reprise replay incident.bundle --code target/fixed.jar --diff --json",
+      "  reprise replay incident.bundle --break track.3.a1.e7.n912"
     })
 final class ReplayCommand implements Callable<Integer> {
+  private static final int CHANGES_SHOWN = 10;
+
   @Parameters(paramLabel = "FILE", description = "A bundle from fetch.")
   Path bundle;
 
   @Option(
       names = "--code",
       paramLabel = "JAR",
-      description = "Run this code instead of production's.")
+      description =
+          "Run this code instead of production's, and show field by field what it changes.")
   @Nullable Path code;
 
   @Option(
@@ -42,18 +52,84 @@ final class ReplayCommand implements Callable<Integer> {
               + " error.")
   boolean print;
 
+  @Option(
+      names = "--diff",
+      description =
+          "With --code: list every change. Default: the first "
+              + CHANGES_SHOWN
+              + " and a sum, or with --json or --print none.")
+  boolean diff;
+
+  @Option(
+      names = "--break",
+      arity = "0..1",
+      fallbackValue = "",
+      paramLabel = "EVENT",
+      description =
+          "Stop before this event, given by id or number, and wait for a debugger. Default: the"
+              + " event that crashed, was fetched for, or first diverges.")
+  @Nullable String breakAt;
+
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      description = "With --break: where on 127.0.0.1 to wait. Default: ${DEFAULT-VALUE}.")
+  int port = 5005;
+
   @Mixin FormatOption format;
 
+  private long changes;
+
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
+    if (diff && code == null) {
+      throw new IllegalArgumentException("--diff needs --code JAR");
+    }
+    if (breakAt != null) {
+      int exit = Debuggee.launch(bundle, code, breakAt, port);
+      if (exit != Exit.OK) {
+        return exit == Exit.USAGE || exit == Exit.CANNOT_VERIFY ? exit : Exit.FAILED;
+      }
+    }
     var lines = new BufferedOutputStream(Terminal.RESULTS, 1 << 16);
     Verdict verdict = Replay.run(bundle, code, print ? lines : null);
     lines.flush();
-    if (print) {
-      Terminal.note(format.of(verdict));
-    } else {
-      Terminal.print(format.of(verdict));
+    say(verdict);
+    if (code != null
+        && verdict.verdict() == Verdict.Outcome.DIVERGED
+        && (diff || !(format.json || print))) {
+      listChanges(code);
+    } else if (code != null && verdict.verdict() == Verdict.Outcome.IDENTICAL && !format.json) {
+      Terminal.note(
+          "This code changes nothing here. If it is a fix, check that the jar was rebuilt; if the"
+              + " cause is upstream or came earlier, `reprise trace` finds it.");
     }
     return verdict.exitCode();
+  }
+
+  private void listChanges(Path jar) {
+    try {
+      Tally tally = Changes.list(bundle, jar, this::list, new ProgressNotes());
+      if (!diff && changes > CHANGES_SHOWN) {
+        say("...and " + Counts.of(changes - CHANGES_SHOWN, "more event") + "; --diff lists all.");
+      }
+      say(format.json ? tally : "\n" + tally);
+    } catch (CannotVerify e) {
+      Terminal.note("reprise: can't list all that this code changes: " + e.getMessage());
+    }
+  }
+
+  private void list(Change change) {
+    if (changes++ < CHANGES_SHOWN || diff) {
+      say(changes == 1 && !format.json ? "\n" + change : change);
+    }
+  }
+
+  private void say(Object result) {
+    if (print) {
+      Terminal.note(format.of(result));
+    } else {
+      Terminal.print(format.of(result));
+    }
   }
 }

@@ -52,9 +52,12 @@ public final class Reprise {
           RescaleCommand.class,
           CapturesCommand.class,
           FindCommand.class,
+          TraceCommand.class,
           FetchCommand.class,
+          ShowCommand.class,
           ReplayCommand.class,
           KeepCommand.class,
+          TryCommand.class,
           AuditCommand.class,
           HoldCommand.class,
           PurgeCommand.class);
@@ -144,7 +147,7 @@ public final class Reprise {
     return Exit.USAGE;
   }
 
-  private static int report(Throwable failure) {
+  static int report(Throwable failure) {
     return switch (failure) {
       case UncheckedIOException e when e.getCause() != null -> report(e.getCause());
       case IllegalArgumentException e -> complain(e.getMessage(), Exit.USAGE);

@@ -22,6 +22,11 @@ final class StoreOption {
     return url;
   }
 
+  /** What another command needs to mean the same store. */
+  String asTyped() {
+    return url().equals(System.getenv("REPRISE_STORE")) ? "" : " --store " + Terminal.quoted(url());
+  }
+
   Store open() {
     return Stores.open(url());
   }

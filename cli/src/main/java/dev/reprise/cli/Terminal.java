@@ -55,4 +55,9 @@ final class Terminal {
   static String json(Object value) {
     return new String(Json.bytes(value), UTF_8);
   }
+
+  /** A word of a command that is offered for pasting into a shell. */
+  static String quoted(String word) {
+    return word.matches("[\\w./:=@+,-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
+  }
 }

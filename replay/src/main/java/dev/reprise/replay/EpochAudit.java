@@ -224,7 +224,9 @@ record EpochAudit(
       Fetcher.fetch(archive.store(), archive.pipeline(), selection, file, Progress.NONE);
       Verdict verdict;
       try (Bundle bundle = Bundle.open(file)) {
-        verdict = StateDiff.explain(Replay.run(bundle, code, scratch, null), bundle, code, scratch);
+        verdict =
+            StateDiff.explain(
+                Replay.run(bundle, code, scratch, null), bundle, code, bundle, scratch);
       }
       Files.delete(file);
       if (verdict.verdict() == Verdict.Outcome.IDENTICAL) {

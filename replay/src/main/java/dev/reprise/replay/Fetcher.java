@@ -33,10 +33,19 @@ import org.apache.avro.Schema;
 
 /** Cuts self-contained bundles out of a pipeline's captures. */
 public final class Fetcher {
-  /** A bundle that was written. */
-  public record Fetched(String file, String scope, long events, long bytes) {
+  /**
+   * A bundle that was written.
+   *
+   * @param limits where a chain stops short, and why
+   */
+  public record Fetched(String file, String scope, long events, long bytes, List<String> limits) {
     static Fetched of(Path file, Contents contents) throws IOException {
-      return new Fetched(file.toString(), contents.scope(), contents.events(), Files.size(file));
+      return new Fetched(
+          file.toString(),
+          contents.scope(),
+          contents.events(),
+          Files.size(file),
+          contents.chain() == null ? List.of() : contents.chain().limits());
     }
 
     @Override
@@ -70,8 +79,16 @@ public final class Fetcher {
       Store store, String pipeline, Selection selection, Path file, Progress progress)
       throws CannotVerify {
     try {
-      Contents contents =
-          new Fetcher(Archive.open(store, pipeline), file, progress).fetch(selection);
+      return fetch(Archive.open(store, pipeline), selection, file, progress);
+    } catch (IOException e) {
+      throw new CannotVerify(e);
+    }
+  }
+
+  static Fetched fetch(Archive archive, Selection selection, Path file, Progress progress)
+      throws CannotVerify {
+    try {
+      Contents contents = new Fetcher(archive, file, progress).fetch(selection);
       return Fetched.of(file, contents);
     } catch (IllegalArgumentException e) {
       throw e;
@@ -88,6 +105,7 @@ public final class Fetcher {
         case Selection.Key key ->
             key(captures(key.operator(), key.firstEpoch(), key.lastEpoch()), key.key());
         case Selection.Output output -> output(OutputId.parse(output.id()));
+        case Selection.Chain chain -> ChainFetch.fetch(archive, chain, file, progress);
         case Selection.Crash _ -> crash();
       };
     } catch (NoSuchFileException e) {

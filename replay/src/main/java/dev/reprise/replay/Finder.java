@@ -1,6 +1,5 @@
 package dev.reprise.replay;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.engine.bytes.ByteWriter;
@@ -10,45 +9,60 @@ import dev.reprise.replay.bundle.Counts;
 import dev.reprise.replay.bundle.Items;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.CommittedOutput;
+import dev.reprise.store.Ahead;
+import dev.reprise.store.Parallel;
 import dev.reprise.store.ReadAhead;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Searches a pipeline's committed output for lines, and names each so that it can be fetched. */
+/** Searches a pipeline's committed output, or its captured input, and names each match for ever. */
 public final class Finder {
-  /** How rough a time may be. */
-  private static final Duration AROUND = Duration.ofMinutes(5);
+  private static final int EPOCHS_AT_ONCE = 64;
 
-  private static final int PARTS_AT_ONCE = 8;
-  private static final int PIECE_BYTES = 16 << 10;
+  /** Small epochs are searched together, so that their reads overlap. */
+  private static final int SCANS_A_BATCH = 1024;
 
-  /** Small, since the match after another is often near it. */
-  private static final int FIRST_PIECE_BYTES = 512;
+  private static final long BYTES_AT_ONCE = 128 << 20;
+  private static final int LEAST_SCANS_AT_ONCE = 8;
+  private static final int MOST_SCANS_AT_ONCE = 64;
 
   /** In more output than this, a whole line is looked up before anything is read through. */
   private static final long BYTES_TO_READ_THROUGH = 16 << 20;
 
   /**
-   * What to look for.
+   * What to look for. A match has all that is given.
    *
-   * @param text bytes that a line must hold, as they stand in the output's files
-   * @param at searches the epochs within five minutes of it, nearest first; null searches all that
-   *     are retained, newest first
-   * @param limit ends the search at so many lines
+   * @param text what a line must hold, letter for letter; may be empty
+   * @param fields the values that fields must have. A name is found at any depth, or is a path
+   * @param key searches this key's records and timers, and not output
+   * @param inputs searches what the sources read, or what {@code operator} was sent, and not output
+   * @param operator searches this one alone
+   * @param limit ends the search at so many matches
    */
-  public record Query(String text, @Nullable Instant at, int limit) {
+  public record Query(
+      String text,
+      Map<String, String> fields,
+      @Nullable String key,
+      boolean inputs,
+      @Nullable String operator,
+      Span span,
+      int limit) {
     public Query {
       text = text.replaceFirst("\r?\n\\z", "");
       if (text.contains("\n") || limit < 1) {
@@ -56,13 +70,20 @@ public final class Finder {
             "search for part of one line, with a limit of 1 or more");
       }
     }
+
+    /** Text in the output, within five minutes of {@code at}, or at any time if that is null. */
+    public Query(String text, @Nullable Instant at, int limit) {
+      this(text, Map.of(), null, false, null, Span.around(at, Span.AROUND), limit);
+    }
   }
 
   /**
-   * A line that matched.
+   * An output line or an event that matched.
    *
+   * @param output where the line went; of an event, where its outputs did, with commas between
    * @param status of its operator's capture: listed, or else gap or pending, which can't be fetched
    * @param time when its epoch was committed
+   * @param line of an event, its input
    */
   public record Match(
       String id,
@@ -72,9 +93,20 @@ public final class Finder {
       String status,
       String time,
       String line) {
+    static Match of(Object id, Epoch epoch, String operator, String output, String line) {
+      String status =
+          epoch.operators().contains(operator)
+              ? "listed"
+              : epoch.status() == Epoch.Status.PENDING ? "pending" : "gap";
+      String time = Instant.ofEpochMilli(epoch.commitMillis()).toString();
+      return new Match(id.toString(), operator, epoch.number(), output, status, time, line);
+    }
+
     @Override
     public String toString() {
-      return id + "  " + line + (status.equals("listed") ? "" : "  (" + status + ")");
+      String gave =
+          EventId.parse(id) == null ? "" : "  -> " + (output.isEmpty() ? "no output" : output);
+      return id + "  " + line + gave + (status.equals("listed") ? "" : "  (" + status + ")");
     }
   }
 
@@ -87,130 +119,161 @@ public final class Finder {
   public record Summary(long matches, int epochs, boolean limited, List<String> notes) {
     @Override
     public String toString() {
-      String counts = Counts.of(matches, "line") + " in " + Counts.of(epochs, "epoch");
+      String counts =
+          (matches == 1 ? "1 match" : String.format(Locale.ROOT, "%,d matches", matches))
+              + " in "
+              + Counts.of(epochs, "epoch");
       return (counts + (limited ? "; stopped at the limit" : "") + "\n" + String.join("\n", notes))
           .strip();
     }
   }
 
+  /** A piece of one epoch that is searched on one thread. It may give more than is wanted. */
+  @FunctionalInterface
+  interface Scan {
+    List<Match> run(int wanted) throws IOException;
+  }
+
+  private record Planned(Epoch epoch, Scan scan) {}
+
   private final Archive archive;
   private final Query query;
   private final Consumer<Match> found;
+  private final Progress progress;
+  private final Needle needle;
   private final List<String> notes = new ArrayList<>();
+  private final Set<String> gone = new ConcurrentSkipListSet<>();
   private final Queue<ByteWriter> buffers = new ConcurrentLinkedQueue<>();
-  private final String needle;
   private long matches;
 
-  private Finder(Archive archive, Query query, Consumer<Match> found) {
+  private Finder(Archive archive, Query query, Consumer<Match> found, Progress progress) {
     this.archive = archive;
     this.query = query;
     this.found = found;
-    this.needle = new String(query.text.getBytes(UTF_8), ISO_8859_1);
+    this.progress = progress;
+    this.needle = new Needle(query.text, query.fields);
   }
 
   /** Passes on each match as it is found, on the calling thread. */
   public static Summary find(Store store, String pipeline, Query query, Consumer<Match> found)
       throws CannotVerify {
+    return find(store, pipeline, query, found, Progress.NONE);
+  }
+
+  static Summary find(
+      Store store, String pipeline, Query query, Consumer<Match> found, Progress progress)
+      throws CannotVerify {
     try {
-      return new Finder(Archive.open(store, pipeline), query, found).search();
+      return new Finder(Archive.open(store, pipeline), query, found, progress).search();
     } catch (IOException | Malformed e) {
       throw new CannotVerify(e);
     }
   }
 
   private Summary search() throws IOException, CannotVerify {
-    List<Epoch> epochs = epochs();
+    Plan plan = archive.history().version().plan();
+    if (query.key != null) {
+      KeyLookup.check(plan, query.operator, query.key);
+    } else if (query.operator != null) {
+      plan.operator(query.operator); // Refuses a name that the pipeline doesn't have.
+    }
+    List<Epoch> epochs = query.span.epochs(archive, notes);
+    int searched;
+    if (query.key == null && !query.inputs) {
+      searched = searchOutput(epochs);
+    } else {
+      var events = new EventSearch(archive, query, needle);
+      searched = search(epochs, events::scans, Epoch.Sizes::logBytes, false);
+      Span.gaps(
+              epochs.subList(0, searched),
+              name ->
+                  plan.operators().stream()
+                      .anyMatch(it -> it.name().equals(name) && events.searches(it)))
+          .ifPresent(notes::add);
+    }
+    if (matches == 0 && !gone.isEmpty()) {
+      throw new CannotVerify("no line matched, but " + String.join("; ", gone));
+    }
+    notes.addAll(gone);
+    return new Summary(matches, searched, matches == query.limit, notes);
+  }
+
+  private int searchOutput(List<Epoch> epochs) throws IOException {
     long bytes = epochs.stream().mapToLong(epoch -> epoch.sizes().outputBytes()).sum();
     try (var output = new CommittedOutput(archive)) {
       if (bytes > BYTES_TO_READ_THROUGH && query.text.startsWith("{") && query.text.endsWith("}")) {
-        int searched = lookUp(output, epochs);
+        List<Epoch> listed = epochs.stream().filter(it -> !it.operators().isEmpty()).toList();
+        int searched =
+            search(listed, epoch -> scans(epoch, output.mayHave(epoch, query.text)), _ -> 0, true);
         if (matches > 0) {
           notes.add(
               "The index had this whole line, so the search ended there; to read all the output,"
                   + " give part of it.");
-          return new Summary(matches, searched, matches == query.limit, notes);
+          return searched;
         }
+        gone.clear();
       }
-      return readThrough(output, epochs);
+      return search(
+          epochs, epoch -> scans(epoch, output.all(epoch)), Epoch.Sizes::outputBytes, false);
     }
   }
 
-  /** Stops at the first captured epoch that has the line, and returns how many it tried. */
-  private int lookUp(CommittedOutput output, List<Epoch> epochs) throws IOException {
-    int searched = 0;
-    for (Epoch epoch : epochs) {
-      if (matches == 0 && !epoch.operators().isEmpty()) {
-        try {
-          search(epoch, output.mayHave(epoch, query.text));
-          searched++;
-        } catch (NoSuchFileException e) {
-          notes.add(gone(epoch, e));
+  /**
+   * Searches epochs in order, and returns how many it came to.
+   *
+   * @param size about how many bytes an epoch's scans read
+   * @param firstOnly whether to stop after the first epoch that has a match
+   */
+  private int search(
+      List<Epoch> epochs,
+      Parallel.Call<Epoch, List<Scan>> plan,
+      ToLongFunction<Epoch.Sizes> size,
+      boolean firstOnly)
+      throws IOException {
+    // The filters of one large epoch are enough to fill a slow link.
+    long logBytes = epochs.stream().mapToLong(it -> it.sizes().logBytes()).max().orElse(0);
+    int width =
+        firstOnly
+            ? Math.clamp(BYTES_AT_ONCE * 8 / (logBytes + 1), 1, EPOCHS_AT_ONCE)
+            : EPOCHS_AT_ONCE;
+    var planned = ReadAhead.of(epochs, width, epoch -> unlessGone(epoch, () -> plan.apply(epoch)));
+    for (int next = 0; next < epochs.size(); ) {
+      List<Planned> batch = new ArrayList<>();
+      long largest = 1;
+      int first = next;
+      while (next < epochs.size()
+          && batch.size() < (firstOnly ? 1 : SCANS_A_BATCH)
+          && next - first < EPOCHS_AT_ONCE) {
+        Epoch epoch = epochs.get(next++);
+        List<Scan> scans = planned.next();
+        scans.forEach(scan -> batch.add(new Planned(epoch, scan)));
+        largest = Math.max(largest, size.applyAsLong(epoch.sizes()) / Math.max(1, scans.size()));
+      }
+      int wanted = (int) (query.limit - matches);
+      int atOnce = Math.clamp(BYTES_AT_ONCE / largest, LEAST_SCANS_AT_ONCE, MOST_SCANS_AT_ONCE);
+      var results =
+          ReadAhead.of(batch, atOnce, it -> unlessGone(it.epoch, () -> it.scan.run(wanted)));
+      for (Planned each : batch) {
+        results.next().stream().limit(query.limit - matches).forEach(this::report);
+        int reached = first + epochs.subList(first, next).indexOf(each.epoch);
+        if (matches == query.limit) {
+          return reached + 1;
         }
+        progress.counted("searching epochs", reached, epochs.size());
+      }
+      if (firstOnly && matches > 0) {
+        return next;
       }
     }
-    return searched;
+    return epochs.size();
   }
 
-  private Summary readThrough(CommittedOutput output, List<Epoch> epochs)
-      throws IOException, CannotVerify {
-    int searched = 0;
-    notes.clear();
-    for (Epoch epoch : epochs) {
-      if (matches < query.limit) {
-        try {
-          search(epoch, output.all(epoch));
-          searched++;
-        } catch (NoSuchFileException e) {
-          notes.add(gone(epoch, e));
-        }
-      }
-    }
-    if (matches == 0 && !notes.isEmpty()) {
-      throw new CannotVerify("no line matched, but " + String.join("; ", notes));
-    }
-    return new Summary(matches, searched, matches == query.limit, notes);
-  }
-
-  private static String gone(Epoch epoch, NoSuchFileException missing) {
-    return "epoch %s was not searched: %s is gone".formatted(epoch.number(), missing.getFile());
-  }
-
-  private List<Epoch> epochs() throws CannotVerify {
-    List<Epoch> retained =
-        archive.history().epochs().reversed().stream()
-            .filter(epoch -> epoch.status() != Epoch.Status.EXPIRED)
-            .toList();
-    Instant at = query.at;
-    if (at == null) {
-      return retained;
-    }
-    List<Epoch> near =
-        retained.stream()
-            .filter(epoch -> distance(epoch, at) <= AROUND.toMillis())
-            .sorted(Comparator.comparingLong(epoch -> distance(epoch, at)))
-            .toList();
-    if (near.isEmpty()) {
-      throw new CannotVerify(
-          "%s has no output within five minutes of %s: it has expired, or the pipeline was not running. %s"
-              .formatted(archive.pipeline(), at, archive.nearest(at)));
-    }
-    return near;
-  }
-
-  private static long distance(Epoch epoch, Instant at) {
-    long millis = at.toEpochMilli();
-    return Math.max(0, Math.max(epoch.startMillis() - millis, millis - epoch.commitMillis()));
-  }
-
-  private void search(Epoch epoch, List<CommittedOutput.Lines> parts) throws IOException {
-    int wanted = (int) (query.limit - matches);
-    var results = ReadAhead.of(parts, PARTS_AT_ONCE, part -> scan(epoch, part, wanted));
-    while (matches < query.limit && results.hasNext()) {
-      for (Match match : results.next()) {
-        if (matches < query.limit) {
-          report(match);
-        }
-      }
+  private <T> List<T> unlessGone(Epoch epoch, Ahead.Read<List<T>> read) throws IOException {
+    try {
+      return read.read();
+    } catch (NoSuchFileException e) {
+      gone.add("epoch %s was not searched: %s is gone".formatted(epoch.number(), e.getFile()));
+      return List.of();
     }
   }
 
@@ -227,6 +290,13 @@ public final class Finder {
     }
   }
 
+  private List<Scan> scans(Epoch epoch, List<CommittedOutput.Lines> parts) {
+    return parts.stream()
+        .filter(part -> query.operator == null || part.operator().equals(query.operator))
+        .<Scan>map(part -> wanted -> scan(epoch, part, wanted))
+        .toList();
+  }
+
   private List<Match> scan(Epoch epoch, CommittedOutput.Lines part, int wanted) throws IOException {
     ByteWriter buffer = Objects.requireNonNullElseGet(buffers.poll(), ByteWriter::new);
     Bytes bytes = part.bytes().read(buffer);
@@ -234,54 +304,25 @@ public final class Finder {
     List<Match> hits = new ArrayList<>();
     long line = part.firstLine();
     int counted = bytes.from();
-    int at = indexOf(array, counted, bytes.to());
+    int at = needle.indexOf(array, counted, bytes.to());
     while (at >= 0 && hits.size() < wanted) {
       int start = at;
       while (start > counted && array[start - 1] != '\n') {
         start--;
       }
-      int end = endOfLine(array, at, bytes.to());
-      line += new Items(new Bytes(array, counted, start), true).skip(Long.MAX_VALUE);
-      hits.add(match(epoch, part, line, new String(array, start, end - 1 - start, UTF_8)));
-      counted = start;
-      at = indexOf(array, end, bytes.to());
+      int end = new Items(new Bytes(array, at, bytes.to()), true).next().to();
+      String text = new String(array, start, end - 1 - start, UTF_8);
+      if (needle.matches(text)) {
+        line += new Items(new Bytes(array, counted, start), true).skip(Long.MAX_VALUE);
+        counted = start;
+        var id =
+            new OutputId(
+                part.operator(), part.task(), epoch.attempt(), epoch.number(), part.route(), line);
+        hits.add(Match.of(id, epoch, part.operator(), part.output(), text));
+      }
+      at = needle.indexOf(array, end, bytes.to());
     }
     buffers.add(buffer);
     return hits;
-  }
-
-  /**
-   * Where the text next is in whole lines, or -1. Latin-1 makes each byte a character, which lets
-   * the JDK's vectorised search do the work, on pieces that stay in the cache.
-   */
-  private int indexOf(byte[] array, int from, int to) {
-    for (int start = from, size = FIRST_PIECE_BYTES; start < to; size = PIECE_BYTES) {
-      int end = endOfLine(array, start + Math.min(size, to - start - 1), to);
-      int at = new String(array, start, end - start, ISO_8859_1).indexOf(needle);
-      if (at >= 0) {
-        return start + at;
-      }
-      start = end;
-    }
-    return -1;
-  }
-
-  /** The place after the line feed that ends the line at {@code at}. */
-  private static int endOfLine(byte[] array, int at, int to) {
-    var lines = new Items(new Bytes(array, at, to), true);
-    lines.skip(1);
-    return lines.position();
-  }
-
-  private static Match match(Epoch epoch, CommittedOutput.Lines part, long line, String text) {
-    String operator = part.operator();
-    var id =
-        new OutputId(operator, part.task(), epoch.attempt(), epoch.number(), part.route(), line);
-    String status =
-        epoch.operators().contains(operator)
-            ? "listed"
-            : epoch.status() == Epoch.Status.PENDING ? "pending" : "gap";
-    String time = Instant.ofEpochMilli(epoch.commitMillis()).toString();
-    return new Match(id.toString(), operator, epoch.number(), part.output(), status, time, text);
   }
 }

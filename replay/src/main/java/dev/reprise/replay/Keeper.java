@@ -3,6 +3,7 @@ package dev.reprise.replay;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.engine.record.Bytes;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Counts;
@@ -17,6 +18,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +56,9 @@ public final class Keeper {
       failure.lines().forEach(line -> lines.add("  " + line));
       lines.add("Committing it puts this production data into git:");
       productionData.forEach(item -> lines.add("  - " + item));
+      lines.add(
+          "Read it with `reprise show`. To hide fields, delete these files and keep again with"
+              + " --pseudonyms.");
       lines.addAll(todo);
       return String.join("\n", lines);
     }
@@ -60,13 +66,26 @@ public final class Keeper {
 
   private Keeper() {}
 
+  /** As the longer form, with no pseudonyms. */
+  static Kept keep(Path file, Path fixedJar, Path project, @Nullable String name)
+      throws CannotVerify {
+    return keep(file, fixedJar, project, name, List.of(), Progress.NONE);
+  }
+
   /**
    * Writes a test, a small bundle without code, and the approved output. It replaces no file.
    *
    * @param name of the files and the test; null makes one from the operator and epoch
+   * @param disguised the fields whose values get pseudonyms
    * @throws CannotVerify if the test would not fail before the fix and pass after it
    */
-  public static Kept keep(Path file, Path fixedJar, Path project, @Nullable String name)
+  public static Kept keep(
+      Path file,
+      Path fixedJar,
+      Path project,
+      @Nullable String name,
+      List<String> disguised,
+      Progress progress)
       throws CannotVerify {
     if (!Files.isDirectory(project)) {
       throw new IllegalArgumentException(project + " must be the folder of the pipeline's project");
@@ -79,7 +98,11 @@ public final class Keeper {
         var scratch = new Scratch();
         PipelineCode buggy = Code.of(bundle, scratch);
         PipelineCode fixed = PipelineCode.load(fixedJar)) {
-      Shrinker.Shrunk shrunk = new Shrinker(buggy, fixed, scratch).shrink(bundle);
+      var shrinker = new Shrinker(buggy, fixed, scratch, progress);
+      Shrinker.Shrunk shrunk = shrinker.shrink(bundle);
+      if (!disguised.isEmpty()) {
+        shrunk = disguise(shrinker, shrunk, disguised);
+      }
       try (Bundle small = Bundle.open(shrunk.file())) {
         var test =
             new TestSource(
@@ -87,7 +110,7 @@ public final class Keeper {
                 fixed.get().getClass(),
                 small.contents(),
                 shrunk.byState());
-        return write(test, shrunk, small, project);
+        return write(test, shrunk, small, project, scratch);
       }
     } catch (IllegalArgumentException e) {
       throw e;
@@ -96,13 +119,34 @@ public final class Keeper {
     }
   }
 
+  /** A bug may depend on the very values that are replaced, so the test is confirmed again. */
+  private static Shrinker.Shrunk disguise(
+      Shrinker shrinker, Shrinker.Shrunk plain, List<String> fields)
+      throws IOException, CannotVerify {
+    Shrinker.Shrunk shrunk =
+        shrinker.tells(Disguise.apply(plain.file(), fields, shrinker.buggy(), shrinker.scratch()));
+    if (shrunk == null
+        || (shrunk.byState() && !plain.byState())
+        || !type(shrunk.before().thrown()).equals(type(plain.before().thrown()))) {
+      throw new CannotVerify(
+          "with pseudonyms for %s the test no longer tells the bug from the fix, so the bug depends on those values; name fewer fields"
+              .formatted(String.join(", ", fields)));
+    }
+    return shrunk;
+  }
+
+  private static Optional<Class<?>> type(@Nullable Throwable thrown) {
+    return Optional.ofNullable(thrown).map(Object::getClass);
+  }
+
   private static String defaultName(Contents contents) {
     String what = contents.crash() == null ? "-epoch-" : "-crash-";
     return ("incident-" + contents.operator() + what + contents.lastEpoch())
         .replaceAll("[^A-Za-z0-9_-]", "-");
   }
 
-  private static Kept write(TestSource test, Shrinker.Shrunk shrunk, Bundle small, Path project)
+  private static Kept write(
+      TestSource test, Shrinker.Shrunk shrunk, Bundle small, Path project, Scratch scratch)
       throws IOException, CannotVerify {
     List<String> approved = shrunk.after().lines(shrunk.byState());
     Path resources = project.resolve(Approval.RESOURCES);
@@ -134,40 +178,48 @@ public final class Keeper {
         before.thrown() != null
             ? "it throws " + before.thrown()
             : Approval.difference(approved, before.lines(shrunk.byState())).orElseThrow(),
-        productionData(small, approved.size()),
+        productionData(small, approved.size(), scratch),
         todo(project));
   }
 
-  private static List<String> productionData(Bundle small, int approvedLines) throws IOException {
+  private static List<String> productionData(Bundle small, int approvedLines, Scratch scratch)
+      throws IOException {
     List<String> data = new ArrayList<>();
-    Contents contents = small.contents();
-    try (Tape tape = small.tape()) {
-      if (tape.next() instanceof Frame.Opening opening) {
-        var task = new Describer(opening.plan(), opening.task());
-        String fields = Describer.shape(task.schema(task.operator().inputSchema()));
-        if (contents.key() == null) {
-          data.add(
-              Counts.of(contents.events(), "whole line")
-                  + " of input, with "
-                  + fields
-                  + " and any others");
-        } else {
-          data.add(
-              "%s of key %s, with %s"
-                  .formatted(Counts.of(contents.events(), "event"), contents.key(), fields));
-          data.add(
-              "that key's state, with "
-                  + Describer.shape(task.schema(task.operator().stateSchema())));
+    Set<String> parameters = new TreeSet<>();
+    try (Parts parts = Parts.of(small, scratch)) {
+      for (Bundle part : parts.all()) {
+        try (Tape tape = part.tape()) {
+          if (tape.next() instanceof Frame.Opening opening) {
+            data.add(describe(part, new Describer(opening.plan(), opening.task())));
+            parameters.addAll(opening.header().parameters().keySet());
+          }
         }
-        data.add("their outputs in production, and " + Counts.of(approvedLines, "approved line"));
-        var parameters = new TreeSet<>(opening.header().parameters().keySet());
-        if (!parameters.isEmpty()) {
-          data.add("the values of the parameters " + String.join(", ", parameters));
-        }
-        data.add("the pipeline's schemas, and the names of its input files");
       }
     }
+    data.add("their outputs in production, and " + Counts.of(approvedLines, "approved line"));
+    if (!parameters.isEmpty()) {
+      data.add("the values of the parameters " + String.join(", ", parameters));
+    }
+    data.add("the pipeline's schemas, and the names of its input files");
     return data;
+  }
+
+  private static String describe(Bundle part, Describer task) throws IOException {
+    long events = part.contents().events();
+    String fields = Describer.shape(task.schema(task.operator().inputSchema()));
+    if (task.operator().keySchema() == null) {
+      return "%s of %s, with %s and any others"
+          .formatted(Counts.of(events, "whole line"), task.operator().name(), fields);
+    }
+    List<String> keys = new ArrayList<>();
+    part.forEachCell(cell -> keys.add("key " + task.key(Bytes.of(cell.key()))));
+    return "%s of %s in %s, with %s; and the state before, with %s"
+        .formatted(
+            Counts.of(events, "event"),
+            String.join(" and ", keys),
+            task.operator().name(),
+            fields,
+            Describer.shape(task.schema(task.operator().stateSchema())));
   }
 
   private static List<String> todo(Path project) throws IOException {

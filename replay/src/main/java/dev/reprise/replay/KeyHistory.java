@@ -87,7 +87,7 @@ public record KeyHistory(String pipeline, String key, List<Moment> events, List<
                       : name.equals(query.operator))
           .ifPresent(notes::add);
       if (events.stream().anyMatch(it -> it.after() == null)) {
-        notes.add("Some states are not shown, since production's code did not replay to them.");
+        notes.add(Moment.STATES_UNKNOWN);
       }
       return new KeyHistory(pipeline, query.key, List.copyOf(events), notes);
     } catch (IOException | Malformed e) {

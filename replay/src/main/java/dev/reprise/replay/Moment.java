@@ -27,6 +27,8 @@ public record Moment(
     @Nullable String before,
     @Nullable String after,
     List<Output> outputs) {
+  static final String STATES_UNKNOWN =
+      "Some states are not shown, since production's code did not replay to them.";
 
   /**
    * One output.

@@ -81,6 +81,17 @@ final class Parts implements Closeable {
     }
   }
 
+  /** A bundle of {@code files} without code: a chain, unless there is only one. */
+  static Path join(List<Path> files, Contents.@Nullable Focus focus, Scratch scratch)
+      throws IOException {
+    if (files.size() == 1) {
+      return files.getFirst();
+    }
+    Path file = scratch.file(".bundle");
+    chain(files, focus, List.of(), null, file);
+    return file;
+  }
+
   /** Upstream first. */
   List<Bundle> all() {
     return all;

@@ -14,11 +14,9 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,12 +42,17 @@ public record Remote(Store store, String pipeline, Node node) {
   @JsonSubTypes({
     @JsonSubTypes.Type(Find.class),
     @JsonSubTypes.Type(FetchOutput.class),
-    @JsonSubTypes.Type(FetchKey.class)
+    @JsonSubTypes.Type(FetchKey.class),
+    @JsonSubTypes.Type(FetchChain.class),
+    @JsonSubTypes.Type(ReadHistory.class)
   })
   private sealed interface Request {}
 
-  private record Find(String pipeline, String text, @Nullable Long atMillis, int limit)
-      implements Request {}
+  private record Find(String pipeline, Finder.Query query) implements Request {}
+
+  private record ReadHistory(String pipeline, KeyHistory.Query query) implements Request {}
+
+  private record FetchChain(String pipeline, Selection.Chain chain) implements Request {}
 
   private record FetchOutput(String pipeline, Selection.Output output) implements Request {}
 
@@ -60,6 +63,8 @@ public record Remote(Store store, String pipeline, Node node) {
     @JsonSubTypes.Type(Found.class),
     @JsonSubTypes.Type(Searched.class),
     @JsonSubTypes.Type(Advanced.class),
+    @JsonSubTypes.Type(Counted.class),
+    @JsonSubTypes.Type(HistoryRead.class),
     @JsonSubTypes.Type(BundleFollows.class),
     @JsonSubTypes.Type(Refused.class)
   })
@@ -71,12 +76,17 @@ public record Remote(Store store, String pipeline, Node node) {
 
   private record Advanced(String what, long doneBytes, long totalBytes) implements Reply {}
 
+  private record Counted(String what, long done, long total) implements Reply {}
+
+  private record HistoryRead(KeyHistory history) implements Reply {}
+
   private record BundleFollows() implements Reply {}
 
   private record Refused(boolean badArgument, String message) implements Reply {}
 
   /** As {@link Finder#find}. */
-  public Finder.Summary find(Finder.Query query, Consumer<Finder.Match> found) throws CannotVerify {
+  public Finder.Summary find(Finder.Query query, Consumer<Finder.Match> found, Progress progress)
+      throws CannotVerify {
     Set<String> given = new HashSet<>();
     Consumer<Finder.Match> once =
         match -> {
@@ -84,16 +94,36 @@ public record Remote(Store store, String pipeline, Node node) {
             found.accept(match);
           }
         };
-    Long at = query.at() == null ? null : query.at().toEpochMilli();
-    try (var replies = ask(new Find(pipeline, query.text(), at, query.limit()))) {
-      Reply reply = next(replies);
-      for (; reply instanceof Found(Finder.Match match); reply = next(replies)) {
+
+    try (var replies = ask(new Find(pipeline, query))) {
+      Reply reply = next(replies, progress);
+      for (; reply instanceof Found(Finder.Match match); reply = next(replies, progress)) {
         once.accept(match);
       }
       return ((Searched) reply).summary;
     } catch (IOException e) {
       LOG.info("Searching here, since no node did: {}", e.getMessage());
-      return Finder.find(store, pipeline, query, once);
+      return Finder.find(store, pipeline, query, once, progress);
+    }
+  }
+
+  /** As {@link KeyHistory#read}. */
+  public KeyHistory history(KeyHistory.Query query, Progress progress) throws CannotVerify {
+    try (var replies = ask(new ReadHistory(pipeline, query))) {
+      return ((HistoryRead) next(replies, progress)).history;
+    } catch (IOException e) {
+      LOG.info("Reading the history here, since no node did: {}", e.getMessage());
+      return KeyHistory.read(store, pipeline, query, progress);
+    }
+  }
+
+  /** Fetches a chain, and explains it here. */
+  public Lineage trace(Selection.Chain chain, Progress progress) throws CannotVerify {
+    try (var file = new Temporary()) {
+      fetch(chain, file.path, progress);
+      return Lineage.of(file.path);
+    } catch (IOException e) {
+      throw new CannotVerify(e);
     }
   }
 
@@ -104,6 +134,7 @@ public record Remote(Store store, String pipeline, Node node) {
         switch (selection) {
           case Selection.Output output -> new FetchOutput(pipeline, output);
           case Selection.Key key -> new FetchKey(pipeline, key);
+          case Selection.Chain chain -> new FetchChain(pipeline, chain);
           case Selection.Task _, Selection.Crash _ -> null;
         };
     if (request != null) {
@@ -120,9 +151,7 @@ public record Remote(Store store, String pipeline, Node node) {
       throws IOException, CannotVerify {
     try (var replies = ask(request);
         var received = new Temporary()) {
-      while (next(replies) instanceof Advanced(String what, long done, long total)) {
-        progress.advanced(what, done, total);
-      }
+      next(replies, progress);
       try (OutputStream out = Files.newOutputStream(received.path)) {
         replies.transferTo(out);
       }
@@ -137,15 +166,21 @@ public record Remote(Store store, String pipeline, Node node) {
     return new DataInputStream(node.query(Json.bytes(request)));
   }
 
-  private static Reply next(DataInputStream replies) throws IOException, CannotVerify {
-    Reply reply = Json.parse(replies.readNBytes(Math.max(0, replies.readInt())), Reply.class);
-    if (reply instanceof Refused(boolean badArgument, String message)) {
-      if (badArgument) {
-        throw new IllegalArgumentException(message);
+  /** The next reply that is not about progress. */
+  private static Reply next(DataInputStream replies, Progress progress)
+      throws IOException, CannotVerify {
+    while (true) {
+      switch (Json.parse(replies.readNBytes(Math.max(0, replies.readInt())), Reply.class)) {
+        case Advanced(String what, long done, long total) -> progress.advanced(what, done, total);
+        case Counted(String what, long done, long total) -> progress.counted(what, done, total);
+        case Refused refused when refused.badArgument ->
+            throw new IllegalArgumentException(refused.message);
+        case Refused refused -> throw new CannotVerify(refused.message);
+        case Reply reply -> {
+          return reply;
+        }
       }
-      throw new CannotVerify(message);
     }
-    return reply;
   }
 
   /** Answers a request on a node. It only reads the store. */
@@ -153,11 +188,14 @@ public record Remote(Store store, String pipeline, Node node) {
     var replies = new Replies(new DataOutputStream(reply));
     try {
       switch (Json.parse(request, Request.class)) {
-        case Find(String pipeline, String text, Long at, int limit) -> {
-          var query = new Finder.Query(text, at == null ? null : Instant.ofEpochMilli(at), limit);
-          replies.send(
-              new Searched(Finder.find(store, pipeline, query, it -> replies.send(new Found(it)))));
-        }
+        case Find(String pipeline, var query) ->
+            replies.send(
+                new Searched(
+                    Finder.find(
+                        store, pipeline, query, it -> replies.send(new Found(it)), replies)));
+        case ReadHistory(String pipeline, var query) ->
+            replies.send(new HistoryRead(KeyHistory.read(store, pipeline, query, replies)));
+        case FetchChain(String pipeline, var chain) -> serve(store, pipeline, chain, replies);
         case FetchOutput(String pipeline, var output) -> serve(store, pipeline, output, replies);
         case FetchKey(String pipeline, var key) -> serve(store, pipeline, key, replies);
       }
@@ -196,10 +234,19 @@ public record Remote(Store store, String pipeline, Node node) {
     }
 
     @Override
-    public synchronized void advanced(String what, long doneBytes, long totalBytes) {
+    public void advanced(String what, long doneBytes, long totalBytes) {
+      sendSeldom(new Advanced(what, doneBytes, totalBytes));
+    }
+
+    @Override
+    public void counted(String what, long done, long total) {
+      sendSeldom(new Counted(what, done, total));
+    }
+
+    private synchronized void sendSeldom(Reply progress) {
       if (System.nanoTime() - lastProgress > PROGRESS_NANOS) {
         lastProgress = System.nanoTime();
-        send(new Advanced(what, doneBytes, totalBytes));
+        send(progress);
       }
     }
   }

@@ -8,7 +8,6 @@ import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Event;
-import dev.reprise.replay.bundle.Step;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -34,8 +33,9 @@ public final class Replay {
         var scratch = new Scratch()) {
       scope = bundle.contents().scope();
       try (PipelineCode code = jar == null ? Code.of(bundle, scratch) : PipelineCode.load(jar)) {
-        Verdict verdict = run(bundle, code, scratch, print);
-        return StateDiff.explain(verdict, bundle, code, scratch);
+        return bundle.contents().chain() == null
+            ? StateDiff.explain(run(bundle, code, scratch, print), bundle, code, bundle, scratch)
+            : chain(bundle, code, scratch, print);
       }
     } catch (CannotVerify e) {
       return Verdict.cannotVerify(scope, e);
@@ -47,27 +47,82 @@ public final class Replay {
   static Verdict run(
       Bundle bundle, Supplier<PipelineDefinition> code, Scratch scratch, @Nullable OutputStream out)
       throws IOException, CannotVerify {
+    if (bundle.contents().chain() != null) {
+      return chain(bundle, code, scratch, out);
+    }
     try (var verifier = new Verifier(bundle, code, scratch)) {
       if (out == null) {
         return verifier.run();
       }
       try {
-        return verifier.listen((player, step) -> print(player.replay, step, out)).run();
+        return verifier
+            .listen((player, step) ->
+                print(player.replay, step.split(player.replay.routes()), true, out))
+            .run();
       } finally {
         out.flush();
       }
     }
   }
 
-  private static void print(Describer task, Step step, OutputStream out) throws IOException {
+  /** Until a part diverges, each gets production's input, so they are verified one by one. */
+  private static Verdict chain(
+      Bundle bundle, Supplier<PipelineDefinition> code, Scratch scratch, @Nullable OutputStream out)
+      throws IOException, CannotVerify {
+    try (Parts parts = Parts.of(bundle, scratch)) {
+      if (out != null) {
+        try (var rerun = new Rerun(parts, code, scratch, Rerun.NO_STATES)) {
+          for (Rerun.Round round; (round = rerun.next()) != null; ) {
+            for (Handled event : round.played()) {
+              print(
+                  event.writes(),
+                  List.of(event.event()),
+                  event.log().operator().equals(bundle.contents().operator()),
+                  out);
+            }
+          }
+        }
+        out.flush();
+      }
+      String scope = bundle.contents().scope();
+      long events = 0;
+      long outputs = 0;
+      Verdict unverified = null;
+      for (Bundle part : parts.all()) {
+        Verdict own =
+            StateDiff.explain(run(part, code, scratch, null), part, code, bundle, scratch);
+        events += own.events();
+        outputs += own.outputs();
+        var sum =
+            new Verdict(own.verdict(), scope, events, outputs, own.detail(), own.divergence());
+        if (own.verdict() == Verdict.Outcome.DIVERGED) {
+          return sum;
+        }
+        unverified = own.verdict() == Verdict.Outcome.CANNOT_VERIFY ? sum : unverified;
+      }
+      return unverified != null
+          ? unverified
+          : new Verdict(
+              Verdict.Outcome.IDENTICAL,
+              scope,
+              events,
+              outputs,
+              Verifier.compared(bundle.contents()),
+              null);
+    }
+  }
+
+  /** Prints sinks' lines, and if the operator is the {@code last} and has none, its records. */
+  private static void print(Describer task, List<Event> events, boolean last, OutputStream out)
+      throws IOException {
     List<Plan.Route> routes = task.routes();
     boolean hasSink = task.operator().ports().stream().anyMatch(Plan.Port::sink);
-    for (Event event : step.split(routes)) {
+    for (Event event : events) {
       for (LogEntry.Output output : event.outputs()) {
         Bytes bytes = output.records();
         if (routes.get(output.route()).consumer() == null) {
           out.write(bytes.array(), bytes.from(), bytes.length());
-        } else if (!hasSink) {
+        } else if (last && !hasSink) {
           out.write((task.output(output) + "\n").getBytes(UTF_8));
         }
       }

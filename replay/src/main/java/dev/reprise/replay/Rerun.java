@@ -4,6 +4,7 @@ import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.log.LogHeader;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.state.Cell;
+import dev.reprise.engine.task.EventFailed;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Frame;
@@ -11,13 +12,11 @@ import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.bundle.Tape;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +29,8 @@ final class Rerun implements AutoCloseable {
   /** For {@code unwatched}, when no state is wanted. */
   static final long NO_STATES = Long.MAX_VALUE;
 
+  static final long ALL_STATES = -1;
+
   /**
    * A stretch of one part's epoch.
    *
@@ -39,6 +40,31 @@ final class Rerun implements AutoCloseable {
   record Round(int part, List<Frame> frames, List<Handled> recorded, List<Handled> played) {
     boolean endsEpoch() {
       return frames.getLast() instanceof Frame.Closing;
+    }
+
+    /**
+     * Production's events, each with the replay's states if those have production's fingerprint.
+     */
+    List<Handled> withStates() {
+      List<Handled> events = new ArrayList<>();
+      for (Pairing.Pair pair : Pairing.of(recorded, played)) {
+        Handled was = pair.was();
+        Handled is = pair.is();
+        if (was != null) {
+          events.add(
+              is != null && is.event().fingerprint() == was.event().fingerprint()
+                  ? new Handled(
+                      was.log(),
+                      was.reads(),
+                      was.writes(),
+                      was.event(),
+                      false,
+                      is.before(),
+                      is.after())
+                  : was);
+        }
+      }
+      return events;
     }
   }
 
@@ -88,7 +114,7 @@ final class Rerun implements AutoCloseable {
 
   /** Null after the last, or once the code has thrown. */
   @Nullable Round next() throws IOException, CannotVerify {
-    List<Frame> frames = thrown() == null ? read() : List.of();
+    List<Frame> frames = failure() == null ? read() : List.of();
     if (frames.isEmpty()) {
       return null;
     }
@@ -151,14 +177,14 @@ final class Rerun implements AutoCloseable {
       unwatched -= step.events();
       accept(step);
     } else {
-      unwatched = -1;
+      unwatched = ALL_STATES;
       for (Step one : step.singly(task.routes())) {
         Player player = verifier().player();
         if (one.events() > 0 && one.kind() != Event.Kind.LINE) {
           states.computeIfAbsent(
               Event.key(Event.first(one.inputs())), key -> player.cell(key.toArray()));
         }
-        if (one.events() > 0 && !added) {
+        if (one.inputs().length() > 0 && !added) {
           beforeEach.accept(EventId.of(player.opening.header(), one.firstEvent()));
         }
         accept(one);
@@ -167,7 +193,7 @@ final class Rerun implements AutoCloseable {
   }
 
   private void accept(Frame frame) throws IOException, CannotVerify {
-    if (thrown() == null) {
+    if (failure() == null) {
       emitted =
           frame instanceof Step step ? Math.max(emitted, step.effects().watermark()) : emitted;
       verifier().accept(frame);
@@ -186,7 +212,7 @@ final class Rerun implements AutoCloseable {
     for (Event event : events) {
       Cell before = null;
       Cell after = null;
-      if (unwatched < 0 && event.kind() != Event.Kind.LINE) {
+      if (unwatched == ALL_STATES && event.kind() != Event.Kind.LINE) {
         before = states.remove(event.key());
         // Of a key's timers that fired together, only the last one's state can be seen.
         if (events.reversed().stream()
@@ -215,40 +241,28 @@ final class Rerun implements AutoCloseable {
   }
 
   /** What the code threw, which ended the run. */
-  @Nullable Throwable thrown() {
-    return verifier == null ? null : verifier.thrown();
+  @Nullable EventFailed failure() {
+    return verifier == null ? null : verifier.failure();
   }
 
   /** Runs to the end, and returns production's events with the states that this code reproduces. */
   List<Handled> narrate() throws IOException, CannotVerify {
     List<Handled> events = new ArrayList<>();
     for (Round round; (round = next()) != null; ) {
-      if (unwatched < 0) {
-        events.addAll(withStates(round));
+      if (unwatched == ALL_STATES) {
+        events.addAll(round.withStates());
       }
     }
-    if (thrown() != null) {
-      throw new CannotVerify("production's code does not replay: it throws " + thrown());
+    EventFailed failure = failure();
+    if (failure != null) {
+      throw new CannotVerify("production's code does not replay: it throws " + failure.thrown());
     }
     return events;
   }
 
-  /** A log has only a state's fingerprint, so a replayed state counts if it has the same one. */
-  static List<Handled> withStates(Round round) {
-    Map<Handled.Identity, Queue<Handled>> played = new HashMap<>();
-    round.played.forEach(
-        it -> played.computeIfAbsent(it.identity(), _ -> new ArrayDeque<>(1)).add(it));
-    List<Handled> events = new ArrayList<>();
-    for (Handled was : round.recorded) {
-      Handled is = played.getOrDefault(was.identity(), new ArrayDeque<>(0)).poll();
-      boolean same = is != null && is.event().fingerprint() == was.event().fingerprint();
-      events.add(
-          is != null && same
-              ? new Handled(
-                  was.log(), was.reads(), was.writes(), was.event(), false, is.before(), is.after())
-              : was);
-    }
-    return events;
+  /** Runs to the end. */
+  void finish() throws IOException, CannotVerify {
+    while (next() != null) {}
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.reprise.replay;
 
+import org.jspecify.annotations.Nullable;
+
 /** What to cut out of a pipeline's captures. Epoch ranges include both ends. */
 public sealed interface Selection {
   /** The events of one key that led to an output. {@code id} is as {@link Finder} gave it. */
@@ -10,6 +12,29 @@ public sealed interface Selection {
 
   /** Everything that happened to one key, which is given as JSON, or bare if it is a string. */
   record Key(String operator, long firstEpoch, long lastEpoch, String key) implements Selection {}
+
+  /**
+   * All that led to an output or an event, through every operator; of an event, also what it led
+   * to.
+   *
+   * @param epochs how far to reach, whatever that costs; null reaches as far as is cheap
+   */
+  record Chain(String id, @Nullable Integer epochs, Width width) implements Selection {
+    /** Which of the records that built a key's state are followed to the events that sent them. */
+    public enum Width {
+      /** None: only the line from the event back to a source. */
+      LINE,
+      /** All, where the logs are small. */
+      CHEAP,
+      ALL
+    }
+
+    public Chain {
+      if (epochs != null && epochs < 0) {
+        throw new IllegalArgumentException("a chain can't reach over " + epochs + " epochs");
+      }
+    }
+  }
 
   /** The event that most recently made the pipeline's code throw. */
   record Crash() implements Selection {}

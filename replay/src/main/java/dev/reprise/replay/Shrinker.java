@@ -1,33 +1,30 @@
 package dev.reprise.replay;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import dev.reprise.api.PipelineDefinition;
-import dev.reprise.engine.json.SchemaJson;
-import dev.reprise.engine.record.Bytes;
-import dev.reprise.engine.state.Cell;
 import dev.reprise.replay.bundle.Bundle;
-import dev.reprise.replay.bundle.BundleWriter;
 import dev.reprise.replay.bundle.Contents;
-import dev.reprise.replay.bundle.Frame;
-import dev.reprise.replay.bundle.Step;
-import dev.reprise.replay.bundle.Tape;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Cuts a bundle down to one key, and to few of its events, that still tell a bug from its fix. */
+/** Cuts a bundle down to the fewest events that still tell a bug from its fix. */
 record Shrinker(
-    Supplier<PipelineDefinition> buggy, Supplier<PipelineDefinition> fixed, Scratch scratch) {
+    Supplier<PipelineDefinition> buggy,
+    Supplier<PipelineDefinition> fixed,
+    Scratch scratch,
+    Progress progress) {
+  /** Events that the test could do without stay, up to so many, if production's bytes then do. */
+  private static final int MOST_FOR_EXACTNESS = 40;
 
-  /** The events before the one that matters which are kept to show how it came about. */
-  private static final int LEAD_IN = 20;
-
-  private static final List<Integer> LENGTHS = List.of(LEAD_IN, 3 * LEAD_IN, 10 * LEAD_IN);
+  /** A cause is usually among a key's first changed events, and its effect among the last. */
+  private static final int ENDS = 8;
 
   /**
    * A bundle without code, and what each version does with it.
@@ -40,78 +37,58 @@ record Shrinker(
     if (bundle.contents().crash() != null) {
       Path file = scratch.file(".bundle");
       bundle.copyTo(file, null);
-      return orRefuse(tells(file, false), bundle);
+      return confirm(file, bundle);
     }
-    Verdict first = firstDifference(bundle);
-    Divergence divergence = orRefuse(first.divergence(), bundle);
-    if (bundle.contents().key() != null || divergence.key() == null) {
-      return orRefuse(fewest(bundle, first), bundle);
-    }
-    try (Bundle slice = Bundle.open(slice(bundle, divergence.key()))) {
-      return orRefuse(fewest(slice, firstDifference(slice)), bundle);
-    }
-  }
-
-  private static <T> T orRefuse(@Nullable T result, Bundle bundle) throws CannotVerify {
-    if (result == null) {
-      throw new CannotVerify(
-          "the fix changes no output and no final state in "
-              + bundle.contents().scope()
-              + ", so a test of it would pass without the fix. If the cause came earlier, fetch"
-              + " more with --key and --epoch N..M");
-    }
-    return result;
-  }
-
-  /** The first difference in outputs, or failing that in state. */
-  private Verdict firstDifference(Bundle bundle) throws IOException, CannotVerify {
-    try (var outputs = new Verifier(bundle, fixed, scratch)) {
-      Verdict verdict = outputs.ignoreState().run();
-      return verdict.divergence() == null ? Replay.run(bundle, fixed, scratch, null) : verdict;
-    }
-  }
-
-  /** Prefers the output that the bundle was fetched for, if the fix changes it. */
-  private @Nullable Shrunk fewest(Bundle bundle, Verdict first) throws IOException, CannotVerify {
-    Contents.Focus focus = bundle.contents().output();
-    List<Shrunk> others = new ArrayList<>();
-    if (focus != null) {
-      long place = Trimmer.placeOfOutput(bundle);
-      for (int length : LENGTHS) {
-        Shrunk shrunk = range(bundle, place - length, place, false);
-        if (shrunk != null && !outputs(shrunk.before, focus).equals(outputs(shrunk.after, focus))) {
-          return shrunk;
+    try (Parts parts = Parts.of(bundle, scratch)) {
+      var suspects = new Suspects(bundle.contents());
+      String thrown = Changes.compare(parts, null, fixed, scratch, progress, suspects).thrown();
+      if (thrown != null) {
+        throw new CannotVerify("the fixed code throws " + thrown);
+      }
+      var excerpt = new Excerpt(bundle.contents(), scratch);
+      for (Suspects.Evidence evidence : suspects.evidence()) {
+        List<Excerpt.Piece> pieces = new ArrayList<>();
+        for (var part : suspects.leadingTo(evidence, parts.all()).entrySet()) {
+          pieces.addAll(
+              excerpt.read(part.getKey(), parts.all().get(part.getKey()), part.getValue(), buggy));
+        }
+        Path fewest = new Search(excerpt, evidence).fewest(pieces);
+        if (fewest != null) {
+          return confirm(fewest, bundle);
         }
       }
     }
-    long place = first.events();
-    long cause = Replay.run(bundle, fixed, scratch, null).events();
-    for (long from : List.of(place - LEAD_IN, cause - LEAD_IN, 0L)) {
-      long start = bundle.contents().key() == null ? place : from;
-      Shrunk shrunk = range(bundle, start, place, true);
-      if (shrunk != null && !shrunk.byState) {
-        return shrunk;
-      } else if (shrunk != null) {
-        others.add(shrunk);
-      }
+    throw changesNothing(bundle);
+  }
+
+  private static CannotVerify changesNothing(Bundle bundle) {
+    Contents contents = bundle.contents();
+    String remedy =
+        contents.crash() != null
+            ? "A crash's bundle has only the event that threw, so the fix must be in "
+                + contents.operator()
+            : contents.chain() != null
+                ? "If the cause came earlier, fetch with --epochs N or --wide. If an input was dropped on its way, start from that: reprise find %s --inputs --match TEXT"
+                    .formatted(contents.pipeline())
+                : "If the cause is upstream or came earlier, fetch all that led to it: reprise fetch %s --chain %s -o FILE"
+                    .formatted(
+                        contents.pipeline(),
+                        contents.output() == null ? "ID" : contents.output().id());
+    return new CannotVerify(
+        "the fix changes no output and no final state in %s, so a test of it would pass without the fix. Check that the jar was rebuilt. %s"
+            .formatted(contents.scope(), remedy));
+  }
+
+  private Shrunk confirm(Path file, Bundle whole) throws IOException, CannotVerify {
+    Shrunk shrunk = tells(file);
+    if (shrunk == null) {
+      throw changesNothing(whole);
     }
-    return others.isEmpty() ? null : others.getFirst();
-  }
-
-  private static List<Transcript.Output> outputs(Transcript transcript, Contents.Focus focus) {
-    return transcript.outputs().stream().filter(it -> it.event() == focus.event()).toList();
-  }
-
-  private @Nullable Shrunk range(Bundle bundle, long first, long last, boolean stateWillDo)
-      throws IOException, CannotVerify {
-    Path file = scratch.file(".bundle");
-    return Trimmer.trim(bundle, buggy, scratch, first, last, null, file) == null
-        ? null
-        : tells(file, stateWillDo);
+    return shrunk;
   }
 
   /** Runs both versions as the test would, and returns null unless it would tell them apart. */
-  private @Nullable Shrunk tells(Path file, boolean stateWillDo) throws IOException, CannotVerify {
+  @Nullable Shrunk tells(Path file) throws IOException, CannotVerify {
     try (Bundle bundle = Bundle.open(file)) {
       Transcript before = Transcript.of(bundle, buggy, scratch);
       Transcript after = Transcript.of(bundle, fixed, scratch);
@@ -122,40 +99,146 @@ record Shrinker(
         throw new CannotVerify(
             "the fixed code gave two results for the same input, so its test would fail at random");
       }
-      if (before.thrown() != null || !before.outputs().equals(after.outputs())) {
-        return new Shrunk(file, before, after, false);
-      }
-      return stateWillDo && !before.states().equals(after.states())
-          ? new Shrunk(file, before, after, true)
+      boolean byOutput = before.thrown() != null || !before.outputs().equals(after.outputs());
+      return byOutput || !before.states().equals(after.states())
+          ? new Shrunk(file, before, after, !byOutput)
           : null;
     }
   }
 
-  /** One key of a whole task's bundle. */
-  private Path slice(Bundle bundle, String keyJson) throws IOException {
-    Path file = scratch.file(".bundle");
-    try (var out = new BundleWriter(file);
-        Tape tape = bundle.tape()) {
-      byte[] key = null;
-      while (tape.next() instanceof Frame.Opening opening) {
-        var task = new Describer(opening.plan(), opening.task());
-        key = SchemaJson.encode(task.schema(task.operator().keySchema()), keyJson);
-        var slice = new KeySlice(opening, out);
-        while (tape.next() instanceof Step step) {
-          slice.cut(step, Set.of(Bytes.of(key)));
-        }
-        slice.close(Frame.Closing.EARLY);
-      }
-      out.add(cell(bundle, Objects.requireNonNull(key)));
-      out.commit(bundle.contents().part(keyJson, Contents.Cut.SOME_EVENTS, out.events()), null);
-    }
-    return file;
-  }
+  /** The evidence that each version gives. */
+  private record Results(List<String> before, List<String> after) {}
 
-  /** The key is one of the task's events', so if the bundle has no cell for it, it had no state. */
-  private static Cell cell(Bundle bundle, byte[] key) throws IOException {
-    Cell[] found = {Cell.empty(key)};
-    bundle.forEachCell(cell -> found[0] = Arrays.equals(cell.key(), key) ? cell : found[0]);
-    return found[0];
+  /** Looks for the fewest pieces that give one kind of evidence. */
+  private final class Search {
+    private final Excerpt excerpt;
+    private final Suspects.Evidence evidence;
+    private final Contents.@Nullable Focus focus;
+
+    /** A short incident keeps the very line that was wrong, and the very one that the fix gives. */
+    private @Nullable Results required;
+
+    Search(Excerpt excerpt, Suspects.Evidence evidence) {
+      this.excerpt = excerpt;
+      this.evidence = evidence;
+      this.focus = evidence == Suspects.Evidence.FOCUS ? excerpt.whole().output() : null;
+    }
+
+    /** A bundle from which no one event can be dropped, or null if all of them give no evidence. */
+    @Nullable Path fewest(List<Excerpt.Piece> all) throws IOException, CannotVerify {
+      if (all.size() <= MOST_FOR_EXACTNESS) {
+        required = results(all);
+      }
+      List<Excerpt.Piece> kept = null;
+      for (List<Excerpt.Piece> guess :
+          List.of(ends(all, 0, MOST_FOR_EXACTNESS), ends(all, ENDS, ENDS), all)) {
+        kept = kept == null && shows(guess) ? guess : kept;
+      }
+      if (kept == null) {
+        return null;
+      }
+      for (int chunk = Math.ceilDiv(kept.size(), 2), before = 0;
+          chunk > 1 || before != kept.size();
+          chunk = Math.ceilDiv(chunk, 2)) {
+        before = chunk == 1 ? kept.size() : 0;
+        for (int from = 0; from < kept.size(); ) {
+          List<Excerpt.Piece> rest = new ArrayList<>(kept);
+          rest.subList(from, Math.min(kept.size(), from + chunk)).clear();
+          if (shows(rest)) {
+            kept = rest;
+          } else {
+            from += chunk;
+          }
+          progress.counted("shrinking: events dropped", all.size() - kept.size(), all.size());
+        }
+      }
+      return faithful(kept, all);
+    }
+
+    /** Each key's first and last few pieces. */
+    private static List<Excerpt.Piece> ends(List<Excerpt.Piece> all, int first, int last) {
+      return ofEachKey(
+          all,
+          own ->
+              own.size() <= first + last
+                  ? own
+                  : Stream.concat(own.stream().limit(first), own.stream().skip(own.size() - last))
+                      .toList());
+    }
+
+    private static List<Excerpt.Piece> ofEachKey(
+        List<Excerpt.Piece> all, UnaryOperator<List<Excerpt.Piece>> choose) {
+      return all.stream().collect(groupingBy(Excerpt.Piece::owner)).values().stream()
+          .flatMap(own -> choose.apply(own).stream())
+          .sorted(Excerpt.Piece.ORDER)
+          .toList();
+    }
+
+    /**
+     * Dropping events from between a key's others changes what production's code does with the
+     * rest. Either they are put back, or that code's results replace the recorded ones.
+     */
+    private Path faithful(List<Excerpt.Piece> kept, List<Excerpt.Piece> all)
+        throws IOException, CannotVerify {
+      Path fewest = excerpt.write(kept, focus);
+      if (reproduces(fewest)) {
+        return fewest;
+      }
+      List<Excerpt.Piece> unbroken =
+          ofEachKey(
+              all,
+              own -> {
+                int[] at = kept.stream().mapToInt(own::indexOf).filter(it -> it >= 0).toArray();
+                return at.length == 0 ? List.of() : own.subList(at[0], at[at.length - 1] + 1);
+              });
+      if (unbroken.size() <= MOST_FOR_EXACTNESS && shows(unbroken)) {
+        Path file = excerpt.write(unbroken, focus);
+        if (reproduces(file)) {
+          return file;
+        }
+      }
+      return Rerecording.of(fewest, buggy, "thinned", scratch);
+    }
+
+    private boolean reproduces(Path file) throws IOException, CannotVerify {
+      try (Bundle bundle = Bundle.open(file)) {
+        return Replay.run(bundle, buggy, scratch, null).verdict() == Verdict.Outcome.IDENTICAL;
+      }
+    }
+
+    private boolean shows(List<Excerpt.Piece> pieces) throws IOException, CannotVerify {
+      Results results = results(pieces);
+      return results != null
+          && !results.before.equals(results.after)
+          && (required == null || focus == null || required.equals(results));
+    }
+
+    /** Null if either version throws, as an order of events that never happened may make it. */
+    private @Nullable Results results(List<Excerpt.Piece> pieces) throws IOException, CannotVerify {
+      if (pieces.isEmpty()) {
+        return null;
+      }
+      try (Bundle bundle = Bundle.open(excerpt.write(pieces, focus))) {
+        Transcript before = Transcript.of(bundle, buggy, scratch);
+        Transcript after = Transcript.of(bundle, fixed, scratch);
+        return before.thrown() == null && after.thrown() == null
+            ? new Results(seen(before), seen(after))
+            : null;
+      }
+    }
+
+    private List<String> seen(Transcript transcript) {
+      if (evidence == Suspects.Evidence.STATE) {
+        return transcript.states();
+      }
+      EventId event = focus == null ? null : EventId.of(focus);
+      return transcript.outputs().stream()
+          .filter(it ->
+              event == null
+                  ? it.sink() || evidence == Suspects.Evidence.OUTPUT
+                  : event.equals(it.by()))
+          .map(Transcript.Output::toString)
+          .toList();
+    }
   }
 }

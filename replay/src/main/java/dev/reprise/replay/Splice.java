@@ -72,21 +72,14 @@ final class Splice {
 
   /** Notes what one part's epoch sent in production and on replay. */
   void sent(List<Handled> recorded, List<Handled> played) {
-    Map<Handled.Identity, Queue<Handled>> unpaired = new HashMap<>();
-    recorded.forEach(
-        it -> unpaired.computeIfAbsent(it.identity(), _ -> new ArrayDeque<>(1)).add(it));
-    for (Handled is : played) {
-      Queue<Handled> same = unpaired.get(is.identity());
-      pair(same == null ? null : same.poll(), is);
-    }
-    unpaired.values().forEach(gone -> gone.forEach(was -> pair(was, null)));
+    Pairing.of(recorded, played).forEach(this::note);
   }
 
-  private void pair(@Nullable Handled was, @Nullable Handled is) {
-    Handled event = Objects.requireNonNull(was == null ? is : was);
-    long epoch = event.log().epoch();
-    // An event that production lacks has the number of the one that it comes before.
-    long order = 2 * event.event().number() + (was == null ? 0 : 1);
+  private void note(Pairing.Pair pair) {
+    Handled was = pair.was();
+    Handled is = pair.is();
+    long epoch = pair.either().log().epoch();
+    long order = pair.order();
     Map<Lane, Queue<Bytes>> old = new LinkedHashMap<>();
     if (was != null) {
       forEachSent(

@@ -20,15 +20,20 @@ import org.jspecify.annotations.Nullable;
 final class StateDiff {
   private StateDiff() {}
 
+  /** {@code whole} has production's jar: it is the bundle, or the chain that that is a part of. */
   static Verdict explain(
-      Verdict verdict, Bundle bundle, Supplier<PipelineDefinition> code, Scratch scratch)
+      Verdict verdict,
+      Bundle bundle,
+      Supplier<PipelineDefinition> code,
+      Bundle whole,
+      Scratch scratch)
       throws IOException, CannotVerify {
     Divergence found = verdict.divergence();
     if (found == null || found.kind() != Divergence.Kind.STATE) {
       return verdict;
     }
     Side was = found.production();
-    byte[] jar = bundle.code();
+    byte[] jar = whole.code();
     if (jar != null) {
       try (PipelineCode production = Code.of(jar, scratch)) {
         was = stateAfter(found, was, bundle, production, scratch);

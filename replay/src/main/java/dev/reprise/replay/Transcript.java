@@ -3,14 +3,18 @@ package dev.reprise.replay;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.task.EventFailed;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Step;
+import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,13 +35,22 @@ public record Transcript(
    *
    * @param to the name of an output or an operator
    * @param json a sink's line, or else an object with the record's key, time and value
+   * @param by production's event, unless a fix upstream added the record that gave this
+   * @param from the operator, in a chain
    */
-  public record Output(long epoch, long event, String to, boolean sink, String json) {
+  public record Output(
+      long epoch,
+      long event,
+      String to,
+      boolean sink,
+      String json,
+      @Nullable EventId by,
+      @Nullable String from) {
     @Override
     public String toString() {
       // An output's name has only letters, digits, '-' and '_'.
-      return "{\"epoch\":%s,\"event\":%s,\"to\":\"%s\",\"record\":%s}"
-          .formatted(epoch, event, to, json);
+      return "{%s\"epoch\":%s,\"event\":%s,\"to\":\"%s\",\"record\":%s}"
+          .formatted(from == null ? "" : "\"from\":\"" + from + "\",", epoch, event, to, json);
     }
   }
 
@@ -52,6 +65,9 @@ public record Transcript(
 
   static Transcript of(Bundle bundle, Supplier<PipelineDefinition> code, Scratch scratch)
       throws IOException, CannotVerify {
+    if (bundle.contents().chain() != null) {
+      return ofChain(bundle, code, scratch);
+    }
     List<Output> outputs = new ArrayList<>();
     Set<Bytes> keys = new LinkedHashSet<>();
     try (var verifier = new Verifier(bundle, code, scratch)) {
@@ -63,22 +79,66 @@ public record Transcript(
             "{\"key\":%s,\"ends\":%s}"
                 .formatted(player.replay.key(key), player.replay.cell(player.cell(key.array()))));
       }
-      return new Transcript(verdict, outputs, states, verifier.thrown());
+      return new Transcript(verdict, outputs, states, thrown(verifier.failure()));
+    }
+  }
+
+  private static Transcript ofChain(
+      Bundle bundle, Supplier<PipelineDefinition> code, Scratch scratch)
+      throws IOException, CannotVerify {
+    List<Output> outputs = new ArrayList<>();
+    Map<List<Object>, Handled> last = new LinkedHashMap<>();
+    try (Parts parts = Parts.of(bundle, scratch);
+        var rerun = new Rerun(parts, code, scratch, Rerun.ALL_STATES)) {
+      for (Rerun.Round round; (round = rerun.next()) != null; ) {
+        for (Handled event : round.played()) {
+          add(event, event.log().operator(), outputs);
+          if (event.after() != null) {
+            last.put(List.of(round.part(), event.event().key()), event);
+          }
+        }
+      }
+      List<String> states =
+          last.values().stream()
+              .map(it ->
+                  "{\"from\":\"%s\",\"key\":%s,\"ends\":%s}"
+                      .formatted(it.log().operator(), it.key(), it.state(it.after())))
+              .toList();
+      return new Transcript(
+          Replay.run(bundle, code, scratch, null), outputs, states, thrown(rerun.failure()));
+    }
+  }
+
+  private static @Nullable Throwable thrown(@Nullable EventFailed failure) {
+    return failure == null ? null : failure.thrown();
+  }
+
+  private static void add(Handled event, @Nullable String from, List<Output> outputs) {
+    for (LogEntry.Output output : event.event().outputs()) {
+      Plan.Route route = event.route(output);
+      outputs.add(
+          new Output(
+              event.log().epoch(),
+              event.event().number(),
+              route.target(),
+              route.consumer() == null,
+              event.writes().output(output),
+              event.added() ? null : event.id(),
+              from));
     }
   }
 
   private static void note(Player player, Step step, List<Output> outputs, Set<Bytes> keys) {
     Describer task = player.replay;
-    long epoch = player.opening.header().epoch();
+
     for (Event event : step.split(task.routes())) {
       if (event.kind() != Event.Kind.LINE) {
         keys.add(Bytes.of(event.key().toArray()));
       }
-      for (LogEntry.Output output : event.outputs()) {
-        var route = task.routes().get(output.route());
-        boolean sink = route.consumer() == null;
-        outputs.add(new Output(epoch, event.number(), route.target(), sink, task.output(output)));
-      }
+      add(
+          new Handled(player.opening.header(), player.production, task, event, false, null, null),
+          null,
+          outputs);
     }
   }
 

@@ -289,8 +289,8 @@ final class Verifier implements AutoCloseable {
   }
 
   /** What the code threw, which ended the replay. */
-  @Nullable Throwable thrown() {
-    return failure == null ? null : failure.thrown();
+  @Nullable EventFailed failure() {
+    return failure;
   }
 
   @Override

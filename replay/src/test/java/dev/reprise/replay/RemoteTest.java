@@ -43,7 +43,7 @@ class RemoteTest {
 
   private static void assertFindsAndFetches(Remote remote) throws Exception {
     List<Finder.Match> found = new ArrayList<>();
-    assertThat(remote.find(QUERY, found::add).matches()).isEqualTo(found.size());
+    assertThat(remote.find(QUERY, found::add, Progress.NONE).matches()).isEqualTo(found.size());
     assertThat(found).isNotEmpty().isEqualTo(run.find(QUERY.text()));
     Path file = dir.resolve("a.bundle");
     for (var selection :

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,20 @@ public final class Bundle implements Closeable {
   /** Starts at the first frame. */
   public Tape tape() throws IOException {
     return new BundleTape(file.read(Section.STEPS));
+  }
+
+  /** Whether any frame's bytes, before compression, pass a test. */
+  public boolean anyFrame(Predicate<byte[]> test) throws IOException {
+    for (Section section : Section.values()) {
+      try (var frames = file.read(section)) {
+        for (byte[] frame; (frame = frames.next()) != null; ) {
+          if (test.test(frame)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   /** Writes each bundle that a chain is made of to a new file, upstream first. */

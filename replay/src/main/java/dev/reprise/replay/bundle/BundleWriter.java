@@ -28,6 +28,13 @@ public final class BundleWriter implements Closeable {
     write(Section.STEPS, buffer.array(), buffer.size());
   }
 
+  /** A frame that owns its bytes. */
+  public static Frame copy(Frame frame) throws IOException {
+    var bytes = new ByteWriter();
+    FrameCodec.write(frame, bytes);
+    return FrameCodec.readFrame(bytes.toArray());
+  }
+
   public void add(Cell cell) throws IOException {
     buffer.clear();
     FrameCodec.write(cell, buffer);

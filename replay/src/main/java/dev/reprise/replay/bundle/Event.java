@@ -53,4 +53,10 @@ public record Event(
     Records.finish(out, valueOffset);
     return Bytes.of(out);
   }
+
+  /** The one event of a crash's step, which never ended. */
+  public static Event unfinished(Step step) {
+    Bytes input = new Items(step.inputs(), step.kind() == Kind.LINE).next();
+    return new Event(step.firstEvent(), step.kind(), input, List.of(), 0);
+  }
 }

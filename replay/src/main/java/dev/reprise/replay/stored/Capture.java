@@ -1,5 +1,6 @@
 package dev.reprise.replay.stored;
 
+import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.Keys;
 import dev.reprise.engine.state.Cell;
 import dev.reprise.engine.state.Runs;
@@ -16,7 +17,10 @@ import dev.reprise.store.manifest.TaskLog;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.Version;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** One listed epoch: its logs, and the snapshots on either side of it. */
 public record Capture(
@@ -51,6 +55,16 @@ public record Capture(
 
   public Cell startingCell(String operator, byte[] key) throws IOException {
     return cell(starting, operator, key);
+  }
+
+  /** A cell for each of some keys of one task, even if it is empty. */
+  public List<Cell> startingCells(Plan.Task task, Set<Bytes> keys) throws IOException {
+    Map<Bytes, Cell> cells = new LinkedHashMap<>();
+    keys.forEach(key -> cells.put(key, Cell.empty(key.toArray())));
+    new SnapshotReader(store, plan().keyGroups(), startingRuns(task))
+        .getAll(keys.stream().map(Bytes::toArray).toList())
+        .forEach(cell -> cells.put(Bytes.of(cell.key()), cell));
+    return List.copyOf(cells.values());
   }
 
   public Cell closingCell(String operator, byte[] key) throws IOException {

@@ -124,9 +124,13 @@ public final class SliceReader {
         it -> it.channel == channel && it.arrival == place);
   }
 
+  public int segmentOfEvent(long number) {
+    return log.segmentOf(number, Mark::events);
+  }
+
   /** The event that so many came before. */
   public Segment ofEvent(long number) throws IOException {
-    return one(log.segmentOf(number, Mark::events), it -> it.event.number() == number);
+    return one(segmentOfEvent(number), it -> it.event.number() == number);
   }
 
   private Segment one(int segment, Predicate<Placed> wanted) throws IOException {

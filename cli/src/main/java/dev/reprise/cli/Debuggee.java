@@ -1,0 +1,88 @@
+package dev.reprise.cli;
+
+import dev.reprise.replay.Breakpoint;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A second JVM, which replays a bundle up to an event and there waits for a debugger. The debug
+ * agent starts to listen only when {@link Reached} is thrown, and only on the loopback address.
+ */
+final class Debuggee {
+  private static final String LOOPBACK = "127.0.0.1";
+
+  /** Thrown and caught just before the event. */
+  private static final class Reached extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private Debuggee() {}
+
+  /** Returns the exit code. */
+  static int launch(Path bundle, @Nullable Path jar, String event, int port)
+      throws IOException, InterruptedException {
+    if (port < 1 || port > 65_535) {
+      throw new IllegalArgumentException("--port takes a number from 1 to 65535");
+    }
+    try (var _ = new ServerSocket(port, 1, InetAddress.ofLiteral(LOOPBACK))) {
+      // The agent would find out only at the event, and abort the JVM.
+    } catch (BindException e) {
+      throw new IOException("port " + port + " is in use; choose another with --port", e);
+    }
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(it -> !it.contains("AOT"))
+        .forEach(command::add);
+    command.add(
+        "-agentlib:jdwp=transport=dt_socket,server=y,suspend=y,quiet=y,address=%s:%s,launch=true,onthrow=%s"
+            .formatted(LOOPBACK, port, Reached.class.getName()));
+    command.addAll(
+        List.of(
+            "-cp",
+            System.getProperty("java.class.path"),
+            Debuggee.class.getName(),
+            bundle.toString(),
+            Objects.toString(jar, ""),
+            event,
+            String.valueOf(port)));
+    Process child = new ProcessBuilder(command).inheritIO().start();
+    Runtime.getRuntime().addShutdownHook(new Thread(child::destroyForcibly));
+    return child.waitFor();
+  }
+
+  /** Takes the bundle, the jar or nothing, the event and the port. */
+  public static void main(String[] args) {
+    Terminal.claimStandardOutput();
+    try {
+      Breakpoint.run(
+          Path.of(args[0]),
+          args[1].isEmpty() ? null : Path.of(args[1]),
+          args[2],
+          id -> pause(id, args[3]));
+      System.exit(Exit.OK);
+    } catch (Throwable e) {
+      System.exit(Reprise.report(e));
+    }
+  }
+
+  private static void pause(String id, String port) {
+    String address = LOOPBACK + ":" + port;
+    Terminal.note(
+        "Stopped before %s. Set a breakpoint in the pipeline's code, and attach a debugger to %s: in an IDE as a remote JVM, or with jdb -attach %s"
+            .formatted(id, address, address));
+    try {
+      throw new Reached();
+    } catch (Reached _) {
+      // Resume, and the next event to reach the pipeline's code is the one that was asked for.
+    }
+  }
+}

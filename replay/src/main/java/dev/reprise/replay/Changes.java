@@ -1,0 +1,107 @@
+package dev.reprise.replay;
+
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.engine.task.EventFailed;
+import dev.reprise.replay.bundle.Bundle;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Lists everything that other code changes in a bundle, and not only the first divergence. */
+public final class Changes {
+  /** A bundle with more events is too slow to play one by one, so states go by fingerprint. */
+  private static final long EVENTS_WITH_STATES = 500_000;
+
+  /** So many changes are held back, to be sorted with timers that only one side has. */
+  private static final int HELD_BACK = 10_000;
+
+  /** Hears each event of a part that two runs handled differently, in order. */
+  @FunctionalInterface
+  interface Listener {
+    void changed(int part, Pairing.Pair pair, Change change);
+  }
+
+  private Changes() {}
+
+  /** Passes on each change, upstream first and then in order, and sums them up. */
+  public static Tally list(Path file, Path jar, Consumer<Change> each, Progress progress)
+      throws CannotVerify {
+    try (Bundle bundle = Bundle.open(file);
+        var scratch = new Scratch();
+        Parts parts = Parts.of(bundle, scratch);
+        PipelineCode code = PipelineCode.load(jar)) {
+      boolean states = parts.events() <= EVENTS_WITH_STATES && bundle.code() != null;
+      var tally = new Tally.Builder(bundle.contents().output());
+      try (PipelineCode production = states ? Code.of(bundle, scratch) : null) {
+        tally.ran(
+            compare(
+                parts,
+                production,
+                code,
+                scratch,
+                progress,
+                (_, _, change) -> each.accept(tally.add(change))));
+      }
+      return tally.build();
+    } catch (IOException | RuntimeException e) {
+      throw new CannotVerify(e);
+    }
+  }
+
+  /**
+   * How a comparison ended.
+   *
+   * @param events how many of production's were compared
+   * @param thrown what the code threw, and on which event
+   */
+  record Ran(long events, @Nullable String thrown) {}
+
+  /** With {@code production}, states are compared field by field, and otherwise by fingerprint. */
+  static Ran compare(
+      Parts parts,
+      @Nullable Supplier<PipelineDefinition> production,
+      Supplier<PipelineDefinition> code,
+      Scratch scratch,
+      Progress progress,
+      Listener listener)
+      throws IOException, CannotVerify {
+    record Found(Pairing.Pair pair, Change change) {}
+    var pairing = new Pairing();
+    List<Found> found = new ArrayList<>();
+    long events = 0;
+    try (var after =
+            new Rerun(
+                parts, code, scratch, production == null ? Rerun.NO_STATES : Rerun.ALL_STATES);
+        var before =
+            production == null ? null : new Rerun(parts, production, scratch, Rerun.ALL_STATES)) {
+      for (Rerun.Round round; (round = after.next()) != null; ) {
+        Rerun.Round again = before == null ? null : before.next();
+        List<Pairing.Pair> pairs =
+            pairing.add(again == null ? round.recorded() : again.withStates(), round.played());
+        pairs.addAll(round.endsEpoch() && after.failure() == null ? pairing.rest() : List.of());
+        for (Pairing.Pair pair : pairs) {
+          events += pair.was() == null ? 0 : 1;
+          Change change = Change.of(pair);
+          if (change != null) {
+            found.add(new Found(pair, change));
+          }
+        }
+        if (round.endsEpoch() || after.failure() != null || found.size() > HELD_BACK) {
+          int part = round.part();
+          found.sort(Comparator.comparingLong(it -> it.pair.order()));
+          found.forEach(it -> listener.changed(part, it.pair, it.change));
+          found.clear();
+        }
+        progress.counted("comparing events", events, parts.events());
+      }
+      EventFailed failure = after.failure();
+      return new Ran(events, failure == null ? null : failure.thrown() + " on " + failure.event());
+    }
+  }
+}

@@ -1,0 +1,196 @@
+package dev.reprise.replay;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.engine.bytes.ByteReader;
+import dev.reprise.engine.json.SchemaJson;
+import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.record.Records;
+import dev.reprise.engine.state.Cell;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Contents;
+import dev.reprise.replay.bundle.Event;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.bundle.Tape;
+import dev.reprise.store.manifest.Plan;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.apache.avro.Schema;
+
+/** Rewrites a small bundle with {@link Pseudonyms} in its inputs, keys, states and outputs. */
+record Disguise(Pseudonyms pseudonyms, Scratch scratch) {
+  /** Returns a new bundle, whose outputs are what production's code makes of the pseudonyms. */
+  static Path apply(
+      Path file, List<String> fields, Supplier<PipelineDefinition> production, Scratch scratch)
+      throws IOException, CannotVerify {
+    var pseudonyms = new Pseudonyms(fields);
+    Listing.show(
+        file,
+        null,
+        json ->
+            Stream.of("key", "input", "starts")
+                .map(json::get)
+                .filter(Objects::nonNull)
+                .forEach(pseudonyms::note));
+    Listing.show(
+        file,
+        null,
+        json ->
+            json.path("outputs")
+                .forEach(it ->
+                    pseudonyms.note(
+                        it.path("record").has("key")
+                            ? it.path("record").path("value")
+                            : it.path("record"))));
+    pseudonyms.checkAllMet();
+    String how = "given pseudonyms for " + String.join(", ", fields);
+    try (Bundle bundle = Bundle.open(file);
+        Parts parts = Parts.of(bundle, scratch)) {
+      List<Path> files = new ArrayList<>();
+      for (Bundle part : parts.all()) {
+        files.add(new Disguise(pseudonyms, scratch).rewrite(part, how));
+      }
+      Path joined = Parts.join(files, bundle.contents().output(), scratch);
+      Path result =
+          bundle.contents().crash() == null
+              ? Rerecording.of(joined, production, how, scratch)
+              : joined;
+      checkNoneLeft(result, pseudonyms, scratch);
+      return result;
+    }
+  }
+
+  private static void checkNoneLeft(Path file, Pseudonyms pseudonyms, Scratch scratch)
+      throws IOException, CannotVerify {
+    try (Bundle bundle = Bundle.open(file);
+        Parts parts = Parts.of(bundle, scratch)) {
+      for (Bundle part : parts.all()) {
+        if (part.anyFrame(pseudonyms::leaks)) {
+          throw new CannotVerify(
+              "a value of those fields is also where it can't be replaced: in a list or map of the"
+                  + " state, a lookup, a parameter, a schema or the code. Name fewer fields, or"
+                  + " review the data and keep it as it is");
+        }
+      }
+    }
+  }
+
+  private Path rewrite(Bundle part, String how) throws IOException {
+    List<Frame> frames = new ArrayList<>();
+    List<Cell> cells = new ArrayList<>();
+    Contents was = part.contents();
+    try (Tape tape = part.tape()) {
+      while (tape.next() instanceof Frame.Opening opening) {
+        var task = new Describer(opening.plan(), opening.task());
+        if (frames.isEmpty()) {
+          part.forEachCell(cell -> cells.add(rewrite(cell, task)));
+        }
+        frames.add(opening);
+        while (tape.next() instanceof Step step) {
+          for (Step one : step.singly(task.routes())) {
+            frames.add(one.inputs().length() == 0 ? one : rewrite(one, task));
+          }
+        }
+        frames.add(Frame.Closing.EARLY);
+      }
+    }
+    Contents.Thrown crash = was.crash();
+    var contents =
+        new Contents(
+            was.pipeline(),
+            was.operator(),
+            was.task(),
+            was.firstEpoch(),
+            was.lastEpoch(),
+            was.key() == null ? null : pseudonyms.replaceKey(Trees.of(was.key())).toString(),
+            was.cut(),
+            was.events(),
+            was.output(),
+            crash == null
+                ? null
+                : new Contents.Thrown(crash.type(), null), // Its message may quote a value.
+            null,
+            crash == null ? was.edits() : how);
+    return Rerecording.write(frames, cells, contents, scratch);
+  }
+
+  private Cell rewrite(Cell cell, Describer task) {
+    byte[] value = cell.value();
+    return new Cell(
+        rewrite(
+            Bytes.of(cell.key()), task.schema(task.operator().keySchema()), pseudonyms::replaceKey),
+        value == null
+            ? null
+            : rewrite(
+                Bytes.of(value), task.schema(task.operator().stateSchema()), pseudonyms::replace),
+        cell.wake(),
+        cell.parts());
+  }
+
+  /**
+   * A sink's lines are dropped, to be written again. Records link a chain's parts, so they stay.
+   */
+  private Step rewrite(Step one, Describer task) {
+    Event was = one.events() == 0 ? Event.unfinished(one) : one.split(task.routes()).getFirst();
+    List<LogEntry.Output> outputs = new ArrayList<>();
+    for (LogEntry.Output output : was.outputs()) {
+      Plan.Task consumer = task.routes().get(output.route()).consumer();
+      if (consumer != null) {
+        outputs.add(
+            new LogEntry.Output(
+                output.route(), rewrite(output.records(), consumer.operator(), task, true)));
+      }
+    }
+    Bytes input =
+        was.kind() == Event.Kind.LINE
+            ? line(task.input(was.kind(), was.input()))
+            : rewrite(was.input(), task.operator(), task, was.kind() == Event.Kind.RECORD);
+    var is = new Event(was.number(), was.kind(), input, outputs, was.fingerprint());
+    return one.only(List.of(is))
+        .stoppingAt(is)
+        .ending(one.inputWatermark(), one.effects().watermark());
+  }
+
+  private Bytes line(String line) {
+    JsonNode tree = Trees.of(line);
+    return Bytes.of(
+        ((tree.isContainerNode() ? pseudonyms.replace(tree).toString() : pseudonyms.replace(line))
+                + "\n")
+            .getBytes(UTF_8));
+  }
+
+  private Bytes rewrite(Bytes bytes, Plan.Operator reader, Describer task, boolean hasValue) {
+    Records record = Event.first(bytes);
+    return Event.record(
+        Bytes.of(
+            rewrite(Event.key(record), task.schema(reader.keySchema()), pseudonyms::replaceKey)),
+        record.time(),
+        hasValue
+            ? rewrite(Event.value(record), task.schema(reader.inputSchema()), pseudonyms::replace)
+            : new byte[0]);
+  }
+
+  private static byte[] rewrite(Bytes value, Schema schema, UnaryOperator<JsonNode> replace) {
+    JsonNode was =
+        Trees.of(
+            SchemaJson.print(
+                schema, new ByteReader().reset(value.array(), value.from(), value.to())));
+    JsonNode is = replace.apply(was);
+    try {
+      return is.equals(was) ? value.toArray() : SchemaJson.encode(schema, is.toString());
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "only texts and numbers can have pseudonyms, not enums or times. " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package dev.reprise.replay;
+
+import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.replay.bundle.Bundle;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * How an output or an event came about. It is read from a chain by replaying production's jar.
+ *
+ * @param causes the event itself, then what caused it, and so on back to a source's line
+ * @param consequences the events that its records became, if an event and not an output was named
+ * @param notes where the trace stops short, and why
+ */
+public record Lineage(
+    String id, List<Cause> causes, List<Moment> consequences, List<String> notes) {
+  /**
+   * One event on the way.
+   *
+   * @param stateFrom the earlier events that last wrote each field of the state that it read
+   */
+  public record Cause(Moment event, List<Write> stateFrom) {}
+
+  /**
+   * An event that changed its key's state.
+   *
+   * @param fields those that no later event changed, each with its value before and after
+   */
+  public record Write(Moment event, List<String> fields) {}
+
+  /** Explains the event that a chain was fetched for. */
+  public static Lineage of(Path chain) throws CannotVerify {
+    try (Bundle bundle = Bundle.open(chain);
+        var scratch = new Scratch();
+        Parts parts = Parts.of(bundle, scratch);
+        PipelineCode code = Code.of(bundle, scratch);
+        var rerun = new Rerun(parts, code, scratch, Rerun.ALL_STATES)) {
+      return new Tracer(rerun.narrate(), bundle.contents()).trace();
+    } catch (IOException | RuntimeException e) {
+      throw new CannotVerify(e);
+    }
+  }
+
+  @Override
+  public String toString() {
+    List<String> lines = new ArrayList<>();
+    for (int i = 0; i < causes.size(); i++) {
+      if (i > 0) {
+        lines.add(
+            causes.get(i - 1).event.kind().equals("timer")
+                ? "\nThat timer was set by"
+                : "\nThat record was sent by");
+      }
+      lines.add(causes.get(i).event.toString());
+      for (Write write : causes.get(i).stateFrom) {
+        lines.add(
+            "  state written in epoch %s by %s: %s"
+                .formatted(write.event.epoch(), write.event.id(), String.join(", ", write.fields)));
+        lines.add("    on " + write.event.input());
+      }
+    }
+    if (!consequences.isEmpty()) {
+      lines.add("\n" + id + " led to");
+      consequences.forEach(it -> lines.add(it.toString()));
+    }
+    return String.join("\n", lines);
+  }
+}

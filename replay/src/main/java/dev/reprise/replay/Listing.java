@@ -1,0 +1,128 @@
+package dev.reprise.replay;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.reprise.engine.bytes.Malformed;
+import dev.reprise.engine.log.LogHeader;
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.state.Cell;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Contents;
+import dev.reprise.replay.bundle.Event;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.bundle.Tape;
+import dev.reprise.store.Json;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Shows a bundle as JSON, by the schemas that it holds. It never loads the bundle's code. */
+public final class Listing {
+  private final Consumer<JsonNode> out;
+  private final @Nullable String key;
+
+  private Listing(Consumer<JsonNode> out, @Nullable String key) {
+    this.out = out;
+    this.key = key;
+  }
+
+  /**
+   * Gives what the bundle holds, and then for each part its starting state and its events.
+   *
+   * @param key if given, only this key's state and events: a string as it is, or JSON
+   */
+  public static void show(Path file, @Nullable String key, Consumer<JsonNode> out)
+      throws CannotVerify {
+    try (Bundle bundle = Bundle.open(file);
+        var scratch = new Scratch();
+        Parts parts = Parts.of(bundle, scratch)) {
+      byte[] jar = bundle.code();
+      ObjectNode head =
+          object()
+              .put("bundle", bundle.contents().scope())
+              .put("jarBytes", jar == null ? 0 : jar.length);
+      Json.MAPPER.valueToTree(bundle.contents()).properties().stream()
+          .filter(it -> !it.getValue().isNull())
+          .forEach(it -> head.set(it.getKey(), it.getValue()));
+      out.accept(head);
+      for (Bundle part : parts.all()) {
+        new Listing(out, key).show(part);
+      }
+    } catch (IOException | Malformed | IllegalArgumentException e) {
+      throw new CannotVerify(e);
+    }
+  }
+
+  private void show(Bundle part) throws IOException {
+    try (Tape tape = part.tape()) {
+      Frame frame = tape.next();
+      for (boolean first = true;
+          frame instanceof Frame.Opening opening;
+          first = false, frame = tape.next()) {
+        var task = new Describer(opening.plan(), opening.task());
+        if (first) {
+          LogHeader log = opening.header();
+          out.accept(
+              object()
+                  .put("part", part.contents().scope())
+                  .putPOJO("parameters", new TreeMap<>(log.parameters()))
+                  .putPOJO("environment", new TreeMap<>(log.environment())));
+          part.forEachCell(cell -> show("starts", task, cell));
+        }
+        for (frame = tape.next(); frame instanceof Step step; frame = tape.next()) {
+          show(step, opening.header(), task, part.contents().crash());
+        }
+        if (frame instanceof Frame.Closing closing && closing.cell() != null) {
+          show("ends", task, closing.cell());
+        }
+      }
+    }
+  }
+
+  private void show(String when, Describer task, Cell cell) {
+    JsonNode own = Trees.of(task.key(Bytes.of(cell.key())));
+    if (isWanted(own)) {
+      out.accept(object().<ObjectNode>set("key", own).set(when, Trees.of(task.cell(cell))));
+    }
+  }
+
+  private void show(Step step, LogHeader log, Describer task, Contents.@Nullable Thrown crash) {
+    List<Event> events =
+        crash == null ? step.split(task.routes()) : List.of(Event.unfinished(step));
+    for (Event event : events) {
+      Moment moment = new Handled(log, task, task, event, false, null, null).moment();
+      JsonNode own = moment.key() == null ? null : Trees.of(moment.key());
+      if (key == null || (own != null && isWanted(own))) {
+        ObjectNode json = object().put("event", moment.id()).put("kind", moment.kind());
+        if (own != null) {
+          json.put("time", moment.time()).set("key", own);
+        }
+        if (event.kind() != Event.Kind.TIMER) {
+          json.set("input", Trees.of(moment.input()));
+        }
+        ArrayNode outputs = json.putArray("outputs");
+        moment
+            .outputs()
+            .forEach(
+                it -> outputs.addObject().put("to", it.to()).set("record", Trees.of(it.json())));
+        out.accept(crash == null ? json : json.put("threw", crash.toString()));
+      }
+    }
+    if (key == null && events.isEmpty() && step.inputWatermark() != Long.MIN_VALUE) {
+      out.accept(object().put("watermark", step.inputWatermark()));
+    }
+  }
+
+  private boolean isWanted(JsonNode own) {
+    return key == null || key.equals(own.textValue()) || own.equals(Trees.of(key));
+  }
+
+  private static ObjectNode object() {
+    return Json.MAPPER.createObjectNode();
+  }
+}

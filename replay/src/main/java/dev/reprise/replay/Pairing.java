@@ -1,0 +1,82 @@
+package dev.reprise.replay;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** Pairs the events of two runs of one epoch. Either may have events that the other lacks. */
+final class Pairing {
+  /** At least one side has the event. */
+  record Pair(@Nullable Handled was, @Nullable Handled is) {
+    /** Production's side, if it has one. */
+    Handled either() {
+      return Objects.requireNonNull(was == null ? is : was);
+    }
+
+    /** Sorts an epoch's events. One that production lacks has the number of production's next. */
+    long order() {
+      return 2 * either().event().number() + (was == null ? 0 : 1);
+    }
+  }
+
+  private final Map<Handled.Identity, Queue<Handled>> onlyWas = new LinkedHashMap<>();
+  private final Map<Handled.Identity, Queue<Handled>> onlyIs = new LinkedHashMap<>();
+
+  /** All the pairs of two whole runs, in order. */
+  static List<Pair> of(List<Handled> was, List<Handled> is) {
+    var pairing = new Pairing();
+    List<Pair> pairs = new ArrayList<>(pairing.add(was, is));
+    pairs.addAll(pairing.rest());
+    pairs.sort(Comparator.comparingLong(Pair::order));
+    return pairs;
+  }
+
+  /** Takes each run's next events, and returns the pairs that they complete. */
+  List<Pair> add(List<Handled> was, List<Handled> is) {
+    List<Pair> pairs = new ArrayList<>();
+    int same = 0;
+    while (same < Math.min(was.size(), is.size())
+        && was.get(same).identity().equals(is.get(same).identity())) {
+      pairs.add(new Pair(was.get(same), is.get(same++)));
+    }
+    for (Handled event : was.subList(same, was.size())) {
+      meet(event, onlyIs, onlyWas).ifPresent(other -> pairs.add(new Pair(event, other)));
+    }
+    for (Handled event : is.subList(same, is.size())) {
+      meet(event, onlyWas, onlyIs).ifPresent(other -> pairs.add(new Pair(other, event)));
+    }
+    return pairs;
+  }
+
+  private static Optional<Handled> meet(
+      Handled event,
+      Map<Handled.Identity, Queue<Handled>> others,
+      Map<Handled.Identity, Queue<Handled>> own) {
+    Queue<Handled> waiting = others.get(event.identity());
+    if (waiting == null) {
+      own.computeIfAbsent(event.identity(), _ -> new ArrayDeque<>(1)).add(event);
+      return Optional.empty();
+    }
+    if (waiting.size() == 1) {
+      others.remove(event.identity());
+    }
+    return Optional.of(waiting.remove());
+  }
+
+  /** Ends the epoch, and returns the events that only one run had. */
+  List<Pair> rest() {
+    List<Pair> pairs = new ArrayList<>();
+    onlyWas.values().forEach(some -> some.forEach(was -> pairs.add(new Pair(was, null))));
+    onlyIs.values().forEach(some -> some.forEach(is -> pairs.add(new Pair(null, is))));
+    onlyWas.clear();
+    onlyIs.clear();
+    return pairs;
+  }
+}

@@ -1,0 +1,98 @@
+package dev.reprise.replay;
+
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Contents;
+import dev.reprise.replay.bundle.Event;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Notes the events that a fix changes, and picks the one that a test should end with. */
+final class Suspects implements Changes.Listener {
+  /** What a test can tell a bug from its fix by, best first. */
+  enum Evidence {
+    /** The outputs of the event that the bundle was fetched for. */
+    FOCUS,
+    SINK,
+    OUTPUT,
+    STATE
+  }
+
+  /** {@code timer} is the time of a timer that only the fix fires. */
+  private record Suspect(int part, Excerpt.Place place, Bytes key, @Nullable Long timer) {}
+
+  private final @Nullable EventId focus;
+  private final List<Suspect> all = new ArrayList<>();
+  private final Map<Evidence, Integer> first = new EnumMap<>(Evidence.class);
+
+  Suspects(Contents contents) {
+    this.focus = contents.output() == null ? null : EventId.of(contents.output());
+  }
+
+  @Override
+  public void changed(int part, Pairing.Pair pair, Change change) {
+    Handled event = pair.either();
+    boolean outputs = change.items().stream().anyMatch(Change.Item::isOutput);
+    Long timer =
+        pair.was() == null && event.event().kind() == Event.Kind.TIMER
+            ? Event.first(event.event().input()).time()
+            : null;
+    if (pair.was() == null && timer == null) {
+      return; // A record that the fix adds is there whenever its sender is.
+    }
+    first.putIfAbsent(Evidence.STATE, all.size());
+    if (outputs) {
+      first.putIfAbsent(Evidence.OUTPUT, all.size());
+      if (event.writes().operator().ports().stream()
+          .anyMatch(port ->
+              port.sink()
+                  && change.items().stream().anyMatch(it -> it.of().equals(port.target())))) {
+        first.putIfAbsent(Evidence.SINK, all.size());
+      }
+      if (pair.was() != null && event.id().equals(focus)) {
+        first.put(Evidence.FOCUS, all.size());
+      }
+    }
+    all.add(
+        new Suspect(
+            part,
+            new Excerpt.Place(event.log().epoch(), event.event().number()),
+            Bytes.of(event.event().key().toArray()),
+            timer));
+  }
+
+  /** The kinds that the fix gives, best first. */
+  Set<Evidence> evidence() {
+    return first.keySet();
+  }
+
+  /** By part, the changed events that can have led to the first with such evidence. */
+  SortedMap<Integer, Excerpt.Wanted> leadingTo(Evidence evidence, List<Bundle> parts) {
+    int end = Objects.requireNonNull(first.get(evidence));
+    Suspect target = all.get(end);
+    String operator = parts.get(target.part).contents().operator();
+    SortedMap<Integer, Excerpt.Wanted> wanted = new TreeMap<>();
+    for (Suspect suspect : all.subList(0, end + 1)) {
+      boolean upstream = !parts.get(suspect.part).contents().operator().equals(operator);
+      if (upstream
+          ? suspect.place.epoch() <= target.place.epoch()
+          : suspect.part == target.part && suspect.key.equals(target.key)) {
+        Excerpt.Wanted here = wanted.computeIfAbsent(suspect.part, _ -> new Excerpt.Wanted());
+        here.keys.add(suspect.key);
+        if (suspect.timer == null) {
+          here.events.add(suspect.place);
+        } else {
+          here.timers.merge(suspect.place, suspect.timer, Math::max);
+        }
+      }
+    }
+    return wanted;
+  }
+}

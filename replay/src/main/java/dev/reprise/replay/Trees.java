@@ -1,0 +1,57 @@
+package dev.reprise.replay;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.reprise.store.Json;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Users' records as JSON trees, with their numbers exact. */
+final class Trees {
+  private static final ObjectReader READER =
+      Json.MAPPER
+          .reader()
+          .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
+
+  private Trees() {}
+
+  /** Text that is not JSON, such as a line of CSV, becomes one string. */
+  static JsonNode of(String text) {
+    try {
+      JsonNode tree = READER.readTree(text);
+      return tree.isMissingNode() ? TextNode.valueOf(text) : tree;
+    } catch (JsonProcessingException notJson) {
+      return TextNode.valueOf(text);
+    }
+  }
+
+  /** Whether two names are those of one field, as {@code hopsLeft} and {@code hops_left} are. */
+  static boolean sameName(String one, String other) {
+    return one.replace("_", "").equalsIgnoreCase(other.replace("_", ""));
+  }
+
+  /** The values of the fields with a name, at any depth. A name with dots is a path of fields. */
+  static List<JsonNode> fields(JsonNode tree, String name) {
+    List<JsonNode> found = new ArrayList<>(at(tree, name));
+    tree.forEach(child -> found.addAll(fields(child, name)));
+    return found;
+  }
+
+  private static List<JsonNode> at(JsonNode tree, String path) {
+    int dot = path.indexOf('.');
+    List<JsonNode> found = new ArrayList<>();
+    for (var field : tree.properties()) {
+      if (sameName(field.getKey(), path)) {
+        found.add(field.getValue());
+      } else if (dot > 0 && sameName(field.getKey(), path.substring(0, dot))) {
+        found.addAll(at(field.getValue(), path.substring(dot + 1)));
+      }
+    }
+    return found;
+  }
+}
