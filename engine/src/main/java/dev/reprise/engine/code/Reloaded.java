@@ -7,17 +7,19 @@ import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.net.URL;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Enumeration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Loads a test's pipeline a second time, as a node would, if that makes any difference to it. */
@@ -26,36 +28,57 @@ public final class Reloaded {
       new ClassValue<>() {
         @Override
         protected Optional<Constructor<?>> computeValue(Class<?> type) {
-          return isPlain(type) && reachesRedirect(type) ? reload(type) : Optional.empty();
+          return !type.isHidden() && !type.isRecord() && reachesRedirect(type)
+              ? reload(type)
+              : Optional.empty();
         }
       };
+
+  private static final Pattern SIMPLE = Pattern.compile("java\\.(lang|time|math|net)\\.\\w+");
 
   private Reloaded() {}
 
   /**
-   * Makes redirected instances of the definition's class. A lambda, or an object with fields, can't
-   * be made again, so it is used as it is.
+   * Makes redirected copies of definitions. One that can't be copied is used as it is: a lambda, a
+   * class without a plain constructor, or an object that holds more than simple values.
    */
   public static Supplier<PipelineDefinition> of(Supplier<PipelineDefinition> code) {
-    Constructor<?> constructor = CONSTRUCTORS.get(code.get().getClass()).orElse(null);
-    if (constructor == null) {
-      return code;
-    }
     return () -> {
+      PipelineDefinition original = code.get();
+      Constructor<?> constructor = CONSTRUCTORS.get(original.getClass()).orElse(null);
       try {
-        return (PipelineDefinition) constructor.newInstance();
+        return constructor == null ? original : copy(original, constructor);
       } catch (ReflectiveOperationException e) {
-        throw new IllegalArgumentException("the pipeline's constructor threw " + e.getCause(), e);
+        throw new IllegalArgumentException("can't copy the pipeline's definition: " + e, e);
       }
     };
   }
 
-  private static boolean isPlain(@Nullable Class<?> type) {
-    return type == null
-        || (!type.isHidden()
-            && Arrays.stream(type.getDeclaredFields())
-                .allMatch(field -> Modifier.isStatic(field.getModifiers()))
-            && isPlain(type.getSuperclass()));
+  private static PipelineDefinition copy(PipelineDefinition original, Constructor<?> constructor)
+      throws ReflectiveOperationException {
+    var copy = (PipelineDefinition) constructor.newInstance();
+    Class<?> to = copy.getClass();
+    for (Class<?> from = original.getClass(); from != Object.class; from = from.getSuperclass()) {
+      for (Field field : from.getDeclaredFields()) {
+        if (Modifier.isStatic(field.getModifiers())) {
+          continue;
+        }
+        Field twin = to.getDeclaredField(field.getName());
+        Field.setAccessible(new Field[] {field, twin}, true);
+        Object value = field.get(original);
+        if (value instanceof Enum<?> constant && twin.getType().isEnum()) {
+          Field named = twin.getType().getField(constant.name());
+          named.setAccessible(true);
+          twin.set(copy, named.get(null));
+        } else if (value == null || SIMPLE.matcher(value.getClass().getName()).matches()) {
+          twin.set(copy, value);
+        } else {
+          return original;
+        }
+      }
+      to = Objects.requireNonNull(to.getSuperclass());
+    }
+    return copy;
   }
 
   private static boolean reachesRedirect(Class<?> definition) {

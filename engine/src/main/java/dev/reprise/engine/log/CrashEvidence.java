@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param key null for a source
  * @param value null if the key had none
  * @param exception the name of its class
+ * @param event its number in the epoch
+ * @param readings what it was told; see {@link Readings}
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record CrashEvidence(
@@ -26,7 +28,9 @@ public record CrashEvidence(
     long wake,
     List<Cell.Part> parts,
     String exception,
-    @Nullable String message) {
+    @Nullable String message,
+    long event,
+    byte @Nullable [] readings) {
   public static final int VERSION = 1;
 
   /** The key's state before the event; null for a source. */

@@ -31,33 +31,4 @@ public record LogHeader(
     List<Position> positions,
     Set<String> captured,
     Map<String, String> environment,
-    @Nullable Origin origin) {
-  public LogHeader(
-      String pipeline,
-      long attempt,
-      long epoch,
-      String operator,
-      int task,
-      StoredObject code,
-      Map<String, String> parameters,
-      long watermark,
-      long emittedWatermark,
-      List<Position> positions,
-      Set<String> captured,
-      Map<String, String> environment) {
-    this(
-        pipeline,
-        attempt,
-        epoch,
-        operator,
-        task,
-        code,
-        parameters,
-        watermark,
-        emittedWatermark,
-        positions,
-        captured,
-        environment,
-        null);
-  }
-}
+    @Nullable Origin origin) {}

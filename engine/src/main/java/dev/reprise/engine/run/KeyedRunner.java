@@ -5,6 +5,7 @@ import dev.reprise.engine.exchange.Batch;
 import dev.reprise.engine.exchange.Inbox;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.log.LogHeader;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.Keys;
 import dev.reprise.engine.state.KeyedState;
@@ -54,8 +55,13 @@ final class KeyedRunner extends TaskRunner {
                 Runs.forTask(restored(), first, last),
                 owner.uploads,
                 epoch -> owner.objectName(epoch, Layout.Kind.STATE)));
-    task =
-        new KeyedTask(dataflow, plan, header(inbox.watermark(), Long.MIN_VALUE, List.of()), state);
+    LogHeader start = header(inbox.watermark(), Long.MIN_VALUE, List.of());
+    task = new KeyedTask(dataflow, plan, start, state);
+    surroundings.scoutWith(
+        dataflow,
+        start,
+        state,
+        (copy, draft) -> new KeyedTask(copy, plan, start, Objects.requireNonNull(draft)));
     return task;
   }
 
@@ -68,6 +74,8 @@ final class KeyedRunner extends TaskRunner {
   long step(long now) {
     boolean firing = task.timersDue();
     if (firing) {
+      surroundings.prepareTimers(TIMERS_A_SLICE);
+      surroundings.outside.enter();
       applied(task.fireSlice(TIMERS_A_SLICE));
     }
     Inbox.Arrival arrival = inbox.poll();
@@ -75,9 +83,11 @@ final class KeyedRunner extends TaskRunner {
       return firing ? 0 : Long.MAX_VALUE;
     }
     Batch batch = arrival.batch();
-    apply(
+    var input =
         new LogEntry.Input(
-            arrival.channel(), batch.watermark(), inbox.watermark(), Bytes.of(batch.records())));
+            arrival.channel(), batch.watermark(), inbox.watermark(), Bytes.of(batch.records()));
+    surroundings.prepare(input, inbox);
+    apply(input);
     Barrier barrier = batch.barrier();
     if (barrier != null) {
       record(new LogEntry.Aligned(arrival.channel()));

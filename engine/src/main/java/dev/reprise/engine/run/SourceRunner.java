@@ -6,6 +6,7 @@ import dev.reprise.engine.exchange.Barrier;
 import dev.reprise.engine.format.SchemaRegistry;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.log.LogHeader;
 import dev.reprise.engine.source.Intake;
 import dev.reprise.engine.source.Lead;
 import dev.reprise.engine.source.RateLimit;
@@ -86,10 +87,16 @@ final class SourceRunner extends TaskRunner {
     intake = new Intake(source, self, restored(), input.idle(), causes());
     shareRate();
     long watermark = bounded && intake.start().isEmpty() ? Long.MAX_VALUE : Long.MIN_VALUE;
-    task =
-        new SourceTask(
-            dataflow, owner.assignment.plan(), header(watermark, watermark, intake.start()));
+    LogHeader start = header(watermark, watermark, intake.start());
+    Plan plan = owner.assignment.plan();
+    task = new SourceTask(dataflow, plan, start);
+    surroundings.scoutWith(dataflow, start, null, (copy, _) -> new SourceTask(copy, plan, start));
     return task;
+  }
+
+  private void take(LogEntry.Lines lines) {
+    surroundings.prepare(lines);
+    apply(lines);
   }
 
   private Consumer<LogEntry.Lines> causes() {
@@ -97,7 +104,7 @@ final class SourceRunner extends TaskRunner {
       var registry = new SchemaRegistry(avro.url());
       return lines -> apply(registry.withSchemas(lines));
     }
-    return this::apply;
+    return this::take;
   }
 
   private void shareRate() {

@@ -7,6 +7,8 @@ import dev.reprise.engine.log.CrashEvidence;
 import dev.reprise.engine.log.LogEncoder;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.LogHeader;
+import dev.reprise.engine.log.Origin;
+import dev.reprise.engine.log.Readings;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.recorder.LogWriter;
 import dev.reprise.engine.state.Cell;
@@ -26,6 +28,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   final RunningTasks owner;
   final Plan.Task self;
+  final Surroundings surroundings = new Surroundings(this);
   private final Thread thread;
   private volatile @Nullable Shipper granting;
   private final Meter meter = new Meter(System.nanoTime());
@@ -100,9 +104,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   private void run() {
     try {
-      var definition = owner.code.get();
-      thread.setContextClassLoader(definition.getClass().getClassLoader());
-      task = open(Dataflow.of(definition, owner.assignment.submission().parameters()));
+      task = open(define());
       granting = shipper = new Shipper(this, task);
       beginEpoch();
       loop();
@@ -117,8 +119,19 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       if (granting != null) {
         shipper.discard();
       }
+      surroundings.outside.close();
       release();
     }
+  }
+
+  final Dataflow define() {
+    var definition = owner.code.get();
+    thread.setContextClassLoader(definition.getClass().getClassLoader());
+    return Dataflow.of(definition, owner.assignment.submission().parameters());
+  }
+
+  final Task task() {
+    return task;
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // Virtual threads are never preempted.
@@ -165,6 +178,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       LockSupport.parkNanos(nanos);
     }
     meter.begin(Meter.Activity.BUSY, System.nanoTime());
+    surroundings.outside.waited();
     stopIfClosed();
   }
 
@@ -178,20 +192,24 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   /** Applies a cause, and records it. */
   final void apply(LogEntry.Cause cause) {
+    surroundings.outside.enter();
     task.apply(cause);
     applied(cause);
   }
 
-  /** Records a cause that the task has just handled. */
+  /** Records a cause that the task has just handled, having entered its outside. */
   final void applied(LogEntry.Cause cause) {
+    surroundings.outside.leave();
     task.outbox().checkNoneStrayed();
     stopIfClosed();
     Outbox outbox = task.outbox();
     if (log != null) {
       log.append(cause);
-      log.append(new LogEntry.Effects(task.emittedWatermark(), Bytes.of(outbox.trace())));
+      Bytes readings = outbox.trace().size() == 0 ? Bytes.EMPTY : surroundings.outside.readings();
+      log.append(new LogEntry.Effects(task.emittedWatermark(), Bytes.of(outbox.trace()), readings));
       outbox.trace().clear();
     }
+    surroundings.outside.forget();
     if (marker != null) {
       marker.logged(cause);
     }
@@ -212,9 +230,12 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private void beginEpoch() {
     var recording = owner.epochs.begin(epoch, captured);
     Plan.Operator operator = self.operator();
+    surroundings.origin = Origin.fresh();
+    LogHeader header = header();
+    surroundings.outside.begin(header);
     if (captured.contains(operator.name())) {
       log = recording.open(operator.name(), self.index(), operator.kind() == Plan.Kind.SOURCE);
-      log.append(new LogEntry.Header(header()));
+      log.append(new LogEntry.Header(header));
     }
     eventsBefore = events;
     task.outbox().beginEpoch(log != null);
@@ -281,7 +302,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
         emittedWatermark,
         positions,
         captured,
-        Environment.current());
+        Environment.current(),
+        surroundings.origin);
   }
 
   /** The last committed snapshots of this task's operator. */
@@ -310,6 +332,9 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     var cause = new ByteWriter();
     new LogEncoder(cause::write).append(failure.alone());
     Cell before = failure.before();
+    long event = task.outbox().events();
+    Readings told =
+        Readings.decode(surroundings.outside.readings()).only(new TreeSet<>(Set.of(event)));
     var crash =
         new CrashEvidence(
             CrashEvidence.VERSION,
@@ -320,7 +345,9 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
             before == null ? KeyedState.NO_WAKE : before.wake(),
             before == null ? List.of() : before.parts(),
             thrown.getClass().getName(),
-            thrown.getMessage());
+            thrown.getMessage(),
+            event,
+            told.encode().toArray());
     ByteBuffer evidence = ByteBuffer.wrap(Json.bytes(crash));
     var _ =
         owner
