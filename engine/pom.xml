@@ -9,6 +9,13 @@
   <artifactId>reprise-engine</artifactId>
   <description>Codecs, state, operators and logs: runs tasks and knows no network.</description>
 
+  <!-- With "release", javac's warning about sun.misc.Unsafe can't be turned off. -->
+  <properties>
+    <maven.compiler.release/>
+    <maven.compiler.source>25</maven.compiler.source>
+    <maven.compiler.target>25</maven.compiler.target>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.reprise</groupId>

@@ -2,13 +2,14 @@ package dev.reprise.engine.bytes;
 
 import static dev.reprise.engine.bytes.LittleEndian.HIGH_BITS;
 import static dev.reprise.engine.bytes.LittleEndian.ONES;
-import static dev.reprise.engine.bytes.LittleEndian.getInt;
-import static dev.reprise.engine.bytes.LittleEndian.getLong;
-import static dev.reprise.engine.bytes.LittleEndian.putInt;
-import static dev.reprise.engine.bytes.LittleEndian.putLong;
+import static dev.reprise.engine.bytes.Unchecked.getInt;
+import static dev.reprise.engine.bytes.Unchecked.getLong;
+import static dev.reprise.engine.bytes.Unchecked.putInt;
+import static dev.reprise.engine.bytes.Unchecked.putLong;
 
+import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,27 +18,82 @@ import org.jspecify.annotations.Nullable;
  * kept test, every string takes the path for strings that are not ASCII, and gives the same bytes.
  */
 public final class Ascii {
-  private static final @Nullable VarHandle ARRAY = findArray();
+  private static final @Nullable MethodHandle ARRAY;
+  private static final @Nullable MethodHandle WRAP;
+
+  static {
+    MethodHandle array = null;
+    MethodHandle wrap = null;
+    try {
+      var strings = MethodHandles.privateLookupIn(String.class, MethodHandles.lookup());
+      array = strings.findGetter(String.class, "value", byte[].class);
+      if ((boolean)
+          strings.findStaticVarHandle(String.class, "COMPACT_STRINGS", boolean.class).get()) {
+        wrap =
+            strings.findConstructor(
+                String.class, MethodType.methodType(void.class, byte[].class, byte.class));
+      }
+    } catch (ReflectiveOperationException e) {
+      // The package is closed.
+    }
+    ARRAY = array;
+    WRAP = wrap;
+  }
 
   private Ascii() {}
 
-  private static @Nullable VarHandle findArray() {
-    try {
-      return MethodHandles.privateLookupIn(String.class, MethodHandles.lookup())
-          .findVarHandle(String.class, "value", byte[].class);
-    } catch (ReflectiveOperationException e) {
-      return null;
-    }
-  }
-
   /** Makes a string of bytes that are known to be ASCII. */
-  @SuppressWarnings("deprecation") // The only constructor that is a plain copy.
+  @SuppressWarnings("deprecation") // The only public constructor that is a plain copy.
   public static String string(byte[] array, int offset, int length) {
     return new String(array, 0, offset, length);
   }
 
+  /** As {@link #string}, for 8 to 16 bytes that are known to be in the array. */
+  public static String ofTwoWords(byte[] array, int offset, int length) {
+    var bytes = new byte[length];
+    putLong(bytes, 0, getLong(array, offset));
+    putLong(bytes, length - 8, getLong(array, offset + length - 8));
+    return wrap(bytes);
+  }
+
+  /** As {@link #string}, for the first bytes of a word, which are fewer than eight. */
+  public static String ofWord(long word, int length) {
+    var bytes = new byte[length];
+    if (length >= 4) {
+      putInt(bytes, 0, (int) word);
+      putInt(bytes, length - 4, (int) (word >>> (8 * (length - 4))));
+    } else if (length > 0) {
+      bytes[0] = (byte) word;
+      bytes[length >> 1] = (byte) (word >>> (8 * (length >> 1)));
+      bytes[length - 1] = (byte) (word >>> (8 * (length - 1)));
+    }
+    return wrap(bytes);
+  }
+
+  private static String wrap(byte[] bytes) {
+    try {
+      return WRAP == null
+          ? string(bytes, 0, bytes.length)
+          : (String) WRAP.invokeExact(bytes, (byte) 0);
+    } catch (Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static byte[] array(MethodHandle getter, String text) {
+    try {
+      return (byte[]) getter.invokeExact(text);
+    } catch (Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
   /**
-   * Copies a string's characters to an array, a byte each.
+   * Copies a string's characters to an array that has room for them, a byte each.
    *
    * @param json whether to give up also on characters that JSON escapes
    * @return false, leaving rubbish, if the string is not ASCII or can't be copied in this way
@@ -46,7 +102,7 @@ public final class Ascii {
     if (ARRAY == null) {
       return false;
     }
-    byte[] from = (byte[]) ARRAY.get(text);
+    byte[] from = array(ARRAY, text);
     int length = from.length;
     if (length != text.length()) { // Two bytes a character.
       return false;

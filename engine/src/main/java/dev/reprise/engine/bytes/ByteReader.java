@@ -2,6 +2,9 @@ package dev.reprise.engine.bytes;
 
 /** A reusable cursor over part of an array. Reading past the limit throws {@link Malformed}. */
 public final class ByteReader {
+  /** Reading is fastest where the array, if not the limit, goes on for this many bytes. */
+  public static final int LOOK_AHEAD = 16;
+
   private byte[] array;
   private int position;
   private int limit;
@@ -15,9 +18,12 @@ public final class ByteReader {
     this.limit = array.length;
   }
 
+  @SuppressWarnings("ReferenceEquality")
   public ByteReader reset(byte[] newArray, int newPosition, int newLimit) {
-    array = newArray;
-    position = newPosition;
+    if (array != newArray) { // Spares the collector's write barrier.
+      array = newArray;
+    }
+    position(newPosition);
     limit = newLimit;
     return this;
   }
@@ -30,7 +36,19 @@ public final class ByteReader {
     return position;
   }
 
+  /** The cursor is never negative, so {@link Unchecked} reads need to check only the far end. */
   public void position(int newPosition) {
+    if (newPosition < 0) {
+      throw new Malformed("an offset is negative");
+    }
+    position = newPosition;
+  }
+
+  /** Moves on over bytes that were read straight from the array. */
+  public void advanceTo(int newPosition) {
+    if (newPosition > limit) {
+      throw tooShort(newPosition - position);
+    }
     position = newPosition;
   }
 
@@ -80,19 +98,17 @@ public final class ByteReader {
 
   /** Reads a signed number as Avro does, with no branch on its size for the CPU to mispredict. */
   public long readZigzag() {
-    long value = readVarintWord();
-    return (value >>> 1) ^ -(value & 1);
+    return Varints.unzigzag(readVarintWord());
   }
 
   private long readVarintWord() {
     int at = position;
     if (at <= array.length - 8) {
-      long word = LittleEndian.getLong(array, at);
-      long stops = ~word & LittleEndian.HIGH_BITS;
-      int end = at + (Long.numberOfTrailingZeros(stops) >>> 3) + 1;
-      if (stops != 0 && end <= limit) {
+      long word = Unchecked.getLong(array, at);
+      int end = at + Varints.width(word);
+      if (Varints.endsIn(word) && end <= limit) {
         position = end;
-        return Long.compress(word & (stops ^ (stops - 1)), ~LittleEndian.HIGH_BITS);
+        return Varints.take(word);
       }
     }
     return readVarintBytes();

@@ -46,16 +46,18 @@ public final class ByteWriter {
   }
 
   public void writeByte(int value) {
-    reserve(1)[size++] = (byte) value;
+    int at = size;
+    Unchecked.putByte(reserve(1), at, value);
+    size = at + 1;
   }
 
   public void writeFixedInt(int value) {
-    LittleEndian.putInt(reserve(4), size, value);
+    Unchecked.putInt(reserve(4), size, value);
     size += 4;
   }
 
   public void writeFixedLong(long value) {
-    LittleEndian.putLong(reserve(8), size, value);
+    Unchecked.putLong(reserve(8), size, value);
     size += 8;
   }
 
@@ -71,13 +73,29 @@ public final class ByteWriter {
 
   /** Writes the lowest {@code count} bytes of a word, lowest first. */
   public void writeLowBytes(long word, int count) {
-    LittleEndian.putLong(reserve(8), size, word);
+    Unchecked.putLong(reserve(8), size, word);
     size += count;
   }
 
   public void write(byte[] bytes, int offset, int length) {
     System.arraycopy(bytes, offset, reserve(length), size, length);
     size += length;
+  }
+
+  /** As {@link #write(byte[], int, int)}, for what is mostly 32 bytes or fewer. */
+  public void writeFew(byte[] bytes, int offset, int length) {
+    byte[] to = array;
+    int at = size;
+    if ((offset | length | (32 - length) | (bytes.length - 32 - offset) | (to.length - 32 - at))
+        < 0) {
+      write(bytes, offset, length);
+      return;
+    }
+    Unchecked.putLong(to, at, Unchecked.getLong(bytes, offset));
+    Unchecked.putLong(to, at + 8, Unchecked.getLong(bytes, offset + 8));
+    Unchecked.putLong(to, at + 16, Unchecked.getLong(bytes, offset + 16));
+    Unchecked.putLong(to, at + 24, Unchecked.getLong(bytes, offset + 24));
+    size = at + length;
   }
 
   public void write(byte[] bytes) {

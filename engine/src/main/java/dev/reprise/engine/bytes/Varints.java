@@ -3,8 +3,9 @@ package dev.reprise.engine.bytes;
 import static dev.reprise.engine.bytes.LittleEndian.HIGH_BITS;
 
 /**
- * Puts numbers into an array, seven bits a byte, lowest first. Each method may overwrite {@link
- * #MAX_BYTES}, and returns the offset after the number.
+ * Puts numbers into an array, seven bits a byte, lowest first. Each put method may overwrite {@link
+ * #MAX_BYTES}, which the caller must have made room for, and returns the offset after the number.
+ * The others take a number from the word that it starts.
  */
 public final class Varints {
   public static final int MAX_BYTES = 10;
@@ -16,7 +17,7 @@ public final class Varints {
     if ((value & ~0x7FL) != 0) {
       return putWord(value, to, at);
     }
-    to[at] = (byte) value;
+    Unchecked.putByte(to, at, (int) value);
     return at + 1;
   }
 
@@ -31,8 +32,25 @@ public final class Varints {
       return putNineOrTen(bits, (int) (value >>> 56), to, at);
     }
     int unused = Long.numberOfLeadingZeros(bits | 1);
-    LittleEndian.putLong(to, at, bits | (HIGH_BITS & (-1L >>> unused)));
+    Unchecked.putLong(to, at, bits | (HIGH_BITS & (-1L >>> unused)));
     return at + 8 - (unused >>> 3);
+  }
+
+  public static boolean endsIn(long word) {
+    return (~word & HIGH_BITS) != 0;
+  }
+
+  public static int width(long word) {
+    return (Long.numberOfTrailingZeros(~word & HIGH_BITS) >>> 3) + 1;
+  }
+
+  public static long take(long word) {
+    long stops = ~word & HIGH_BITS;
+    return Long.compress(word & (stops ^ (stops - 1)), ~HIGH_BITS);
+  }
+
+  public static long unzigzag(long value) {
+    return (value >>> 1) ^ -(value & 1);
   }
 
   private static int putNineOrTen(long firstEight, int top, byte[] to, int at) {

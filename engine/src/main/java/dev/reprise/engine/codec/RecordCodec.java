@@ -1,7 +1,6 @@
 package dev.reprise.engine.codec;
 
 import static dev.reprise.engine.codec.ClassMaker.call;
-import static dev.reprise.engine.codec.ClassMaker.directName;
 
 import java.lang.classfile.CodeBuilder;
 import java.lang.invoke.MethodHandles;
@@ -61,8 +60,8 @@ final class RecordCodec {
     out.finish();
   }
 
-  /** Local 1 is the ByteReader. */
   private void read(CodeBuilder code, Runnable depth) {
+    var in = new Taker(code);
     RecordComponent[] components = type.getRecordComponents();
     maker.construct(
         code,
@@ -70,12 +69,17 @@ final class RecordCodec {
         i -> {
           Shape held = shape.member(i).shape();
           if (ClassMaker.isDirect(components[i], held)) {
-            call(code.aload(1), Scalars.class, directName("read", components[i]));
+            in.takeDirect(components[i]);
           } else {
-            maker.push(code, Coders.of(components[i], held), Coder.class);
-            code.aload(1);
-            depth.run();
-            call(code, Coder.class, "read");
+            in.throughReader(() -> {
+              maker.push(code, Coders.of(components[i], held), Coder.class);
+              code.aload(Taker.IN);
+              depth.run();
+              call(code, Coder.class, "read");
+            });
+          }
+          if (i == components.length - 1) {
+            in.pause();
           }
         });
     code.areturn();

@@ -3,8 +3,8 @@ package dev.reprise.engine.codec;
 import dev.reprise.engine.bytes.Ascii;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.bytes.LittleEndian;
 import dev.reprise.engine.bytes.Malformed;
+import dev.reprise.engine.bytes.Unchecked;
 import dev.reprise.engine.bytes.Utf8;
 import dev.reprise.engine.bytes.Varints;
 import java.math.BigDecimal;
@@ -66,7 +66,7 @@ public final class Scalars {
   }
 
   static int putBoolean(boolean value, byte[] to, int at) {
-    to[at] = (byte) (value ? 1 : 0);
+    Unchecked.putByte(to, at, value ? 1 : 0);
     return at + 1;
   }
 
@@ -100,7 +100,7 @@ public final class Scalars {
   }
 
   static int putFloat(float value, byte[] to, int at) {
-    LittleEndian.putInt(to, at, Float.floatToIntBits(value));
+    Unchecked.putInt(to, at, Float.floatToIntBits(value));
     return at + 4;
   }
 
@@ -109,7 +109,7 @@ public final class Scalars {
   }
 
   static int putDouble(double value, byte[] to, int at) {
-    LittleEndian.putLong(to, at, Double.doubleToLongBits(value));
+    Unchecked.putLong(to, at, Double.doubleToLongBits(value));
     return at + 8;
   }
 
@@ -152,7 +152,7 @@ public final class Scalars {
     if (length > Appender.SHORT_STRING || !Ascii.copy(value, to, at + 1, false)) {
       return -1;
     }
-    to[at] = (byte) (length << 1);
+    Unchecked.putByte(to, at, length << 1);
     return at + 1 + length;
   }
 
@@ -171,17 +171,15 @@ public final class Scalars {
   static String readString(ByteReader in) {
     byte[] array = in.array();
     int at = in.position();
-    if (at <= array.length - 16) {
-      // A length below 16 and its ASCII characters are all in two words, with no top bit set.
-      long word = LittleEndian.getLong(array, at);
-      int length = ((int) word & 0x1E) >>> 1;
-      long unfit =
-          length < 8
-              ? word << (56 - 8 * length)
-              : word | LittleEndian.getLong(array, at + 8) << (120 - 8 * length);
-      if (((unfit & LittleEndian.HIGH_BITS) | (word & 0xE1)) == 0 && at + length < in.limit()) {
-        in.position(at + 1 + length);
-        return Ascii.string(array, at + 1, length);
+    if (at <= array.length - ByteReader.LOOK_AHEAD) {
+      long word = Unchecked.getLong(array, at);
+      if (Words.holdsCode(word, array, at)) {
+        in.advanceTo(at + Words.widthOfCode(word));
+        return Words.takeCode(word, array, at);
+      }
+      if (Words.holdsString(word, array, at)) {
+        in.advanceTo(at + Words.widthOfString(word));
+        return Words.takeString(word, array, at);
       }
     }
     return readAnyString(in);

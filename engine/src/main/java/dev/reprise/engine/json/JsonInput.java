@@ -1,7 +1,7 @@
 package dev.reprise.engine.json;
 
-import static dev.reprise.engine.bytes.LittleEndian.getLong;
 import static dev.reprise.engine.bytes.LittleEndian.lowBytes;
+import static dev.reprise.engine.bytes.Unchecked.getLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;

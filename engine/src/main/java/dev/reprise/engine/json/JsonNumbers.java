@@ -2,7 +2,7 @@ package dev.reprise.engine.json;
 
 import static dev.reprise.engine.bytes.LittleEndian.HIGH_BITS;
 import static dev.reprise.engine.bytes.LittleEndian.ONES;
-import static dev.reprise.engine.bytes.LittleEndian.getLong;
+import static dev.reprise.engine.bytes.Unchecked.getLong;
 import static dev.reprise.engine.json.JsonInput.abbreviated;
 
 import com.fasterxml.jackson.core.io.NumberInput;

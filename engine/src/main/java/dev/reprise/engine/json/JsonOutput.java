@@ -3,6 +3,7 @@ package dev.reprise.engine.json;
 import dev.reprise.engine.bytes.Ascii;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.bytes.LittleEndian;
+import dev.reprise.engine.bytes.Unchecked;
 import dev.reprise.engine.bytes.Utf8;
 import dev.reprise.engine.codec.Appender;
 import java.util.HexFormat;
@@ -15,11 +16,21 @@ final class JsonOutput {
   private static final long ZEROS = '0' * LittleEndian.ONES;
   private static final long EIGHT_DIGITS = 100_000_000;
 
+  /** The four digits of each number below 10,000, as values and not yet as characters. */
+  private static final byte[] FOURS = new byte[4 * 10_000];
+
+  static {
+    for (int i = 0; i < 10_000; i++) {
+      LittleEndian.putInt(
+          FOURS, 4 * i, (i / 1000) | (i / 100 % 10) << 8 | (i / 10 % 10) << 16 | (i % 10) << 24);
+    }
+  }
+
   private JsonOutput() {}
 
   /** Puts the lowest {@code count} bytes of a word. */
   static int putText(long word, int count, byte[] to, int at) {
-    LittleEndian.putLong(to, at, word);
+    Unchecked.putLong(to, at, word);
     return at + count;
   }
 
@@ -35,13 +46,13 @@ final class JsonOutput {
   }
 
   static int putBoolean(boolean value, byte[] to, int at) {
-    return putAscii(value ? "true" : "false", to, at);
+    return value ? putText(0x65757274L, 4, to, at) : putText(0x65736C6166L, 5, to, at);
   }
 
   /** Unlike a long, an int is often a small count. */
   static int putInt(int value, byte[] to, int at) {
     if (value >= 0 && value < 10) {
-      to[at] = (byte) ('0' + value);
+      Unchecked.putByte(to, at, '0' + value);
       return at + 1;
     }
     return putLong(value, to, at);
@@ -74,14 +85,11 @@ final class JsonOutput {
     return putText((digits | ZEROS) >>> zeroBits, 8 - (zeroBits >>> 3), to, at);
   }
 
-  /** Splits a number below 10^8 into a digit a byte, by halving all lanes of a word at once. */
+  /** Splits a number below 10^8 into a digit a byte. */
   private static long digits(long value) {
-    long high = (value * 109_951_163) >>> 40; // value / 10,000
-    long fours = high | (value - high * 10_000) << 32;
-    high = ((fours * 10_486) >>> 20) & 0x0000007F0000007FL; // each / 100
-    long twos = high | (fours - high * 100) << 16;
-    high = ((twos * 103) >>> 10) & 0x000F000F000F000FL; // each / 10
-    return high | (twos - high * 10) << 8;
+    int high = (int) ((value * 109_951_163) >>> 40); // value / 10,000
+    int low = (int) value - high * 10_000;
+    return Unchecked.getInt(FOURS, 4 * high) | (long) Unchecked.getInt(FOURS, 4 * low) << 32;
   }
 
   static int putFloat(float value, byte[] to, int at) {
@@ -101,8 +109,8 @@ final class JsonOutput {
     if (!Ascii.copy(value, to, at + 1, true)) {
       return -1;
     }
-    to[at] = '"';
-    to[at + 1 + value.length()] = '"';
+    Unchecked.putByte(to, at, '"');
+    Unchecked.putByte(to, at + 1 + value.length(), '"');
     return at + value.length() + 2;
   }
 

@@ -1,7 +1,8 @@
 package dev.reprise.engine.json;
 
 import static dev.reprise.engine.bytes.Ascii.specialInJson;
-import static dev.reprise.engine.bytes.LittleEndian.getLong;
+import static dev.reprise.engine.bytes.Unchecked.getByte;
+import static dev.reprise.engine.bytes.Unchecked.getLong;
 
 import dev.reprise.engine.bytes.Ascii;
 import dev.reprise.engine.bytes.LittleEndian;
@@ -15,12 +16,21 @@ final class JsonStrings {
   static String readString(JsonInput in) {
     int start = open(in, "a string");
     byte[] array = in.array();
-    int end = plainEnd(array, start);
-    if (array[end] != '"') {
+    long word = getLong(array, start);
+    int length = Long.numberOfTrailingZeros(specialInJson(word)) >>> 3;
+    if (length < 8 && (byte) (word >>> (8 * length)) == '"') {
+      in.position(start + length + 1);
+      return Ascii.ofWord(word, length);
+    }
+    int end = plainEnd(array, start + length);
+    if (getByte(array, end) != '"') {
       return decode(in, start);
     }
     in.position(end + 1);
-    return Ascii.string(array, start, end - start);
+    length = end - start;
+    return length <= 16
+        ? Ascii.ofTwoWords(array, start, length)
+        : Ascii.string(array, start, length);
   }
 
   /** Reads a string that must be one of the names, and returns its index. */
@@ -42,9 +52,9 @@ final class JsonStrings {
         LittleEndian.firstMarked(
             specialInJson(getLong(array, start)), specialInJson(getLong(array, start + 8)));
     int end = start + length;
-    if (array[end] != '"') {
+    if (getByte(array, end) != '"') {
       end = plainEnd(array, end);
-      if (array[end] != '"') {
+      if (getByte(array, end) != '"') {
         return names.find(decode(in, start));
       }
     }
@@ -55,7 +65,7 @@ final class JsonStrings {
   /** Checks a string and passes over it. */
   static void skip(JsonInput in, String description) {
     int at = plainEnd(in.array(), open(in, description));
-    while (in.array()[at] != '"') {
+    while (getByte(in.array(), at) != '"') {
       in.position(at);
       readSpecial(in);
       at = plainEnd(in.array(), in.position());
@@ -65,7 +75,7 @@ final class JsonStrings {
 
   /** Returns where the text after the opening quote starts. */
   private static int open(JsonInput in, String description) {
-    if (in.array()[in.position()] != '"' && in.peek() != '"') {
+    if (getByte(in.array(), in.position()) != '"' && in.peek() != '"') {
       throw in.expected(description);
     }
     return in.position() + 1;

@@ -1,6 +1,7 @@
 package dev.reprise.engine.json;
 
 import dev.reprise.engine.bytes.LittleEndian;
+import dev.reprise.engine.bytes.Unchecked;
 import dev.reprise.engine.codec.Shape;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -97,7 +98,7 @@ final class Names {
   }
 
   private static long head(byte[] array, int offset, int length) {
-    return LittleEndian.lowBytes(LittleEndian.getLong(array, offset), length);
+    return LittleEndian.lowBytes(Unchecked.getLong(array, offset), length);
   }
 
   private static long tail(byte[] array, int offset, int length) {

@@ -62,7 +62,6 @@ public final class Trace {
   }
 
   public static void writeEnd(ByteWriter trace, int fingerprint) {
-    trace.writeFixedInt(fingerprint << 8);
-    trace.size(trace.size() - 1);
+    trace.writeLowBytes(fingerprint << 8, 3);
   }
 }

@@ -2,6 +2,7 @@ package dev.reprise.engine.record;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.reprise.engine.bytes.Unchecked;
 
 /**
  * Where a key belongs. Stored state depends on these functions, so they can never change. Key
@@ -11,11 +12,30 @@ public final class Keys {
   public static final int MAX_BYTES = 64 * 1024;
 
   private static final Hasher64 HASHER = Hashing.wyhashFinal4();
+  private static final long SECRET_0 = 0xA0761D6478BD642FL;
+  private static final long SECRET_1 = 0xE7037ED1A0B428DBL;
+  private static final long SEED = mix(SECRET_0, SECRET_1);
 
   private Keys() {}
 
   public static long hash(byte[] key, int offset, int length) {
-    return HASHER.hashBytesToLong(key, offset, length);
+    if (length < 4 || length > 16 || offset < 0 || offset > key.length - length) {
+      return HASHER.hashBytesToLong(key, offset, length);
+    }
+    // The same function, for the lengths of most keys, in half the instructions.
+    int step = length >>> 3 << 2;
+    long a = pair(key, offset, offset + step) ^ SECRET_1;
+    long b = pair(key, offset + length - 4, offset + length - 4 - step) ^ SEED;
+    return mix((a * b) ^ SECRET_0 ^ length, Math.unsignedMultiplyHigh(a, b) ^ SECRET_1);
+  }
+
+  private static long pair(byte[] key, int high, int low) {
+    return (long) Unchecked.getInt(key, high) << 32
+        | Integer.toUnsignedLong(Unchecked.getInt(key, low));
+  }
+
+  private static long mix(long a, long b) {
+    return (a * b) ^ Math.unsignedMultiplyHigh(a, b);
   }
 
   public static int group(long hash, int keyGroups) {

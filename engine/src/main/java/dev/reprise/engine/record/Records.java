@@ -3,8 +3,10 @@ package dev.reprise.engine.record;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.bytes.LittleEndian;
+import dev.reprise.engine.bytes.Unchecked;
 import dev.reprise.engine.bytes.Varints;
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * A cursor over keyed records, as they cross an edge and stand in a log. A record's bytes don't
@@ -18,33 +20,54 @@ public final class Records {
   /** The limit on an encoded record, and on a line of input. */
   public static final int MAX_BYTES = 16 << 20;
 
-  private final ByteReader in = new ByteReader();
+  private byte[] array = Bytes.EMPTY.array();
+  private int limit;
   private int start;
   private int keyOffset;
   private int keyLength;
-  private long time;
   private int valueOffset;
+  private int end;
 
-  public Records reset(byte[] array, int from, int to) {
-    in.reset(array, from, to);
+  public Records reset(byte[] newArray, int from, int to) {
+    Objects.checkFromToIndex(from, to, newArray.length);
+    array = newArray;
+    end = from;
+    limit = to;
     return this;
   }
 
   /** Moves to the next record, if there is one. */
   public boolean next() {
-    if (in.remaining() == 0) {
+    int at = end;
+    if (at == limit) {
       return false;
     }
-    start = in.position();
-    keyOffset = in.skip(in.readVarint());
-    keyLength = in.position() - keyOffset;
-    time = in.readFixedLong();
-    valueOffset = in.skip(in.readVarint());
+    start = at;
+    int keyBytes = Unchecked.getByte(array, at);
+    int room = limit - at - 10 - keyBytes;
+    int valueBytes = (keyBytes | room) < 0 ? -1 : Unchecked.getByte(array, at + 9 + keyBytes);
+    if (valueBytes < 0 || valueBytes > room) {
+      readLongLengths();
+      return true;
+    }
+    keyOffset = at + 1;
+    keyLength = keyBytes;
+    valueOffset = at + 10 + keyBytes;
+    end = valueOffset + valueBytes;
     return true;
   }
 
+  private void readLongLengths() {
+    var in = new ByteReader(array).reset(array, start, limit);
+    keyOffset = in.skip(in.readVarint());
+    keyLength = in.position() - keyOffset;
+    in.skip(Long.BYTES);
+    valueOffset = in.skip(in.readVarint());
+    end = in.position();
+  }
+
   public byte[] array() {
-    return in.array();
+    return array;
   }
 
   public int start() {
@@ -53,7 +76,7 @@ public final class Records {
 
   /** Where the record, and its value, end. */
   public int end() {
-    return in.position();
+    return end;
   }
 
   public int keyOffset() {
@@ -65,30 +88,56 @@ public final class Records {
   }
 
   public long keyHash() {
-    return Keys.hash(in.array(), keyOffset, keyLength);
+    return Keys.hash(array, keyOffset, keyLength);
   }
 
   public long time() {
-    return time;
+    return LittleEndian.getLong(array, keyOffset + keyLength);
   }
 
   public int valueOffset() {
     return valueOffset;
   }
 
+  /** Writes a whole record. Most are copied as a fixed number of words, which takes no branch. */
+  public static void write(ByteWriter out, ByteWriter key, long time, ByteWriter value) {
+    byte[] keyBytes = key.array();
+    byte[] valueBytes = value.array();
+    int keyLength = key.size();
+    int valueLength = value.size();
+    if (keyLength > 16 || valueLength > 64 || keyBytes.length < 16 || valueBytes.length < 64) {
+      int at = begin(out, keyBytes, 0, keyLength, time);
+      out.write(valueBytes, 0, valueLength);
+      finish(out, at);
+      return;
+    }
+    byte[] to = out.reserve(96);
+    int at = out.size();
+    Unchecked.putByte(to, at, keyLength);
+    Unchecked.putLong(to, at + 1, Unchecked.getLong(keyBytes, 0));
+    Unchecked.putLong(to, at + 9, Unchecked.getLong(keyBytes, 8));
+    at += keyLength;
+    Unchecked.putLong(to, at + 1, time);
+    Unchecked.putByte(to, at + 9, valueLength);
+    for (int i = 0; i < 64; i += 8) {
+      Unchecked.putLong(to, at + 10 + i, Unchecked.getLong(valueBytes, i));
+    }
+    out.size(at + 10 + valueLength);
+  }
+
   /** Writes a record up to its value, and returns what {@link #finish} needs after the value. */
   public static int begin(ByteWriter out, byte[] key, int keyOffset, int keyLength, long time) {
     byte[] to = out.reserve(Varints.MAX_BYTES + keyLength + 16);
     int at = Varints.put(keyLength, to, out.size());
-    if (keyLength <= 16 && keyOffset <= key.length - 16) {
-      LittleEndian.putLong(to, at, LittleEndian.getLong(key, keyOffset));
-      LittleEndian.putLong(to, at + 8, LittleEndian.getLong(key, keyOffset + 8));
+    if (keyLength <= 16 && keyOffset >= 0 && keyOffset <= key.length - 16) {
+      Unchecked.putLong(to, at, Unchecked.getLong(key, keyOffset));
+      Unchecked.putLong(to, at + 8, Unchecked.getLong(key, keyOffset + 8));
     } else {
       System.arraycopy(key, keyOffset, to, at, keyLength);
     }
     at += keyLength;
-    LittleEndian.putLong(to, at, time);
-    to[at + 8] = 0;
+    Unchecked.putLong(to, at, time);
+    Unchecked.putByte(to, at + 8, 0);
     out.size(at + 9);
     return at + 9;
   }

@@ -2,6 +2,7 @@ package dev.reprise.engine.state;
 
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.state.memory.Prefetched;
 import dev.reprise.store.manifest.Run;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,10 +33,18 @@ public interface KeyedState extends AutoCloseable {
    */
   void prefetch(byte[] keys, int[] keyOffsets, int[] keyLengths, long[] hashes, int count);
 
+  /** The shortcut to the keys last prefetched. It is always the same object. */
+  default Prefetched prefetched() {
+    return new Prefetched();
+  }
+
   /** Makes a key current. The caller leaves its bytes alone until it selects another. */
   void select(byte[] key, int offset, int length, long hash);
 
-  /** Points {@code value} at the current key's value, until the next read; false if it has none. */
+  /**
+   * Points {@code value} at a copy of the current key's value, from offset 0 and until the next
+   * read; false if it has none.
+   */
   boolean read(ByteReader value);
 
   /** Throws {@link IllegalArgumentException} past {@link #MAX_VALUE_BYTES}. */
@@ -47,12 +56,6 @@ public interface KeyedState extends AutoCloseable {
   long wake();
 
   void wake(long time);
-
-  /** Sets the current key's value and wake time together, which is cheaper than one by one. */
-  default void update(byte[] value, int length, long wake) {
-    write(value, 0, length);
-    wake(wake);
-  }
 
   /** A copy of one of the current key's parts, or null. A key with no value must have none. */
   byte @Nullable [] readPart(long id);

@@ -129,7 +129,7 @@ final class Residency {
   private void fetchTimers(List<Timer> timers) throws IOException {
     long[] hashes = new long[timers.size()];
     Arrays.setAll(hashes, i -> timers.get(i).hash());
-    table.touch(hashes, 0, hashes.length);
+    table.touch(hashes, hashes.length);
     timers.forEach(timer -> want(timer.key(), 0, timer.key().length, timer.hash()));
     fetchWanted();
   }
@@ -263,7 +263,7 @@ final class Residency {
     if (cells == null) {
       return;
     }
-    table.touch(cells.stream().mapToLong(StoredCell::hash).toArray(), 0, cells.size());
+    table.touch(cells.stream().mapToLong(StoredCell::hash).toArray(), cells.size());
     for (StoredCell cell : cells) {
       if (table.find(cell.bytes(), 0, cell.keyLength(), cell.hash()) == Table.NONE) {
         load(cell);

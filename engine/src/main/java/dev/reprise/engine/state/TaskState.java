@@ -2,6 +2,7 @@ package dev.reprise.engine.state;
 
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.state.memory.Prefetched;
 import dev.reprise.engine.state.memory.Table;
 import dev.reprise.engine.state.memory.TimerWheel;
 import dev.reprise.engine.state.run.PartKeys;
@@ -45,7 +46,7 @@ final class TaskState implements KeyedState {
   @Override
   public void prefetch(byte[] keys, int[] keyOffsets, int[] keyLengths, long[] hashes, int count) {
     maintain();
-    table.touch(hashes, 0, count);
+    table.prefetch(hashes, count);
     if (!residency.isComplete()) {
       for (int i = 0; i < count; i++) {
         residency.want(keys, keyOffsets[i], keyLengths[i], hashes[i]);
@@ -56,6 +57,11 @@ final class TaskState implements KeyedState {
         throw failure(e);
       }
     }
+  }
+
+  @Override
+  public Prefetched prefetched() {
+    return table.prefetched();
   }
 
   private void maintain() {
@@ -75,11 +81,14 @@ final class TaskState implements KeyedState {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality")
   public void select(byte[] newKey, int offset, int length, long newHash) {
     if (residency.needsMaintenance() || closed) {
       maintain();
     }
-    key = newKey;
+    if (key != newKey) { // Spares the collector's write barrier.
+      key = newKey;
+    }
     keyOffset = offset;
     keyLength = length;
     hash = newHash;
@@ -112,13 +121,6 @@ final class TaskState implements KeyedState {
       coverWake();
     }
     entry = table.write(entry, value, offset, length);
-  }
-
-  @Override
-  public void update(byte[] value, int length, long wake) {
-    if (entry == Table.NONE || !table.overwrite(entry, value, length, wake)) {
-      KeyedState.super.update(value, length, wake);
-    }
   }
 
   /** The run that covers a clean entry's wake time can't be relied on once the entry changes. */

@@ -10,7 +10,10 @@ import dev.reprise.engine.record.Records;
 import java.util.Objects;
 import java.util.function.Function;
 
-/** Encodes each record onto the route of the task that owns its key. */
+/**
+ * Encodes each record onto the route of the task that owns its key. The value is encoded first and
+ * then copied, so that the processor has work to do while it waits for the key's hash.
+ */
 final class EdgeWriter<S, K, T> implements Emitter<S> {
   private final Function<? super S, ? extends K> keyOf;
   private final Function<? super S, ? extends T> valueOf;
@@ -19,6 +22,7 @@ final class EdgeWriter<S, K, T> implements Emitter<S> {
   private final Outbox outbox;
   private final int[] routeOfGroup;
   private final ByteWriter key = new ByteWriter();
+  private final ByteWriter value = new ByteWriter();
 
   EdgeWriter(
       Step.Keying<S, K, T> keying, Outbox outbox, int firstRoute, int consumers, int keyGroups) {
@@ -41,21 +45,14 @@ final class EdgeWriter<S, K, T> implements Emitter<S> {
     if (key.size() > Keys.MAX_BYTES) {
       throw tooLarge("key", key.size(), Keys.MAX_BYTES);
     }
+    value.clear();
+    codec.write(valueOf.apply(record), value);
+    if (value.size() > Records.MAX_BYTES) {
+      throw tooLarge("record", value.size(), Records.MAX_BYTES);
+    }
     long hash = Keys.hash(key.array(), 0, key.size());
     int route = routeOfGroup[Keys.group(hash, routeOfGroup.length)];
-    ByteWriter out = outbox.buffer(route);
-    int start = out.size();
-    try {
-      int value = Records.begin(out, key.array(), 0, key.size(), outbox.time());
-      codec.write(valueOf.apply(record), out);
-      if (out.size() - value > Records.MAX_BYTES) {
-        throw tooLarge("record", out.size() - value, Records.MAX_BYTES);
-      }
-      Records.finish(out, value);
-    } catch (RuntimeException | Error e) {
-      out.size(start); // The caller may catch this and carry on.
-      throw e;
-    }
+    Records.write(outbox.buffer(route), key, outbox.time(), value);
     outbox.wrote(route);
   }
 

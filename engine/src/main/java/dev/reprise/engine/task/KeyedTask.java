@@ -4,7 +4,9 @@ import static dev.reprise.engine.state.KeyedState.NO_WAKE;
 
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.LittleEndian;
 import dev.reprise.engine.bytes.Malformed;
+import dev.reprise.engine.bytes.Unchecked;
 import dev.reprise.engine.codec.Codec;
 import dev.reprise.engine.codec.Codecs;
 import dev.reprise.engine.graph.Dataflow;
@@ -20,6 +22,7 @@ import dev.reprise.engine.record.Keys;
 import dev.reprise.engine.record.Records;
 import dev.reprise.engine.state.KeyedState;
 import dev.reprise.store.manifest.Plan;
+import java.util.Arrays;
 import org.apache.avro.Schema;
 
 /** Runs a keyed operator's records and timers against its state. */
@@ -41,7 +44,6 @@ public final class KeyedTask implements Task {
   private final int[] keyOffsets = new int[AHEAD];
   private final int[] keyLengths = new int[AHEAD];
   private final long[] hashes = new long[AHEAD];
-  private final long[] times = new long[AHEAD];
   private final int[] valueOffsets = new int[AHEAD];
   private final int[] ends = new int[AHEAD];
 
@@ -80,6 +82,7 @@ public final class KeyedTask implements Task {
           chain.specialized.create(
               WindowLogic.class,
               windowed,
+              TotalBytes.of(windowed.aggregates(), chain.specialized),
               input,
               slot,
               outbox,
@@ -89,6 +92,7 @@ public final class KeyedTask implements Task {
           chain.specialized.create(
               SessionLogic.class,
               sessions,
+              TotalBytes.of(sessions.aggregates(), chain.specialized),
               input,
               slot,
               outbox,
@@ -118,9 +122,7 @@ public final class KeyedTask implements Task {
     for (int count; (count = readAhead()) > 0; ) {
       noteKeys(count);
       state.prefetch(array, keyOffsets, keyLengths, hashes, count);
-      for (int i = 0; i < count; i++) {
-        handle(input, array, i);
-      }
+      handle(input, array, count);
     }
     slot.watermark = Math.max(slot.watermark, input.watermark());
     advance(state.firstDue(slot.watermark, dueKey));
@@ -132,23 +134,32 @@ public final class KeyedTask implements Task {
       keyOffsets[count] = records.keyOffset();
       keyLengths[count] = records.keyLength();
       hashes[count] = records.keyHash();
-      times[count] = records.time();
       valueOffsets[count] = records.valueOffset();
       ends[count] = records.end();
     }
     return count;
   }
 
-  private void handle(LogEntry.Input input, byte[] array, int i) {
-    slot.open(array, keyOffsets[i], keyLengths[i], hashes[i]);
-    outbox.time(times[i]);
-    try {
-      logic.onRecord(value.reset(array, valueOffsets[i], ends[i]));
-      slot.checkSize();
-    } catch (Throwable e) {
-      throw recordFailed(input, i, e);
+  private void handle(LogEntry.Input input, byte[] array, int count) {
+    for (int i = 0; i < count; i++) {
+      slot.open(i, array, keyOffsets[i], keyLengths[i], hashes[i]);
+      outbox.time(Unchecked.getLong(array, keyOffsets[i] + keyLengths[i]));
+      try {
+        logic.onRecord(value(array, valueOffsets[i], ends[i]));
+        slot.checkSize();
+      } catch (Throwable e) {
+        throw recordFailed(input, i, e);
+      }
+      endEvent();
     }
-    endEvent();
+  }
+
+  /** Copies a batch's last value, so that codecs never leave their fastest path on its account. */
+  private ByteReader value(byte[] array, int from, int to) {
+    if (to <= array.length - ByteReader.LOOK_AHEAD) {
+      return value.reset(array, from, to);
+    }
+    return value.reset(Arrays.copyOfRange(array, from, to + ByteReader.LOOK_AHEAD), 0, to - from);
   }
 
   private void noteKeys(int count) {
@@ -228,7 +239,8 @@ public final class KeyedTask implements Task {
   private EventFailed recordFailed(LogEntry.Input input, int i, Throwable thrown) {
     byte[] array = input.records().array();
     var record = new ByteWriter();
-    int valueOffset = Records.begin(record, array, keyOffsets[i], keyLengths[i], times[i]);
+    long time = LittleEndian.getLong(array, keyOffsets[i] + keyLengths[i]);
+    int valueOffset = Records.begin(record, array, keyOffsets[i], keyLengths[i], time);
     record.write(array, valueOffsets[i], ends[i] - valueOffsets[i]);
     Records.finish(record, valueOffset);
     return new EventFailed(

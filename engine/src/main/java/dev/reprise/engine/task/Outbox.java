@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * Production ships and records them; replay compares them. Whoever takes bytes clears their writer.
  */
 public final class Outbox {
+  /** The JIT inlines no method whose signature names a class that has yet to be loaded. */
+  @SuppressWarnings("UnusedVariable")
+  private static final Class<?> LOADED = SegmentNotes.class;
+
   private final List<Plan.Route> routes;
   private final ByteWriter[] buffers;
   private final long[] outputs;

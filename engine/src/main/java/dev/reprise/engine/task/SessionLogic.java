@@ -24,7 +24,7 @@ final class SessionLogic<K, T, R> implements KeyedLogic {
   private final Sessions<K, T, R> logic;
   private final ToLongFunction<? super T> gapMillis;
   private final long lateness;
-  private final TotalBytes<T>[] totalBytes;
+  private final TotalBytes<T> totalBytes;
   private final Totals<T> totals;
   private final OpenSessions open;
   private final Codec<K> keyCodec;
@@ -37,6 +37,7 @@ final class SessionLogic<K, T, R> implements KeyedLogic {
   @SuppressWarnings({"unchecked", "rawtypes"})
   SessionLogic(
       Sessions<K, T, R> logic,
+      TotalBytes<T> totalBytes,
       Codec<T> inputCodec,
       Slot slot,
       Outbox outbox,
@@ -45,10 +46,7 @@ final class SessionLogic<K, T, R> implements KeyedLogic {
     this.logic = logic;
     this.gapMillis = logic.gapMillis();
     this.lateness = logic.latenessMillis();
-    this.totalBytes = new TotalBytes[logic.aggregates().size()];
-    for (int i = 0; i < totalBytes.length; i++) {
-      totalBytes[i] = TotalBytes.of(logic.aggregates().get(i));
-    }
+    this.totalBytes = totalBytes;
     this.totals = new Totals<>(logic.aggregates());
     this.open = new OpenSessions(totals, slot);
     this.keyCodec = Codecs.of(logic.keyType());
@@ -80,9 +78,7 @@ final class SessionLogic<K, T, R> implements KeyedLogic {
     ByteWriter to = slot.replace();
     to.writeZigzag(start);
     to.writeZigzag(Math.max(end, ownEnd));
-    for (TotalBytes<T> total : totalBytes) {
-      total.add(record, in, to);
-    }
+    totalBytes.add(record, in, to);
     if (in == null || in.remaining() == 1) {
       to.writeByte(0);
       slot.wake = Math.max(end, ownEnd) - 1;

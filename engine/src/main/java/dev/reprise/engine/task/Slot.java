@@ -2,10 +2,10 @@ package dev.reprise.engine.task;
 
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.bytes.LittleEndian;
 import dev.reprise.engine.log.SegmentNotes;
 import dev.reprise.engine.state.Cell;
 import dev.reprise.engine.state.KeyedState;
+import dev.reprise.engine.state.memory.Prefetched;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,13 +18,19 @@ final class Slot {
   private static final int CRASH_PART_BYTES = 32 << 20;
 
   private final KeyedState state;
+  private final Prefetched prefetched;
   private final ByteReader key = new ByteReader();
   private final ByteReader stored = new ByteReader();
   private final ByteWriter written = new ByteWriter();
+  private byte[] keyBytes = {};
   private int keyOffset;
-  private int storedOffset;
+  private int keyLength;
   private long keyHash;
   private long storedWake;
+
+  /** Whether the key is the state's current one, and not merely open in {@link #prefetched}. */
+  private boolean selected = true;
+
   private boolean wasPresent;
   private boolean present;
   private boolean changed;
@@ -38,6 +44,7 @@ final class Slot {
 
   Slot(KeyedState state) {
     this.state = state;
+    this.prefetched = state.prefetched();
   }
 
   /** The two extreme values mean "no timer" and "no watermark yet". */
@@ -47,25 +54,51 @@ final class Slot {
 
   SlotParts parts() {
     if (parts == null) {
+      select();
       parts = new SlotParts(state);
     }
     return parts;
   }
 
+  /** Opens the {@code index}th key of those last prefetched. */
+  void open(int index, byte[] keys, int offset, int length, long hash) {
+    if (parts != null || !prefetched.open(index, keys, offset, length, hash, stored)) {
+      open(keys, offset, length, hash);
+      return;
+    }
+    begin(keys, offset, length, hash);
+    present = wasPresent = true;
+    wake = storedWake = prefetched.wake();
+  }
+
   void open(byte[] keys, int offset, int length, long hash) {
-    state.select(keys, offset, length, hash);
-    key.reset(keys, offset, offset + length);
-    keyOffset = offset;
-    keyHash = hash;
+    begin(keys, offset, length, hash);
+    select();
     present = wasPresent = state.read(stored);
-    storedOffset = stored.position();
     wake = storedWake = state.wake();
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void begin(byte[] keys, int offset, int length, long hash) {
+    if (keyBytes != keys) { // Spares the collector's write barrier.
+      keyBytes = keys;
+    }
+    keyOffset = offset;
+    keyLength = length;
+    keyHash = hash;
     changed = false;
+    selected = false;
+  }
+
+  private void select() {
+    if (!selected) {
+      state.select(keyBytes, keyOffset, keyLength, keyHash);
+      selected = true;
+    }
   }
 
   ByteReader key() {
-    key.position(keyOffset);
-    return key;
+    return key.reset(keyBytes, keyOffset, keyOffset + keyLength);
   }
 
   /** Whether the key had a value before this event. */
@@ -75,7 +108,7 @@ final class Slot {
 
   /** The value from before this event. */
   ByteReader stored() {
-    stored.position(storedOffset);
+    stored.position(0);
     return stored;
   }
 
@@ -94,7 +127,7 @@ final class Slot {
 
   /** Makes a value that is too large the event's failure, and not the store's. */
   void checkSize() {
-    if (changed && present) {
+    if (written.size() > KeyedState.MAX_VALUE_BYTES && changed && present) {
       KeyedState.checkSize(written.size());
     }
   }
@@ -105,25 +138,14 @@ final class Slot {
     if (!present) {
       value = 0;
     } else if (changed) {
-      value = fold(written.array(), 0, written.size());
+      value = Fingerprints.ofValue(written.array(), 0, written.size());
     } else {
-      value = fold(stored.array(), storedOffset, stored.limit());
+      value = Fingerprints.ofValue(stored.array(), 0, stored.limit());
     }
     if (parts != null) {
       value += parts.hash();
     }
-    long mixed = (value ^ keyHash) * 0xBF58476D1CE4E5B9L + wake;
-    return (mixed ^ (mixed >>> 31)) * 0x94D049BB133111EBL;
-  }
-
-  /** Cheaper than a key's hash: it need only tell values apart, not spread them evenly. */
-  private static long fold(byte[] array, int from, int to) {
-    long sum = to - from + 1L;
-    int at = from;
-    for (; to - at > 8; at += 8) {
-      sum = Long.rotateLeft((sum ^ LittleEndian.getLong(array, at)) * 0x9E3779B97F4A7C15L, 29);
-    }
-    return (sum ^ LittleEndian.getPartialLong(array, at, to - at)) * 0x9E3779B97F4A7C15L;
+    return Fingerprints.ofState(keyHash, value, wake);
   }
 
   /** Call it before {@link #commit}. A value is not all of the state once parts are in use. */
@@ -134,14 +156,22 @@ final class Slot {
   }
 
   void commit() {
+    if (selected
+        || !(changed
+            ? present && prefetched.update(written.array(), written.size(), wake)
+            : wake == storedWake)) {
+      commitToState();
+    }
+  }
+
+  private void commitToState() {
+    select();
     if (parts != null) {
       parts.commit();
     }
     if (changed && present) {
-      state.update(written.array(), written.size(), wake);
-      return;
-    }
-    if (changed && wasPresent) {
+      state.write(written.array(), 0, written.size());
+    } else if (changed && wasPresent) {
       state.remove();
     }
     if (wake != storedWake) {
@@ -154,6 +184,7 @@ final class Slot {
     if (parts != null) {
       parts.discard();
     }
+    select();
     return state.cell(CRASH_PART_BYTES);
   }
 }

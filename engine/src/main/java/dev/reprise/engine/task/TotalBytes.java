@@ -5,36 +5,30 @@ import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.codec.Codec;
 import dev.reprise.engine.codec.Codecs;
-import java.util.function.LongBinaryOperator;
-import java.util.function.ToLongFunction;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Adds records to one aggregate's encoded total. */
+/** Adds records to aggregates' encoded totals. */
 interface TotalBytes<T> {
   /** Writes the total of the record and of what {@code before} has at its cursor, if anything. */
   void add(T record, @Nullable ByteReader before, ByteWriter to);
 
   void skip(ByteReader total);
 
-  @SuppressWarnings("unchecked")
-  static <T, A> TotalBytes<T> of(Aggregate<T, A> aggregate) {
-    return aggregate.ofOne() instanceof Aggregate.LongOf<?> ofOne
-            && aggregate.merge() instanceof Aggregate.LongMerge merge
-        ? new Unboxed<>((ToLongFunction<T>) ofOne.unboxed(), merge.unboxed())
-        : new Boxed<>(aggregate, Codecs.of(aggregate.type()));
+  /** The totals of one or more aggregates, end to end. */
+  static <T> TotalBytes<T> of(List<Aggregate<T, ?>> aggregates, Specialized specialized) {
+    TotalBytes<T> first = of(aggregates.getFirst(), specialized);
+    return aggregates.size() == 1
+        ? first
+        : specialized.create(
+            BothTotals.class, first, of(aggregates.subList(1, aggregates.size()), specialized));
   }
 
-  record Unboxed<T>(ToLongFunction<T> ofOne, LongBinaryOperator merge) implements TotalBytes<T> {
-    @Override
-    public void add(T record, @Nullable ByteReader before, ByteWriter to) {
-      long one = ofOne.applyAsLong(record);
-      to.writeZigzag(before == null ? one : merge.applyAsLong(before.readZigzag(), one));
-    }
-
-    @Override
-    public void skip(ByteReader total) {
-      total.readZigzag();
-    }
+  private static <T, A> TotalBytes<T> of(Aggregate<T, A> aggregate, Specialized specialized) {
+    return aggregate.ofOne() instanceof Aggregate.LongOf<?> ofOne
+            && aggregate.merge() instanceof Aggregate.LongMerge merge
+        ? specialized.create(LongTotal.class, ofOne.unboxed(), merge.unboxed())
+        : new Boxed<>(aggregate, Codecs.of(aggregate.type()));
   }
 
   record Boxed<T, A>(Aggregate<T, A> aggregate, Codec<A> codec) implements TotalBytes<T> {

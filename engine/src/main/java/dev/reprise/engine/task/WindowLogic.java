@@ -34,7 +34,7 @@ final class WindowLogic<K, T, R> implements KeyedLogic {
   private final long size;
   private final long slide;
   private final long paneSize;
-  private final TotalBytes<T>[] totalBytes;
+  private final TotalBytes<T> totalBytes;
   private final BinaryOperator<Object>[] merge;
   private final Codec<Object>[] totalCodecs;
   private final WindowedFlow.Result<K, List<Object>, R> result;
@@ -54,6 +54,7 @@ final class WindowLogic<K, T, R> implements KeyedLogic {
   @SuppressWarnings({"unchecked", "rawtypes"})
   WindowLogic(
       Logic.Windowed<K, T, R> windowed,
+      TotalBytes<T> totalBytes,
       Codec<T> inputCodec,
       Slot slot,
       Outbox outbox,
@@ -66,11 +67,10 @@ final class WindowLogic<K, T, R> implements KeyedLogic {
     this.linger = Math.ceilDiv(lateness, slide) * slide;
     this.paneSize = BigInteger.valueOf(size).gcd(BigInteger.valueOf(slide)).longValue();
     int count = windowed.aggregates().size();
-    this.totalBytes = new TotalBytes[count];
+    this.totalBytes = totalBytes;
     this.merge = new BinaryOperator[count];
     this.totalCodecs = new Codec[count];
     for (int i = 0; i < count; i++) {
-      totalBytes[i] = TotalBytes.of(windowed.aggregates().get(i));
       merge[i] = (BinaryOperator) windowed.aggregates().get(i).merge();
       totalCodecs[i] = (Codec) Codecs.of(windowed.aggregates().get(i).type());
     }
@@ -97,8 +97,24 @@ final class WindowLogic<K, T, R> implements KeyedLogic {
       onLate(record, time, panes);
       return;
     }
-    add(record, panes);
+    if (panes == null || !addToNewest(record, panes)) {
+      add(record, panes == null ? null : slot.stored());
+    }
     slot.wake = Math.min(slot.wake, paneFirstEnd - 1);
+  }
+
+  /** Most records belong in their key's newest pane, which needs no search. */
+  private boolean addToNewest(T record, ByteReader panes) {
+    int start = panes.position();
+    long count = panes.readVarint() >>> 1;
+    if (count == 0 || count > MOST_INLINE_PANES || panes.readZigzag() != paneStart) {
+      return false;
+    }
+    ByteWriter to = slot.replace();
+    to.writeFew(panes.array(), start, panes.position() - start);
+    totalBytes.add(record, panes, to);
+    to.writeFew(panes.array(), panes.position(), panes.remaining());
+    return true;
   }
 
   /**
@@ -154,14 +170,14 @@ final class WindowLogic<K, T, R> implements KeyedLogic {
         exists = start == paneStart;
         break;
       }
-      skipTotals(panes);
+      totalBytes.skip(panes);
       own = panes.position();
     }
     to.writeZigzag(exists ? count : count + 1);
-    to.write(panes.array(), first, own - first);
+    to.writeFew(panes.array(), first, own - first);
     writePane(record, exists ? panes : null, to);
     int rest = exists ? panes.position() : own;
-    to.write(panes.array(), rest, panes.limit() - rest);
+    to.writeFew(panes.array(), rest, panes.limit() - rest);
     return to;
   }
 
@@ -181,15 +197,7 @@ final class WindowLogic<K, T, R> implements KeyedLogic {
 
   private void writePane(T record, @Nullable ByteReader totals, ByteWriter to) {
     to.writeZigzag(paneStart);
-    for (TotalBytes<T> total : totalBytes) {
-      total.add(record, totals, to);
-    }
-  }
-
-  private void skipTotals(ByteReader panes) {
-    for (TotalBytes<T> total : totalBytes) {
-      total.skip(panes);
-    }
+    totalBytes.add(record, totals, to);
   }
 
   @Override
@@ -204,7 +212,7 @@ final class WindowLogic<K, T, R> implements KeyedLogic {
       return fire(end, tree(count, panes));
     }
     int first = panes.position();
-    Object[] totals = new Object[totalBytes.length];
+    Object[] totals = new Object[merge.length];
     int keptEnd = first;
     long kept = 0;
     long oldestToCome = NO_PANE;
@@ -229,7 +237,7 @@ final class WindowLogic<K, T, R> implements KeyedLogic {
     }
     ByteWriter to = keep(end, oldestToCome);
     to.writeZigzag(kept);
-    to.write(panes.array(), first, keptEnd - first);
+    to.writeFew(panes.array(), first, keptEnd - first);
     endInline(to);
     return to;
   }

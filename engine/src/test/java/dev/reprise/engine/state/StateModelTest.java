@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertIterableEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
+import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.bytes.LittleEndian;
 import dev.reprise.engine.record.Keys;
+import dev.reprise.engine.state.memory.Prefetched;
 import dev.reprise.store.Checked;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
@@ -91,6 +94,7 @@ class StateModelTest {
     TreeMap<byte[], Cell> cells = new TreeMap<>(Arrays::compareUnsigned);
     StateEngine engine;
     long now;
+    long changedInPlace;
 
     Trial(long seed, Path cache) {
       this.cache = cache;
@@ -119,6 +123,7 @@ class StateModelTest {
           restore(saved.get(Math.max(0, saved.size() - 1 - random.nextInt(2))));
         }
       }
+      assertNotEquals(0, changedInPlace);
       snapshot();
       cells.values().forEach(this::verify);
       fire(Long.MAX_VALUE, Integer.MAX_VALUE);
@@ -185,10 +190,36 @@ class StateModelTest {
               .mapToObj(_ -> key())
               .filter(key -> task(key) == task)
               .toList();
-      if (random.nextInt(4) > 0) {
+      boolean prefetched = random.nextInt(4) > 0;
+      if (prefetched) {
         StateRig.prefetch(tasks.get(task), batch);
       }
-      batch.forEach(this::change);
+      for (int i = 0; i < batch.size(); i++) {
+        change(batch.get(i));
+        if (prefetched) {
+          changeInPlace(tasks.get(task).prefetched(), i, batch.get(i));
+        }
+      }
+    }
+
+    /** The entry may have been moved, removed, frozen or evicted since it was prefetched. */
+    void changeInPlace(Prefetched shortcut, int index, byte[] key) {
+      var read = new ByteReader();
+      if (!shortcut.open(index, key, 0, key.length, Runs.hash(key), read)) {
+        return;
+      }
+      Cell cell = expected(key);
+      assertArrayEquals(cell.value(), Arrays.copyOf(read.array(), read.limit()));
+      assertEquals(cell.wake(), shortcut.wake());
+      byte[] value = Arrays.copyOf(key, index % 50);
+      long wake =
+          cell.wake() == NO_WAKE || cell.wake() == Long.MIN_VALUE
+              ? cell.wake()
+              : cell.wake() + index % 3 - 1;
+      if (shortcut.update(Arrays.copyOf(value, value.length + index % 16), value.length, wake)) {
+        remember(new Cell(key, value, wake, cell.parts()));
+        changedInPlace++;
+      }
     }
 
     Cell expected(byte[] key) {

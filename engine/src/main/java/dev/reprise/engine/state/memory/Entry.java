@@ -1,7 +1,6 @@
 package dev.reprise.engine.state.memory;
 
 import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.bytes.LittleEndian;
 import dev.reprise.engine.state.KeyedState;
 
 /**
@@ -9,7 +8,7 @@ import dev.reprise.engine.state.KeyedState;
  *
  * <pre>
  * 0       8       16              20       24
- * | hash  | wake  | value length  | shape  | key | value | spare, to a multiple of 8 |
+ * | hash  | wake  | value length  | shape  | key, to a multiple of 8 | value | spare, likewise |
  *
  * shape: 3 flags | spare bytes (12 bits) | key length (17 bits)
  * </pre>
@@ -20,6 +19,10 @@ import dev.reprise.engine.state.KeyedState;
 final class Entry {
   static final int HEADER_BYTES = 24;
   static final int MAX_SPARE = 4095;
+  static final int SHORT_BYTES = 127;
+
+  /** A page goes on for this long after an entry, for {@link #touch} and reads of whole words. */
+  static final int OVERRUN_BYTES = 32;
 
   /** No run holds a live cell for the key, so its removal need not be written. */
   static final int FRESH = 1 << 29;
@@ -75,50 +78,80 @@ final class Entry {
     return ((int) (layout >>> 32) & flag) != 0;
   }
 
+  /** Whether it is not dead, and has a value of at most {@link #SHORT_BYTES}. */
+  static boolean isLiveAndShort(long layout) {
+    return (layout & ((long) DEAD << 32 | (0xFFFFFFFFL - SHORT_BYTES))) == 0;
+  }
+
   /** The longest value that fits. */
   static int capacity(long layout) {
     return Math.max(valueLength(layout), 0) + ((int) (layout >>> (32 + KEY_BITS)) & MAX_SPARE);
   }
 
   static int size(long layout) {
-    return HEADER_BYTES + keyLength(layout) + capacity(layout);
+    return valueOffset(keyLength(layout)) + capacity(layout);
+  }
+
+  static int valueOffset(int keyLength) {
+    return (HEADER_BYTES + 7 + keyLength) & ~7;
+  }
+
+  /** Whether a value would leave no less than nothing spare, and no more than a layout can say. */
+  static boolean fits(long layout, int length) {
+    return ((capacity(layout) - Math.max(length, 0)) & ~MAX_SPARE) == 0;
+  }
+
+  static boolean hasKey(long entry, byte[] key, int offset, int length) {
+    return keyLength(layout(entry)) == length
+        && Native.matches(entry + HEADER_BYTES, key, offset, length);
+  }
+
+  /** Brings the first 64 bytes, which hold most entries, into the processor's cache. */
+  static long touch(long entry) {
+    return Native.getLong(entry) + Native.getLong(entry + 56);
+  }
+
+  /** Likewise the end of a short value, once the header is there. */
+  static long touchEnd(long entry) {
+    long layout = layout(entry);
+    int end =
+        valueOffset(keyLength(layout)) + Math.min(Math.max(valueLength(layout), 0), SHORT_BYTES);
+    return Native.getLong(entry + end - 8);
   }
 
   static boolean isEmpty(long entry, long layout) {
     return valueLength(layout) < 0 && wake(entry) == KeyedState.NO_WAKE;
   }
 
-  /** Copies the value to the start of an array of at least eight bytes. */
-  static void readValue(long entry, int keyLength, byte[] to, int length) {
-    long end = entry + HEADER_BYTES + keyLength + length;
-    if (length < 8) { // The word that ends with a short value is inside the entry.
-      LittleEndian.putLong(to, 0, Native.getLong(end - 8) >>> 8 >>> (56 - 8 * length));
-    } else {
-      Native.read(end - length, to, 0, length);
-    }
+  static void readValue(long entry, long layout, byte[] to) {
+    Native.readWords(entry + valueOffset(keyLength(layout)), to, 0, valueLength(layout));
   }
 
-  /** Writes the value of an entry that no other thread reads. */
-  static void writeValue(long entry, int keyLength, byte[] from, int length) {
-    long end = entry + HEADER_BYTES + keyLength + length;
-    if (length < 8) {
-      long before = LittleEndian.lowBytes(Native.getLong(end - 8), 8 - length);
-      long value = LittleEndian.getPartialLong(from, 0, length);
-      Native.putLong(end - 8, before | value << 8 << (56 - 8 * length));
-    } else {
-      Native.write(end - length, from, 0, length);
-    }
+  /** Sets a value that {@link #fits}, or with a length of -1 removes it. */
+  static void writeValue(long entry, long layout, byte[] from, int offset, int length) {
+    long value = entry + valueOffset(keyLength(layout));
+    long grown = (long) Math.max(length, 0) - Math.max(valueLength(layout), 0);
+    layout(entry, ((layout & -1L << 32) - (grown << (32 + KEY_BITS))) | (length & 0xFFFFFFFFL));
+    Native.writeWords(value, from, offset, Math.max(length, 0));
+  }
+
+  /** Copies the key and then the value, with no gap between them. */
+  static void read(long entry, long layout, byte[] to) {
+    int keyLength = keyLength(layout);
+    Native.readWords(entry + HEADER_BYTES, to, 0, keyLength);
+    Native.readWords(
+        entry + valueOffset(keyLength), to, keyLength, Math.max(valueLength(layout), 0));
   }
 
   static void appendKey(long entry, ByteWriter out) {
     int length = keyLength(layout(entry));
-    Native.read(entry + HEADER_BYTES, out.reserve(length), out.size(), length);
+    Native.readWords(entry + HEADER_BYTES, out.reserve(length), out.size(), length);
     out.size(out.size() + length);
   }
 
   static byte[] key(long entry) {
     var key = new byte[keyLength(layout(entry))];
-    Native.read(entry + HEADER_BYTES, key, 0, key.length);
+    Native.readWords(entry + HEADER_BYTES, key, 0, key.length);
     return key;
   }
 }

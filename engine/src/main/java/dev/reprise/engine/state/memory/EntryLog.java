@@ -3,6 +3,7 @@ package dev.reprise.engine.state.memory;
 import static dev.reprise.engine.state.memory.PagePool.PAGE_BYTES;
 
 import dev.reprise.engine.state.memory.Page.Phase;
+import java.lang.foreign.Arena;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A table's pages. Changed entries and clean ones are appended to separate tails. */
 final class EntryLog {
+  /** What {@link Table#NONE} refers to, so that touching it needs no branch. */
+  private static final long NOWHERE = Arena.global().allocate(64, 8).address();
+
   private final MemoryBudget.Account account;
   private final ArrayDeque<Integer> freeNumbers = new ArrayDeque<>();
   private final SequencedSet<Page> dirty = new LinkedHashSet<>();
@@ -21,7 +25,7 @@ final class EntryLog {
   private Page[] pages = new Page[4];
 
   /** Each page's address, plus one if it is dirty: all that a lookup needs, packed tight. */
-  private long[] bases = new long[4];
+  private long[] bases = {NOWHERE, 0, 0, 0};
 
   private int nextNumber = 1;
   private @Nullable Page dirtyTail;
@@ -33,12 +37,25 @@ final class EntryLog {
     this.account = account;
   }
 
+  /** An entry's address, plus one if it is dirty. */
+  long locate(int reference) {
+    return bases[Page.number(reference)] + Page.offset(reference);
+  }
+
+  static long addressOf(long place) {
+    return place & ~1L;
+  }
+
+  static boolean isDirtyAt(long place) {
+    return (place & 1) != 0;
+  }
+
   long address(int reference) {
-    return (bases[Page.number(reference)] & ~1L) + Page.offset(reference);
+    return addressOf(locate(reference));
   }
 
   boolean isDirty(int reference) {
-    return (bases[Page.number(reference)] & 1) != 0;
+    return isDirtyAt(locate(reference));
   }
 
   Page page(int reference) {
@@ -65,7 +82,7 @@ final class EntryLog {
   /** Makes room for an entry, and returns its reference. */
   int append(int size, boolean changed) {
     Page page = changed ? dirtyTail : cleanTail;
-    if (page == null || size > page.size - page.used) {
+    if (page == null || size > page.size - page.used - Entry.OVERRUN_BYTES) {
       page = addPage(size, changed);
     }
     page.used += size;
@@ -78,7 +95,7 @@ final class EntryLog {
       pages = Arrays.copyOf(pages, number * 2);
       bases = Arrays.copyOf(bases, number * 2);
     }
-    int size = Math.max(entrySize, PAGE_BYTES);
+    int size = Math.max(entrySize + Entry.OVERRUN_BYTES, PAGE_BYTES);
     var page = new Page(number, account.take(size), size, changed ? Phase.DIRTY : Phase.CLEAN);
     pages[number] = page;
     bases[number] = page.address + (changed ? 1 : 0);

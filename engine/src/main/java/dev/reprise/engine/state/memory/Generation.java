@@ -108,19 +108,17 @@ public final class Generation {
       keyLength = Entry.keyLength(layout);
       valueLength = Entry.valueLength(layout);
       int length = length();
-      if (length > bytes.length) {
-        bytes = new byte[length + length / 4];
+      if (length + 32 > bytes.length) {
+        bytes = new byte[length + 32 + length / 4];
       }
-      Native.read(entry + Entry.HEADER_BYTES, bytes, 0, length);
+      Entry.read(entry, layout, bytes);
       return true;
     }
 
     private void touch(int to) {
       long sum = 0;
       for (int i = next; i < to; i++) {
-        long entry = address(order[i]);
-        int ahead = Math.min(64, PagePool.PAGE_BYTES - 8 - Page.offset((int) order[i]));
-        sum += Native.getLong(entry) + Native.getLong(entry + ahead);
+        sum += Entry.touch(address(order[i]));
       }
       touched = sum;
     }

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.reprise.engine.bytes.LittleEndian;
+import dev.reprise.engine.bytes.Unchecked;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -19,8 +20,6 @@ final class Native {
   /** One constant segment over all addresses lets the compiler drop its liveness checks. */
   private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
-  private static final VarHandle INT =
-      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN).varHandle();
   private static final VarHandle LONG =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN).varHandle();
 
@@ -70,57 +69,57 @@ final class Native {
     }
   }
 
-  static int getInt(long address) {
-    return (int) INT.get(ALL, address);
-  }
-
   static long getLong(long address) {
-    return (long) LONG.get(ALL, address);
-  }
-
-  static void putInt(long address, int value) {
-    INT.set(ALL, address, value);
+    return Unchecked.ALLOWED ? Unchecked.load(address) : (long) LONG.get(ALL, address);
   }
 
   static void putLong(long address, long value) {
-    LONG.set(ALL, address, value);
+    if (Unchecked.ALLOWED) {
+      Unchecked.store(address, value);
+    } else {
+      LONG.set(ALL, address, value);
+    }
   }
 
-  static void read(long address, byte[] to, int offset, int length) {
-    if (!isFewWords(length)) {
-      MemorySegment.copy(ALL, JAVA_BYTE, address, to, offset, length);
+  /** Copies bytes to an array. The rest of the last word may be copied too. */
+  static void readWords(long address, byte[] to, int offset, int length) {
+    if (!Unchecked.hasFewWords(to, offset, length)) {
+      read(address, to, offset, length);
       return;
     }
-    int last = length - 8;
-    int second = Math.min(8, last);
-    int third = Math.min(16, last);
-    LittleEndian.putLong(to, offset, getLong(address));
-    LittleEndian.putLong(to, offset + second, getLong(address + second));
-    LittleEndian.putLong(to, offset + third, getLong(address + third));
-    LittleEndian.putLong(to, offset + last, getLong(address + last));
+    for (int at = 0, left = Unchecked.wordsAsBit(length); left != 0; left >>>= 1, at += 8) {
+      Unchecked.putLong(to, offset + at, getLong(address + at));
+    }
+  }
+
+  private static void read(long address, byte[] to, int offset, int length) {
+    MemorySegment.copy(ALL, JAVA_BYTE, address, to, offset, length);
+  }
+
+  /** As {@link #write}, but it may fill the last word. */
+  static void writeWords(long address, byte[] from, int offset, int length) {
+    if (!Unchecked.hasFewWords(from, offset, length)) {
+      write(address, from, offset, length);
+      return;
+    }
+    for (int at = 0, left = Unchecked.wordsAsBit(length); left != 0; left >>>= 1, at += 8) {
+      putLong(address + at, Unchecked.getLong(from, offset + at));
+    }
   }
 
   static void write(long address, byte[] from, int offset, int length) {
-    if (!isFewWords(length)) {
-      MemorySegment.copy(from, offset, ALL, JAVA_BYTE, address, length);
+    MemorySegment.copy(from, offset, ALL, JAVA_BYTE, address, length);
+  }
+
+  /** Copies bytes, and the rest of their last word. */
+  static void copyWords(long from, long to, int length) {
+    if (length > Unchecked.FEW_BYTES) {
+      MemorySegment.copy(ALL, from, ALL, to, length);
       return;
     }
-    int last = length - 8;
-    int second = Math.min(8, last);
-    int third = Math.min(16, last);
-    putLong(address, LittleEndian.getLong(from, offset));
-    putLong(address + second, LittleEndian.getLong(from, offset + second));
-    putLong(address + third, LittleEndian.getLong(from, offset + third));
-    putLong(address + last, LittleEndian.getLong(from, offset + last));
-  }
-
-  /** Four words that may overlap copy most keys and values, with no call and no branch on size. */
-  private static boolean isFewWords(int length) {
-    return length >= 8 && length <= 32;
-  }
-
-  static void copy(long from, long to, int length) {
-    MemorySegment.copy(ALL, from, ALL, to, length);
+    for (int at = 0, left = Unchecked.wordsAsBit(length); left != 0; left >>>= 1, at += 8) {
+      putLong(to + at, getLong(from + at));
+    }
   }
 
   static void zero(long address, int length) {
@@ -131,18 +130,24 @@ final class Native {
     return ALL.asSlice(address, length).asByteBuffer();
   }
 
-  /** Compares bytes. The word at {@code address} must be readable even if they are fewer. */
+  /** Compares bytes. Two words at {@code address} must be readable even if they are fewer. */
   static boolean matches(long address, byte[] bytes, int offset, int length) {
-    if (length < 8) {
-      return LittleEndian.lowBytes(getLong(address), length)
-          == LittleEndian.getPartialLong(bytes, offset, length);
+    if (length > 16 || offset < 0 || offset > bytes.length - 16) {
+      return matchesAnyLength(address, bytes, offset, length);
     }
-    int last = length - 8;
-    long difference = getLong(address) ^ LittleEndian.getLong(bytes, offset);
-    for (int i = 8; i < last; i += 8) {
-      difference |= getLong(address + i) ^ LittleEndian.getLong(bytes, offset + i);
+    long first = getLong(address) ^ Unchecked.getLong(bytes, offset);
+    long second = getLong(address + 8) ^ Unchecked.getLong(bytes, offset + 8);
+    return LittleEndian.firstMarked(first, second) >= length;
+  }
+
+  private static boolean matchesAnyLength(long address, byte[] bytes, int offset, int length) {
+    int at = 0;
+    long difference = 0;
+    for (; length - at > 8; at += 8) {
+      difference |= getLong(address + at) ^ LittleEndian.getLong(bytes, offset + at);
     }
-    return (difference | (getLong(address + last) ^ LittleEndian.getLong(bytes, offset + last)))
-        == 0;
+    long last =
+        getLong(address + at) ^ LittleEndian.getPartialLong(bytes, offset + at, length - at);
+    return (difference | LittleEndian.lowBytes(last, length - at)) == 0;
   }
 }

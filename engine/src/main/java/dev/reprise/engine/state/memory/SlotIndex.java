@@ -46,6 +46,26 @@ final class SlotIndex {
     return Native.getLong(address(position));
   }
 
+  /** The reference in the first slot with a tag, or {@link Table#NONE}. */
+  int first(int tag) {
+    int at = home(tag);
+    long slot = get(at);
+    while (tag(slot) != tag && slot != 0) {
+      at = next(at);
+      slot = get(at);
+    }
+    return (int) slot;
+  }
+
+  /** Brings the hashes' homes into the processor's cache. */
+  long touch(long[] hashes, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += get(home((int) hashes[i]));
+    }
+    return sum;
+  }
+
   private long address(int position) {
     return pages[position >>> PAGE_SHIFT] + ((position & (PAGE_SLOTS - 1)) << 3);
   }

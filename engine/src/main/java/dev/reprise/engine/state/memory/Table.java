@@ -34,7 +34,8 @@ public final class Table {
   private final EntryLog log;
   private final ArrayDeque<Page> sparse = new ArrayDeque<>();
   private byte[] scratch = new byte[64];
-  private long[] slots = new long[0];
+  private final Prefetched prefetched = new Prefetched();
+  private long[] touchedPlaces = new long[0];
   private long nextSurvey;
 
   /** Whether two keys may share a hash. A key is always looked for before it is added. */
@@ -61,40 +62,38 @@ public final class Table {
     return log.bytesEverTaken();
   }
 
-  /**
-   * Brings slots and then entries into the processor's cache. No load in either loop depends on
-   * another, so their misses overlap.
-   */
-  public void touch(long[] hashes, int from, int to) {
-    if (index.size() < CACHED_ENTRIES) {
-      return;
+  public Prefetched prefetched() {
+    return prefetched;
+  }
+
+  /** As {@link #touch}, and notes where the entries are. */
+  public void prefetch(long[] hashes, int count) {
+    prefetched.places = locate(hashes, count, prefetched.places);
+  }
+
+  /** Brings the entries of these hashes into the processor's cache. */
+  public void touch(long[] hashes, int count) {
+    if (index.size() >= CACHED_ENTRIES) {
+      touchedPlaces = locate(hashes, count, touchedPlaces);
     }
-    if (slots.length < to - from) {
-      slots = new long[to - from];
-    }
-    long[] found = slots;
-    for (int i = from; i < to; i++) {
-      found[i - from] = index.get(index.home((int) hashes[i]));
-    }
-    int count = 0;
-    for (int i = from; i < to; i++) {
-      int tag = (int) hashes[i];
-      long slot = found[i - from];
-      for (int at = index.home(tag); slot != 0 && SlotIndex.tag(slot) != tag; ) {
-        at = index.next(at);
-        slot = index.get(at);
-      }
-      found[count] = slot;
-      count += slot != 0 ? 1 : 0;
-    }
-    long sum = 0;
+  }
+
+  /** No load in a loop that touches depends on another, so their misses overlap. */
+  private long[] locate(long[] hashes, int count, long[] spare) {
+    long[] places = spare.length < count ? new long[count] : spare;
+    boolean large = index.size() >= CACHED_ENTRIES;
+    long sum = large ? index.touch(hashes, count) : 0;
     for (int i = 0; i < count; i++) {
-      int reference = (int) found[i];
-      long entry = log.address(reference);
-      int ahead = Math.min(64, PagePool.PAGE_BYTES - 8 - Page.offset(reference));
-      sum += Native.getLong(entry) + Native.getLong(entry + ahead);
+      places[i] = log.locate(index.first((int) hashes[i]));
+    }
+    for (int i = 0; large && i < count; i++) {
+      sum += Entry.touch(EntryLog.addressOf(places[i]));
+    }
+    for (int i = 0; large && i < count; i++) {
+      sum += Entry.touchEnd(EntryLog.addressOf(places[i]));
     }
     touched = sum;
+    return places;
   }
 
   public int find(byte[] key, int offset, int length, long hash) {
@@ -103,8 +102,7 @@ public final class Table {
       if (SlotIndex.tag(slot) == (int) hash) {
         long entry = log.address((int) slot);
         if (Entry.hash(entry) == hash) {
-          if (Entry.keyLength(Entry.layout(entry)) == length
-              && Native.matches(entry + Entry.HEADER_BYTES, key, offset, length)) {
+          if (Entry.hasKey(entry, key, offset, length)) {
             return (int) slot;
           }
           collided = true;
@@ -161,10 +159,10 @@ public final class Table {
     if (length < 0) {
       return false;
     }
-    if (length > scratch.length) {
-      scratch = new byte[length + length / 4];
+    if (length + 32 > scratch.length) {
+      scratch = new byte[length + 32 + length / 4];
     }
-    Entry.readValue(entry, Entry.keyLength(layout), scratch, length);
+    Entry.readValue(entry, layout, scratch);
     value.reset(scratch, 0, length);
     return true;
   }
@@ -173,7 +171,7 @@ public final class Table {
     long entry = log.address(reference);
     long layout = Entry.layout(entry);
     var bytes = new byte[Entry.keyLength(layout) + Math.max(Entry.valueLength(layout), 0)];
-    Native.read(entry + Entry.HEADER_BYTES, bytes, 0, bytes.length);
+    Entry.read(entry, layout, bytes);
     return new StoredCell(
         Entry.hash(entry),
         bytes,
@@ -185,8 +183,10 @@ public final class Table {
   /** Adds a cell as the runs have it. Its value follows its key in {@code bytes}. */
   public int load(long hash, byte[] bytes, int offset, int keyLength, int valueLength, long wake) {
     int reference = append(hash, keyLength, valueLength, 0, wake, 0, false);
-    int length = keyLength + Math.max(valueLength, 0);
-    Native.write(log.address(reference) + Entry.HEADER_BYTES, bytes, offset, length);
+    long entry = log.address(reference);
+    Native.writeWords(entry + Entry.HEADER_BYTES, bytes, offset, keyLength);
+    Native.writeWords(
+        entry + Entry.valueOffset(keyLength), bytes, offset + keyLength, Math.max(valueLength, 0));
     index.add((int) hash, reference);
     return reference;
   }
@@ -198,7 +198,7 @@ public final class Table {
    */
   public int create(byte[] key, int offset, int length, long hash, int valueBytes, boolean fresh) {
     int reference = append(hash, length, -1, valueBytes, NO_WAKE, fresh ? Entry.FRESH : 0, true);
-    Native.write(log.address(reference) + Entry.HEADER_BYTES, key, offset, length);
+    Native.writeWords(log.address(reference) + Entry.HEADER_BYTES, key, offset, length);
     index.add((int) hash, reference);
     return reference;
   }
@@ -211,9 +211,9 @@ public final class Table {
       long hash, int keyLength, int valueLength, int room, long wake, int flags, boolean changed) {
     int length = room > Entry.MAX_SPARE / 2 ? room : valueLength;
     int needed = Math.max(room, Math.max(length, 0));
-    int slack = changed ? Math.min(4 + needed / 8, Entry.MAX_SPARE / 4) : 0;
-    int size = Math.max(32, (Entry.HEADER_BYTES + keyLength + needed + slack + 7) & ~7);
-    int spare = size - Entry.HEADER_BYTES - keyLength - Math.max(length, 0);
+    int slack = changed ? Math.min(1 + needed / 8, Entry.MAX_SPARE / 4) : 0;
+    int size = Math.max(32, (Entry.valueOffset(keyLength) + needed + slack + 7) & ~7);
+    int spare = size - Entry.valueOffset(keyLength) - Math.max(length, 0);
     int reference = log.append(size, changed);
     long entry = log.address(reference);
     Native.putLong(entry, hash);
@@ -227,39 +227,13 @@ public final class Table {
 
   /** Sets the value, or with a length of -1 removes it. Returns the entry's new reference. */
   public int write(int reference, byte[] value, int offset, int length) {
-    long entry = log.address(reference);
-    long layout = Entry.layout(entry);
-    int bytes = Math.max(length, 0);
-    int spare = Entry.capacity(layout) - bytes;
     int current = reference;
-    if (!log.isDirty(reference) || spare < 0 || spare > Entry.MAX_SPARE) {
-      current = copyToTail(reference, -1, bytes);
-      entry = log.address(current);
-      layout = Entry.layout(entry);
-      spare = Entry.capacity(layout) - bytes;
+    if (!log.isDirty(reference) || !Entry.fits(Entry.layout(log.address(reference)), length)) {
+      current = copyToTail(reference, -1, Math.max(length, 0));
     }
-    int keyLength = Entry.keyLength(layout);
-    Entry.layout(entry, Entry.layout(keyLength, length, spare, Entry.flags(layout)));
-    Native.write(entry + Entry.HEADER_BYTES + keyLength, value, offset, bytes);
+    long entry = log.address(current);
+    Entry.writeValue(entry, Entry.layout(entry), value, offset, length);
     return current;
-  }
-
-  /**
-   * Sets value and wake time if that takes neither a new entry nor a new timer, as most changes
-   * don't, and returns whether it did.
-   */
-  public boolean overwrite(int reference, byte[] value, int length, long wake) {
-    long entry = log.address(reference);
-    long layout = Entry.layout(entry);
-    int spare = Entry.capacity(layout) - length;
-    if (!log.isDirty(reference) || (spare & ~Entry.MAX_SPARE) != 0 || wake < Entry.wake(entry)) {
-      return false;
-    }
-    int keyLength = Entry.keyLength(layout);
-    Entry.wake(entry, wake);
-    Entry.layout(entry, Entry.layout(keyLength, length, spare, Entry.flags(layout)));
-    Entry.writeValue(entry, keyLength, value, length);
-    return true;
   }
 
   /** Sets the wake time. Returns the entry's new reference. */
@@ -285,8 +259,8 @@ public final class Table {
     int keyLength = Entry.keyLength(layout);
     int flags = fresh ? Entry.FRESH : 0;
     int copy = append(hash, keyLength, valueLength, room, Entry.wake(old), flags, true);
-    int bytes = keyLength + Math.max(valueLength, 0);
-    Native.copy(old + Entry.HEADER_BYTES, log.address(copy) + Entry.HEADER_BYTES, bytes);
+    int bytes = Entry.valueOffset(keyLength) - Entry.HEADER_BYTES + Math.max(valueLength, 0);
+    Native.copyWords(old + Entry.HEADER_BYTES, log.address(copy) + Entry.HEADER_BYTES, bytes);
     index.replace((int) hash, reference, copy);
     kill(page, old, layout);
     return copy;
@@ -322,6 +296,7 @@ public final class Table {
 
   /** Hands over the changes since the last freeze. They stay readable here. */
   public Generation freeze() {
+    prefetched.forget();
     return new Generation(log.freeze());
   }
 
@@ -373,6 +348,7 @@ public final class Table {
   }
 
   private void vacate(Page page, boolean keep, boolean keepEmpty) {
+    prefetched.forget();
     if (page.deadBytes < page.used) {
       touchSlots(page);
       for (int offset = 0; offset < page.used; ) {
@@ -406,7 +382,7 @@ public final class Table {
 
   private void move(Page page, int offset, int size, boolean empty) {
     int moved = log.append(size, page.phase == Phase.DIRTY);
-    Native.copy(page.address + offset, log.address(moved), size);
+    Native.copyWords(page.address + offset, log.address(moved), size);
     index.replace((int) Entry.hash(page.address + offset), page.reference(offset), moved);
     log.page(moved).emptyBytes += empty ? size : 0;
   }
@@ -452,6 +428,7 @@ public final class Table {
 
   /** Gives all memory back. No generation may still be being read. */
   public void release() {
+    prefetched.forget();
     log.allPages().forEach(log::release);
     index.release();
   }

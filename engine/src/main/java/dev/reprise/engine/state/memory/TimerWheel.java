@@ -215,7 +215,7 @@ public final class TimerWheel {
         drain(buckets[bucket], false);
       }
     }
-    table.touch(hashes, 0, end);
+    table.touch(hashes, end);
   }
 
   private void drain(long lastEnd, boolean sort) {

@@ -1,0 +1,61 @@
+package dev.reprise.engine.state.memory;
+
+import dev.reprise.engine.bytes.ByteReader;
+import java.util.Arrays;
+
+/**
+ * Where the entries of a batch's keys were when it was prefetched. Most events change a short value
+ * that has changed before in this epoch, and leave the timer or move it later. Those are handled
+ * here, in place, with no second lookup; for any other, a method declines and does nothing.
+ */
+public final class Prefetched {
+  /** For each key, what {@link EntryLog#locate} gives for the entry that is probably its own. */
+  long[] places = new long[0];
+
+  private final byte[] scratch = new byte[Entry.SHORT_BYTES + 32];
+  private long entry;
+
+  /** Starts with no keys, and so declines everything. */
+  public Prefetched() {}
+
+  /** Entries are about to be moved or frozen. One that is merely replaced says so itself. */
+  void forget() {
+    Arrays.fill(places, 0);
+    entry = 0;
+  }
+
+  /** Points {@code value} at a copy of the value of the batch's {@code index}th key. */
+  public boolean open(int index, byte[] key, int offset, int length, long hash, ByteReader value) {
+    long place = index < places.length ? places[index] : 0;
+    if (!EntryLog.isDirtyAt(place)) {
+      return false;
+    }
+    long at = EntryLog.addressOf(place);
+    long layout = Entry.layout(at);
+    if (!Entry.isLiveAndShort(layout)
+        || Entry.hash(at) != hash
+        || !Entry.hasKey(at, key, offset, length)) {
+      return false;
+    }
+    Entry.readValue(at, layout, scratch);
+    value.reset(scratch, 0, Entry.valueLength(layout));
+    entry = at;
+    return true;
+  }
+
+  /** The wake time of the key that has just been opened. */
+  public long wake() {
+    return Entry.wake(entry);
+  }
+
+  /** Changes the open key, unless that takes a new entry or a new timer. */
+  public boolean update(byte[] value, int length, long wake) {
+    long at = entry;
+    if (at == 0 || wake < Entry.wake(at) || !Entry.fits(Entry.layout(at), length)) {
+      return false;
+    }
+    Entry.writeValue(at, Entry.layout(at), value, 0, length);
+    Entry.wake(at, wake);
+    return true;
+  }
+}

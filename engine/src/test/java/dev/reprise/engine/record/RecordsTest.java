@@ -1,0 +1,57 @@
+package dev.reprise.engine.record;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.Malformed;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class RecordsTest {
+  private final Random random = new Random(1);
+
+  private ByteWriter bytes(int length) {
+    var bytes = new byte[length];
+    random.nextBytes(bytes);
+    var writer = new ByteWriter();
+    writer.write(bytes);
+    return writer;
+  }
+
+  @Test
+  void keysOfEveryLengthHashAsTheLibraryHashesThem() {
+    for (int i = 0; i < 20_000; i++) {
+      int offset = random.nextInt(4);
+      int length = i % 40;
+      byte[] array = bytes(offset + length).toArray();
+      assertThat(Keys.hash(array, offset, length))
+          .isEqualTo(Hashing.wyhashFinal4().hashBytesToLong(array, offset, length));
+    }
+  }
+
+  @Test
+  void recordsOfEverySizeAreReadBackAndNeverWhenCutShort() {
+    for (int keyLength : new int[] {0, 1, 15, 16, 17, 127, 128}) {
+      for (int valueLength : new int[] {0, 1, 63, 64, 65, 127, 128}) {
+        ByteWriter key = bytes(keyLength);
+        ByteWriter value = bytes(valueLength);
+        var out = new ByteWriter(0);
+        Records.write(out, key, -7, value);
+        byte[] array = out.toArray();
+
+        Records read = new Records().reset(array, 0, array.length);
+        assertThat(read.next()).isTrue();
+        assertThat(new Bytes(array, read.keyOffset(), read.keyOffset() + read.keyLength()))
+            .isEqualTo(Bytes.of(key));
+        assertThat(read.time()).isEqualTo(-7);
+        assertThat(new Bytes(array, read.valueOffset(), read.end())).isEqualTo(Bytes.of(value));
+        assertThat(read.next()).isFalse();
+        for (int end = 1; end < array.length; end++) {
+          assertThatThrownBy(read.reset(array, 0, end)::next).isInstanceOf(Malformed.class);
+        }
+      }
+    }
+  }
+}
