@@ -28,6 +28,7 @@
     <module>console</module>
     <module>examples/parcel-eta</module>
     <module>examples/parcel-eta-bug</module>
+    <module>examples/checkouts</module>
     <module>bench/referee</module>
     <module>cli</module>
     <module>bench/profiles</module>

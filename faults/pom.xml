@@ -22,6 +22,11 @@
     </dependency>
     <dependency>
       <groupId>dev.reprise</groupId>
+      <artifactId>checkouts</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.reprise</groupId>
       <artifactId>reprise-fixtures</artifactId>
       <version>${project.version}</version>
       <scope>compile</scope>

@@ -6,8 +6,9 @@ import dev.reprise.faults.check.PowerLossModel;
 import dev.reprise.faults.check.Promise;
 import dev.reprise.faults.check.ReplayCheck;
 import dev.reprise.faults.inject.Fault;
+import dev.reprise.faults.load.Example;
+import dev.reprise.faults.load.ExampleJob;
 import dev.reprise.faults.load.LedgerJob;
-import dev.reprise.faults.load.ParcelJob;
 import dev.reprise.faults.rig.Cluster;
 import dev.reprise.faults.rig.Machine;
 import dev.reprise.faults.rig.Wait;
@@ -30,7 +31,7 @@ final class Round {
    *
    * @param rate the ledger's moves a second
    * @param retention whether the ledger's captures expire, and are collected, during the round
-   * @param parcels whether short runs of the reference pipeline go on beside the ledgers
+   * @param examples whether short runs of each example go on beside the ledgers
    * @param lasting whether each fault stands until the ledger has got round it
    * @param bundles for how many epochs to replay bundles once the store is gone
    */
@@ -38,7 +39,7 @@ final class Round {
       int rate,
       long epochMillis,
       boolean retention,
-      boolean parcels,
+      boolean examples,
       boolean lasting,
       int bundles) {}
 
@@ -121,11 +122,11 @@ final class Round {
         var bystander =
             new LedgerJob(cluster, "bystander", ~seed, BYSTANDER_RATE, findings, narrow)) {
       List<Thread> chores = new ArrayList<>();
-      if (load.parcels()) {
+      for (Example example : load.examples() ? List.of(Example.values()) : List.<Example>of()) {
         chores.add(
             repeat(turn ->
                 tally.pipeline(
-                    ParcelJob.run(cluster, "parcels-" + turn, seed + turn, replays, findings),
+                    ExampleJob.run(cluster, example, turn, seed + turn, replays, findings),
                     replays)));
       }
       if (load.retention()) {

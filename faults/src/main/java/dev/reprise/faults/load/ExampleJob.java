@@ -1,7 +1,5 @@
 package dev.reprise.faults.load;
 
-import dev.reprise.bench.referee.Checker;
-import dev.reprise.bench.referee.Generator;
 import dev.reprise.faults.check.Findings;
 import dev.reprise.faults.check.ManifestWatch;
 import dev.reprise.faults.check.PipelineWatch;
@@ -19,32 +17,34 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A short run of the reference pipeline with {@code submit --wait}. Run one after another, these
- * put submission and the end of input in the way of faults.
+ * A short run of an example with {@code submit --wait}. Run one after another, these put submission
+ * and the end of input in the way of faults.
  */
-public final class ParcelJob {
-  private static final List<String> OUTPUTS = List.of("estimates", "stalled", "lanes");
-  private static final int SCANS = 60_000;
-  private static final int SCANS_A_SECOND = 4_000;
-
-  private ParcelJob() {}
+public final class ExampleJob {
+  private ExampleJob() {}
 
   /** Runs and checks the pipeline, and returns its manifest. */
   public static ManifestWatch run(
-      Cluster cluster, String name, long seed, ReplayCheck replays, Findings findings)
+      Cluster cluster, Example example, int turn, long seed, ReplayCheck replays, Findings findings)
       throws IOException, InterruptedException {
+    String name = example.folder + "-" + turn;
     Path in = cluster.data().resolve(name + "-in");
     Path out = cluster.shared().resolveSibling(name + "-out");
-    Generator.generate(
-        in, "--scans", "" + SCANS, "--scans-per-event-second", "10", "--seed", "" + seed);
     List<Object> words = new ArrayList<>();
-    words.addAll(List.of("submit", Cli.HOME.resolve("examples/parcel-eta/target/parcel-eta.jar")));
-    words.addAll(List.of("--name", name, "--in", "scans=" + in + "?rate=" + SCANS_A_SECOND));
+    Path jar = Cli.HOME.resolve("examples/%1$s/target/%1$s.jar".formatted(example.folder));
+    words.addAll(List.of("submit", jar, "--name", name));
+    words.addAll(example.prepare(in, seed));
     words.addAll(List.of("--parallelism", 2, "--epoch", "2s", "--wait"));
-    OUTPUTS.forEach(output -> words.addAll(List.of("--out", output + "=" + out.resolve(output))));
+    example.outputs.forEach(
+        output -> words.addAll(List.of("--out", output + "=" + out.resolve(output))));
     try (var watch =
         new PipelineWatch(
-            cluster.store(), name, Place.of(out.toString()), OUTPUTS, (_, _) -> {}, findings)) {
+            cluster.store(),
+            name,
+            Place.of(out.toString()),
+            example.outputs,
+            (_, _) -> {},
+            findings)) {
       watch.start();
       Cli.Result submit = cluster.cli().run(words.toArray());
       History atExit = new Manifest(cluster.store(), name).read();
@@ -58,9 +58,9 @@ public final class ParcelJob {
         return watch.manifest();
       }
       watch.finish();
-      Checker.Verdict verdict = Checker.check(in, out, false);
-      if (verdict.faults() > 0) {
-        findings.broke(Promise.EXACTLY_ONCE, name + ": " + verdict);
+      String fault = example.fault(in, out, seed);
+      if (fault != null) {
+        findings.broke(Promise.EXACTLY_ONCE, name + ": " + fault);
       }
       replays.audit(watch.manifest());
       Machine.delete(in);

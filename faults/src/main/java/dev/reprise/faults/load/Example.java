@@ -1,0 +1,64 @@
+package dev.reprise.faults.load;
+
+import dev.reprise.bench.referee.Checker;
+import dev.reprise.bench.referee.Generator;
+import dev.reprise.examples.checkouts.check.Check;
+import dev.reprise.examples.checkouts.check.Traffic;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A pipeline under examples/, with about 15 s of input and the check of its output. */
+public enum Example {
+  PARCEL_ETA("parcel-eta", List.of("estimates", "stalled", "lanes")) {
+    @Override
+    List<String> prepare(Path in, long seed) throws IOException {
+      Generator.generate(
+          in, "--scans", "60000", "--scans-per-event-second", "10", "--seed", "" + seed);
+      return List.of("--in", "scans=" + in + "?rate=4000");
+    }
+
+    @Override
+    @Nullable String fault(Path in, Path out, long seed) throws IOException {
+      Checker.Verdict verdict = Checker.check(in, out, false);
+      return verdict.faults() > 0 ? verdict.toString() : null;
+    }
+  },
+
+  CHECKOUTS("checkouts", Check.OUTPUTS) {
+    private static final int CLICKS = 45_000;
+
+    @Override
+    List<String> prepare(Path in, long seed) throws IOException {
+      Traffic.draw(CLICKS, seed).write(in);
+      return List.of(
+          "--in", "clicks=" + in.resolve("clicks") + "?rate=3000",
+          "--in", "orders=" + in.resolve("orders") + "?rate=300",
+          "--in", "payments=" + in.resolve("payments") + "?rate=300");
+    }
+
+    @Override
+    @Nullable String fault(Path in, Path out, long seed) throws IOException {
+      Check.Verdict verdict = Check.of(Traffic.draw(CLICKS, seed), out);
+      return verdict.faults().isEmpty() ? null : verdict.toString();
+    }
+  };
+
+  /** The name of its folder and of its jar. */
+  final String folder;
+
+  @SuppressWarnings("ImmutableEnumChecker") // Each is a List.of.
+  final List<String> outputs;
+
+  Example(String folder, List<String> outputs) {
+    this.folder = folder;
+    this.outputs = outputs;
+  }
+
+  /** Writes the input, and returns the options of {@code submit} that bind it. */
+  abstract List<String> prepare(Path in, long seed) throws IOException;
+
+  /** What is wrong with the output of a finished run, or null. */
+  abstract @Nullable String fault(Path in, Path out, long seed) throws IOException;
+}
