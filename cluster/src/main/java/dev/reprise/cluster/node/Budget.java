@@ -12,6 +12,7 @@ final class Budget {
   private static final long MOST_DEFAULT_MEMORY_BYTES = 8L << 30;
   private static final long MOST_DEFAULT_DISK_BYTES = 64L << 30;
   private static final long MOST_RECORDER_BYTES = 1L << 30;
+  private static final long MOST_OUTPUT_BYTES = 512L << 20;
 
   /** With less, a busy source's log overflows; state that is short of memory is only slower. */
   private static final long USEFUL_RECORDER_BYTES = 32L << 20;
@@ -33,7 +34,8 @@ final class Budget {
     }
     long recorder =
         Math.clamp(memory / 4, Math.min(memory / 2, USEFUL_RECORDER_BYTES), MOST_RECORDER_BYTES);
-    return new Worker.Limits(memory - recorder, recorder, disk);
+    long output = Math.min(memory / 8, MOST_OUTPUT_BYTES);
+    return new Worker.Limits(memory - recorder - output, recorder, output, disk);
   }
 
   /** An eighth of the machine's memory, or of the container's. */

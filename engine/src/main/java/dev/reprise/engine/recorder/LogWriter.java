@@ -1,5 +1,6 @@
 package dev.reprise.engine.recorder;
 
+import java.util.zip.CRC32C;
 import dev.reprise.engine.log.LogEncoder;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.LogIndex;
@@ -31,6 +32,7 @@ public final class LogWriter {
   private final LogEncoder encoder = new LogEncoder(this::write);
   private final Mark.Writer marks = new Mark.Writer();
   private final List<SegmentFilter> filters = new ArrayList<>();
+  private final CRC32C checksum = new CRC32C();
   private boolean filtered;
   private long length;
   private @Nullable ByteBuffer chunk;
@@ -76,7 +78,7 @@ public final class LogWriter {
     abandoned = block == null;
     if (block != null) {
       SegmentFilter.writeGroup(filters, block);
-      seal(block, LogIndex.Kind.FILTERS);
+      seal(block, Checked.crc32c(block.flip()), LogIndex.Kind.FILTERS);
     }
     filters.clear();
     filtered = true;
@@ -90,12 +92,13 @@ public final class LogWriter {
         return;
       }
       int count = Math.min(length, to.remaining());
+      // Taken from the source, which is in this core's cache. The chunk's lines soon won't be.
+      checksum.update(bytes, offset, count);
       to.put(bytes, offset, count);
       offset += count;
       length -= count;
       if (!to.hasRemaining()) {
-        chunk = null;
-        seal(to, LogIndex.Kind.PLAIN);
+        sealEntries(to);
       }
     }
   }
@@ -106,17 +109,20 @@ public final class LogWriter {
     return chunk;
   }
 
-  /** The checksum is taken here, while the chunk is still in this core's cache. */
-  private void seal(ByteBuffer full, LogIndex.Kind kind) {
-    full.flip();
-    recording.add(new Recording.Sealed(this, blocks++, full, Checked.crc32c(full), kind));
+  private void sealEntries(ByteBuffer full) {
+    chunk = null;
+    seal(full.flip(), (int) checksum.getValue(), LogIndex.Kind.PLAIN);
+    checksum.reset();
+  }
+
+  private void seal(ByteBuffer block, int crc32c, LogIndex.Kind kind) {
+    recording.add(new Recording.Sealed(this, blocks++, block, crc32c, kind));
   }
 
   /** Ends the log, whose last entry was its trailer. */
   public void finish() {
     if (chunk != null) {
-      seal(chunk, LogIndex.Kind.PLAIN);
-      chunk = null;
+      sealEntries(chunk);
     }
     if (filters.size() > (filtered ? 0 : SEGMENTS_WITHOUT_FILTERS)) {
       sealFilters();

@@ -32,7 +32,13 @@ public final class Recording {
   record Sealed(LogWriter log, int number, ByteBuffer chunk, int crc32c, LogIndex.Kind kind) {}
 
   private static final int CHUNKS_AN_OBJECT = 32;
+
+  /** An object costs the same calls at any size, so a stream that fills one quickly makes it more. */
+  private static final int MOST_CHUNKS_AN_OBJECT = 256;
+
+  private static final long GATHERING_NANOS = 100_000_000;
   private static final int LEAST_CHUNKS_AN_OBJECT = 4;
+  private static final double LARGEST_OBJECT_SHARE = 1.0 / 16;
   private static final double SHORT_OF_MEMORY = 0.5;
   private static final double SPARE_MEMORY = 0.25;
 
@@ -46,6 +52,7 @@ public final class Recording {
   // Guarded by this.
   private final List<LogWriter> finished = new ArrayList<>();
   private List<Sealed> unpacked = new ArrayList<>();
+  private long handedOverAt = System.nanoTime();
   private int unfinished;
   private boolean discarded;
 
@@ -108,7 +115,12 @@ public final class Recording {
     // behind.
     double gathering = recorder.chunks.used() - recorder.chunks.share(recorder.uploading.get());
     boolean hurry = gathering > SHORT_OF_MEMORY;
-    if (unpacked.size() >= (hurry ? LEAST_CHUNKS_AN_OBJECT : CHUNKS_AN_OBJECT)) {
+    boolean soonFull =
+        System.nanoTime() - handedOverAt < GATHERING_NANOS
+            && recorder.chunks.share(unpacked.size()) < LARGEST_OBJECT_SHARE;
+    int enough =
+        hurry ? LEAST_CHUNKS_AN_OBJECT : soonFull ? MOST_CHUNKS_AN_OBJECT : CHUNKS_AN_OBJECT;
+    if (unpacked.size() >= enough) {
       handOver(List.of());
     }
   }
@@ -135,6 +147,7 @@ public final class Recording {
   private void handOver(List<LogWriter> ended) {
     List<Sealed> blocks = unpacked;
     unpacked = new ArrayList<>();
+    handedOverAt = System.nanoTime();
     recorder.backlog.addAndGet(blocks.size());
     recorder.packer.execute(() -> pack(blocks, ended));
   }

@@ -51,10 +51,8 @@ final class RunningTasks implements Deployment {
     this.reports = reports;
     List<Plan.Task> all = assignment.plan().tasks();
     List<Plan.Task> here = assignment.tasks().stream().sorted().map(all::get).toList();
-    long sinks =
-        here.stream().flatMap(t -> t.operator().ports().stream()).filter(Plan.Port::sink).count();
     this.uploads = worker.uploads.open();
-    this.staging = Stager.Shared.among((int) sinks, worker.outputChunks, uploads);
+    this.staging = new Stager.Shared(worker.output, uploads);
     this.byId = new TaskRunner[all.size()];
     this.epochs = new EpochReports(this, here);
     for (Plan.Task task : here) {

@@ -1,5 +1,6 @@
 package dev.reprise.engine.run;
 
+import dev.reprise.engine.sink.OutputMemory;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.buffer.ChunkPool;
 import dev.reprise.engine.exchange.Peer;
@@ -18,20 +19,20 @@ import org.jspecify.annotations.Nullable;
 /** Runs tasks on one node, which share its memory, its disk cache and its queue of uploads. */
 public final class Worker implements AutoCloseable {
   /** What a node may use, besides its heap. */
-  public record Limits(long stateBytes, long recorderBytes, long diskBytes) {}
+  public record Limits(long stateBytes, long recorderBytes, long outputBytes, long diskBytes) {}
 
   final StateEngine state;
   final Recorder recorder;
   final UploadQueue uploads;
 
-  /** Staged output is never dropped, so its bound is each deployment's back-pressure. */
-  final ChunkPool outputChunks = new ChunkPool(Long.MAX_VALUE);
+  final OutputMemory output;
 
   final Set<RunningTasks> running = ConcurrentHashMap.newKeySet();
 
   public Worker(Store store, @Nullable Path cacheDir, Limits limits) {
     this.state = new StateEngine(store, cacheDir, limits.stateBytes, limits.diskBytes);
     this.recorder = new Recorder(limits.recorderBytes);
+    this.output = new OutputMemory(limits.outputBytes);
     this.uploads = new UploadQueue(store);
   }
 

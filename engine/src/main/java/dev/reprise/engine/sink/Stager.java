@@ -17,21 +17,8 @@ import java.util.zip.CRC32C;
 
 /** Stages one route's lines in the store, as parts that each become one file of the output. */
 public final class Stager {
-  /**
-   * What the sinks of one deployment share.
-   *
-   * @param partBytes a part is cut at the first line's end after this
-   * @param uploading holds a permit for each part that may be on its way to the store
-   */
-  public record Shared(ChunkPool chunks, Uploads uploads, int partBytes, Semaphore uploading) {
-    private static final int HELD_BYTES = 128 << 20;
-    private static final int UPLOADING_BYTES = 64 << 20;
-
-    public static Shared among(int sinks, ChunkPool chunks, Uploads uploads) {
-      int partBytes = Math.clamp(HELD_BYTES / Math.max(1, sinks), 1 << 20, 16 << 20);
-      return new Shared(chunks, uploads, partBytes, new Semaphore(UPLOADING_BYTES / partBytes));
-    }
-  }
+  /** What the sinks of one deployment share. */
+  public record Shared(OutputMemory memory, Uploads uploads) {}
 
   private final Shared shared;
   private final String output;
@@ -60,7 +47,7 @@ public final class Stager {
   public void append(ByteWriter lines, long linesInEpoch) throws InterruptedException {
     for (int at = 0; at < lines.size(); ) {
       if (chunks.isEmpty() || !chunks.getLast().hasRemaining()) {
-        chunks.add(shared.chunks.take());
+        chunks.add(shared.memory.take());
       }
       int count = Math.min(lines.size() - at, chunks.getLast().remaining());
       chunks.getLast().put(lines.array(), at, count);
@@ -68,7 +55,7 @@ public final class Stager {
     }
     checksum.update(lines.array(), 0, lines.size());
     bytes += lines.size();
-    if (bytes >= shared.partBytes) {
+    if (bytes >= shared.memory.partBytes()) {
       cut(linesInEpoch, false);
     }
   }
@@ -92,8 +79,7 @@ public final class Stager {
   }
 
   private void cut(long linesInEpoch, boolean atBarrier) throws InterruptedException {
-    shared.uploading.acquire();
-    boolean awaited = atBarrier || shared.uploading.availablePermits() == 0;
+    boolean awaited = shared.memory.beginUpload(chunks.size()) || atBarrier;
     List<ByteBuffer> content = chunks;
     long lines = linesInEpoch - linesStaged;
     var part = new StoredObject(names.get(), bytes, (int) checksum.getValue());
@@ -110,16 +96,13 @@ public final class Stager {
                 awaited ? Priority.CHECKPOINT : Priority.OUTPUT,
                 part,
                 content.toArray(ByteBuffer[]::new))
-            .whenComplete((_, _) -> {
-              content.forEach(shared.chunks::give);
-              shared.uploading.release();
-            })
+            .whenComplete((_, _) -> shared.memory.uploaded(content))
             .thenApply(object -> new StagedPart(output, route, object, lines)));
   }
 
   /** Frees lines that will never be staged. */
   public void discard() {
-    chunks.forEach(shared.chunks::give);
+    shared.memory.discard(chunks);
     chunks.clear();
   }
 }

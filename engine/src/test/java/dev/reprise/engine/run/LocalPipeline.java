@@ -48,7 +48,7 @@ final class LocalPipeline implements AutoCloseable {
     this.definition = definition;
     this.input = input;
     this.store = store;
-    this.worker = new Worker(store, null, new Worker.Limits(256 << 20, recorderBytes, 0));
+    this.worker = new Worker(store, null, new Worker.Limits(256 << 20, recorderBytes, 64 << 20, 0));
   }
 
   /** Starts an attempt from the last commit, ending the one before. */
