@@ -4,7 +4,6 @@ import dev.reprise.engine.exchange.Batch;
 import dev.reprise.engine.exchange.Inbox;
 import dev.reprise.engine.exchange.Peer;
 import dev.reprise.engine.log.LogEntry;
-import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.Keys;
 import dev.reprise.engine.state.KeyedState;
 import dev.reprise.engine.task.KeyedTask;
@@ -81,9 +80,7 @@ final class SteppedKeyed extends SteppedTask {
     }
     inbox.add(channel, batch);
     inbox.poll();
-    task.apply(
-        new LogEntry.Input(
-            channel, batch.watermark(), inbox.watermark(), Bytes.of(batch.records())));
+    task.apply(new LogEntry.Input(channel, batch.watermark(), inbox.watermark(), batch.records()));
   }
 
   @Override

@@ -56,7 +56,8 @@ final class Recording implements AutoCloseable {
   final Path dir;
   History history = History.EMPTY;
 
-  private final Worker worker = new Worker(store, null, new Worker.Limits(256 << 20, 64 << 20, 64 << 20, 0));
+  private final Worker worker =
+      new Worker(store, null, new Worker.Limits(256 << 20, 64 << 20, 64 << 20, 0));
   private final Random random;
   private final PipelineCode code;
   private final Submission submission;

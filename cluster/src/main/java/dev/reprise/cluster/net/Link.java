@@ -203,7 +203,7 @@ final class Link {
   private record Delivery(int task, int channel, Batch batch) implements Frame {
     @Override
     public int bytes() {
-      return batch.records().length;
+      return batch.length();
     }
 
     @Override
@@ -238,10 +238,10 @@ final class Link {
 
     @Override
     public void deliver(int task, int channel, Batch batch) {
-      if (batch.records().length > Wire.MAX_PAYLOAD_BYTES) {
+      if (batch.length() > Wire.MAX_PAYLOAD_BYTES) {
         lose(
             "a batch has %d bytes, but the limit is %d"
-                .formatted(batch.records().length, Wire.MAX_PAYLOAD_BYTES));
+                .formatted(batch.length(), Wire.MAX_PAYLOAD_BYTES));
       } else {
         add(new Delivery(task, channel, batch));
       }

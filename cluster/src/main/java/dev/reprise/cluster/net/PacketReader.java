@@ -34,11 +34,17 @@ final class PacketReader extends ByteToMessageDecoder {
   /** A frame whose payload is still arriving. */
   private static final class Unfinished {
     final byte[] payload;
+    final int length;
     final Consumer<byte[]> destination;
     int filled;
 
     Unfinished(int length, Consumer<byte[]> destination) {
-      this.payload = new byte[length];
+      this(new byte[length], length, destination);
+    }
+
+    Unfinished(byte[] payload, int length, Consumer<byte[]> destination) {
+      this.payload = payload;
+      this.length = length;
       this.destination = destination;
     }
   }
@@ -77,10 +83,10 @@ final class PacketReader extends ByteToMessageDecoder {
     if (frame == null) {
       return true;
     }
-    int count = Math.min(in.readableBytes(), frame.payload.length - frame.filled);
+    int count = Math.min(in.readableBytes(), frame.length - frame.filled);
     in.readBytes(frame.payload, frame.filled, count);
     frame.filled += count;
-    if (frame.filled < frame.payload.length) {
+    if (frame.filled < frame.length) {
       return false;
     }
     unfinished = null;
@@ -133,10 +139,9 @@ final class PacketReader extends ByteToMessageDecoder {
     }
     int length = readPayloadLength();
     Barrier barrier = type == Wire.BARRIER ? readBarrier() : null;
+    Batch batch = Batch.blank(length, watermark, barrier);
     unfinished =
-        new Unfinished(
-            length,
-            records -> tasks.deliver(task, channelOrRoute, new Batch(records, watermark, barrier)));
+        new Unfinished(batch.array(), length, _ -> tasks.deliver(task, channelOrRoute, batch));
   }
 
   private Barrier readBarrier() {

@@ -7,6 +7,7 @@ import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.exchange.Barrier;
 import dev.reprise.engine.exchange.Batch;
 import dev.reprise.engine.exchange.Peer;
+import dev.reprise.engine.record.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
@@ -18,7 +19,8 @@ final class PacketWriter implements Peer {
   static final int FULL_BYTES = 256 << 10;
 
   private final ByteWriter headers = new ByteWriter();
-  private final List<byte[]> payloads = new ArrayList<>();
+  private final List<Bytes> payloads = new ArrayList<>();
+  private final List<Batch> batches = new ArrayList<>();
   private int payloadBytes;
   private long watermark;
 
@@ -33,14 +35,14 @@ final class PacketWriter implements Peer {
 
   PacketWriter message(byte[] message) {
     headers.writeByte(Wire.MESSAGE);
-    writePayload(message);
+    writePayload(Bytes.of(message));
     return this;
   }
 
   PacketWriter query(String name, byte[] request) {
     headers.writeByte(Wire.QUERY);
     writeText(name);
-    writePayload(request);
+    writePayload(Bytes.of(request));
     return this;
   }
 
@@ -55,6 +57,7 @@ final class PacketWriter implements Peer {
     Barrier barrier = batch.barrier();
     writeStart(barrier == null ? Wire.BATCH : Wire.BARRIER, task, channel, batch.watermark());
     writePayload(batch.records());
+    batches.add(batch);
     if (barrier != null) {
       headers.writeVarint(barrier.epoch());
       headers.writeVarint(barrier.captureNext().size());
@@ -80,9 +83,11 @@ final class PacketWriter implements Peer {
   ByteBuf finish(ByteBufAllocator allocator) {
     ByteBuf packet = allocator.ioBuffer(Integer.BYTES + headers.size() + payloadBytes);
     packet.writeInt(headers.size()).writeBytes(headers.array(), 0, headers.size());
-    for (byte[] payload : payloads) {
-      packet.writeBytes(payload);
+    for (Bytes payload : payloads) {
+      packet.writeBytes(payload.array(), payload.from(), payload.length());
     }
+    batches.forEach(Batch::release);
+    batches.clear();
     headers.clear();
     payloads.clear();
     payloadBytes = 0;
@@ -98,10 +103,10 @@ final class PacketWriter implements Peer {
     watermark = newWatermark;
   }
 
-  private void writePayload(byte[] payload) {
-    headers.writeVarint(payload.length);
+  private void writePayload(Bytes payload) {
+    headers.writeVarint(payload.length());
     payloads.add(payload);
-    payloadBytes += payload.length;
+    payloadBytes += payload.length();
   }
 
   private void writeText(String text) {

@@ -77,7 +77,7 @@ final class ReplyInput extends InputStream {
   private final class Pieces implements Peer {
     @Override
     public void deliver(int meaning, int channel, Batch batch) {
-      arrived.add(new Piece(meaning, ByteBuffer.wrap(batch.records())));
+      arrived.add(new Piece(meaning, ByteBuffer.wrap(batch.array(), 0, batch.length())));
     }
 
     @Override

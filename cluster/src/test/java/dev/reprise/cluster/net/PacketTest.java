@@ -173,7 +173,7 @@ class PacketTest {
               .formatted(
                   task,
                   channel,
-                  Arrays.toString(batch.records()),
+                  Arrays.toString(Arrays.copyOf(batch.array(), batch.length())),
                   batch.watermark(),
                   batch.barrier()));
     }

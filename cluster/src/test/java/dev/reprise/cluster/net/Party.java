@@ -76,7 +76,11 @@ final class Party implements Transport.Listener, Peer, AutoCloseable {
   public void deliver(int task, int channel, Batch batch) {
     received.add(
         new Delivered(
-            task, channel, ByteBuffer.wrap(batch.records()), batch.watermark(), batch.barrier()));
+            task,
+            channel,
+            ByteBuffer.wrap(batch.array(), 0, batch.length()),
+            batch.watermark(),
+            batch.barrier()));
   }
 
   @Override

@@ -16,13 +16,11 @@ final class Credit {
   }
 
   static int cost(Batch batch) {
-    return batch.records().length + BATCH_OVERHEAD_BYTES;
+    return batch.length() + BATCH_OVERHEAD_BYTES;
   }
 
   /** A batch that says nothing new asks for a grant, for the sake of the watermark on it. */
   static boolean asksForWatermark(Batch batch, long channelWatermark) {
-    return batch.records().length == 0
-        && batch.barrier() == null
-        && batch.watermark() <= channelWatermark;
+    return batch.length() == 0 && batch.barrier() == null && batch.watermark() <= channelWatermark;
   }
 }

@@ -1,6 +1,5 @@
 package dev.reprise.engine.recorder;
 
-import java.util.zip.CRC32C;
 import dev.reprise.engine.log.LogEncoder;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.LogIndex;
@@ -11,6 +10,7 @@ import dev.reprise.store.Checked;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** One task's log of one epoch. It copies each entry once, into the recorder's memory. */

@@ -33,7 +33,9 @@ public final class Recording {
 
   private static final int CHUNKS_AN_OBJECT = 32;
 
-  /** An object costs the same calls at any size, so a stream that fills one quickly makes it more. */
+  /**
+   * An object costs the same calls at any size, so a stream that fills one quickly makes it more.
+   */
   private static final int MOST_CHUNKS_AN_OBJECT = 256;
 
   private static final long GATHERING_NANOS = 100_000_000;

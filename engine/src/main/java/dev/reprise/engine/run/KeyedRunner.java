@@ -6,7 +6,6 @@ import dev.reprise.engine.exchange.Inbox;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.LogHeader;
-import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.Keys;
 import dev.reprise.engine.state.KeyedState;
 import dev.reprise.engine.state.Runs;
@@ -85,9 +84,10 @@ final class KeyedRunner extends TaskRunner {
     Batch batch = arrival.batch();
     var input =
         new LogEntry.Input(
-            arrival.channel(), batch.watermark(), inbox.watermark(), Bytes.of(batch.records()));
+            arrival.channel(), batch.watermark(), inbox.watermark(), batch.records());
     surroundings.prepare(input, inbox);
     apply(input);
+    batch.release();
     Barrier barrier = batch.barrier();
     if (barrier != null) {
       record(new LogEntry.Aligned(arrival.channel()));

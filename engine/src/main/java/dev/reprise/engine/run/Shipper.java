@@ -123,7 +123,7 @@ final class Shipper {
     }
     long watermark =
         edge.outlet.toSay(task.emittedWatermark(), records.size() == 0 && runner.idle());
-    edge.outlet.send(new Batch(records.toArray(), watermark, barrier));
+    edge.outlet.send(Batch.copyOf(records, watermark, barrier));
     records.clear();
   }
 

@@ -111,10 +111,10 @@ final class Surroundings {
     for (Iterator<Inbox.Arrival> waiting = inbox.waiting();
         waiting.hasNext() && active.events() < EVENTS_AHEAD && !outside.surprised; ) {
       Inbox.Arrival next = waiting.next();
-      byte[] records = next.batch().records();
-      if (records.length > 0 && !ahead.containsKey(records)) {
+      Bytes records = next.batch().records();
+      if (records.length() > 0 && !ahead.containsKey(records.array())) {
         ahead.put(
-            records, active.survey(next.channel(), Bytes.of(records), runner.task().watermark()));
+            records.array(), active.survey(next.channel(), records, runner.task().watermark()));
       }
     }
     active.advance();

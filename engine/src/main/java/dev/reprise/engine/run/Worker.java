@@ -1,10 +1,9 @@
 package dev.reprise.engine.run;
 
-import dev.reprise.engine.sink.OutputMemory;
 import dev.reprise.api.PipelineDefinition;
-import dev.reprise.engine.buffer.ChunkPool;
 import dev.reprise.engine.exchange.Peer;
 import dev.reprise.engine.recorder.Recorder;
+import dev.reprise.engine.sink.OutputMemory;
 import dev.reprise.engine.state.StateEngine;
 import dev.reprise.engine.upload.UploadQueue;
 import dev.reprise.store.Store;

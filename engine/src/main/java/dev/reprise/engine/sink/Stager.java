@@ -1,6 +1,5 @@
 package dev.reprise.engine.sink;
 
-import dev.reprise.engine.buffer.ChunkPool;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.log.Mark;
 import dev.reprise.engine.upload.Uploads;
@@ -11,7 +10,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 

@@ -39,7 +39,7 @@ class InboxTest {
   private List<Integer> drain() {
     List<Integer> records = new ArrayList<>();
     for (Inbox.Arrival next; !inbox.allAligned() && (next = inbox.poll()) != null; ) {
-      records.add((int) next.batch().records()[0]);
+      records.add((int) next.batch().array()[0]);
     }
     return records;
   }
