@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Avro type, a property tells them apart. A nullable is a union with null first, except that null
  * follows a sealed type's cases, so that even one case can be told from a plain record.
  */
-final class Schemas {
+public final class Schemas {
   static final String JSON_NAME = "jsonName";
   static final String JSON_NAMES = "jsonNames";
   private static final String KIND = "kind";
@@ -76,7 +76,7 @@ final class Schemas {
   }
 
   /** A sealed interface's records and enums, in the order of their union's branches. */
-  static List<Class<?>> cases(Class<?> sealed) {
+  public static List<Class<?>> cases(Class<?> sealed) {
     return leaves(sealed).distinct().sorted(Comparator.comparing(Class::getName)).toList();
   }
 

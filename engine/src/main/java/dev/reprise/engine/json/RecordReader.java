@@ -16,6 +16,9 @@ import java.lang.invoke.MethodHandles;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordReader {
   /** One bit of a long marks each field that has been seen. */
-  static final int MAX_FIELDS = 64;
+  private static final int MAX_FIELDS = 64;
 
   interface Parser {
     @Nullable Object parse(JsonInput in, ByteWriter scratch);
@@ -50,15 +53,42 @@ final class RecordReader {
   private final Shape shape;
   private final Names names;
 
-  private RecordReader(Class<?> type, Shape shape) {
+  private final boolean opened;
+
+  private RecordReader(Class<?> type, Shape shape, boolean opened) {
+    this.opened = opened;
     this.maker = new ClassMaker(MethodHandles.lookup(), type);
     this.components = type.getRecordComponents();
     this.shape = shape;
-    this.names = new Names(shape);
+    this.names = opened ? withRefused(shape) : new Names(shape);
+  }
+
+  /** The fields' names, and after them those that {@link #generateRest} refuses. */
+  private static Names withRefused(Shape shape) {
+    Set<String> all = new LinkedHashSet<>();
+    shape.members().forEach(member -> all.add(member.jsonName()));
+    shape.members().forEach(member -> all.add(member.name()));
+    all.add(AvroToJson.CASE_FIELD);
+    return new Names(List.copyOf(all));
+  }
+
+  static boolean suits(Shape shape) {
+    return RecordWriter.suits(shape) && shape.memberCount() <= MAX_FIELDS;
   }
 
   static Parser generate(Class<?> type, Shape shape) {
-    var reader = new RecordReader(type, shape);
+    return generate(new RecordReader(type, shape, false));
+  }
+
+  /**
+   * Reads a sealed type's case from just after the field that names it. It refuses that field
+   * again, and any that goes by its Java name.
+   */
+  static Parser generateRest(Class<?> type, Shape shape) {
+    return generate(new RecordReader(type, shape, true));
+  }
+
+  private static Parser generate(RecordReader reader) {
     reader.maker.implement(Parser.class, "parse", reader::parse);
     return (Parser) reader.maker.make(Parser.class);
   }
@@ -84,7 +114,7 @@ final class RecordReader {
 
     takeName(code, 0);
     code.ifne(dispatch);
-    callWithNames(code.aload(IN), JsonInput.class, "firstField");
+    callWithNames(code.aload(IN), JsonInput.class, opened ? "nextField" : "firstField");
     code.istore(field).labelBinding(dispatch).iload(field).tableswitch(end, cases);
     for (int i = 0; i < components.length; i++) {
       code.labelBinding(cases.get(i).target()).loadConstant(i).istore(field);
@@ -105,8 +135,11 @@ final class RecordReader {
     callWithNames(code.labelBinding(failed).iload(field), RecordReader.class, "blame");
     code.athrow();
 
-    callWithNames(
-        code.labelBinding(end).lload(seen).loadConstant(required), RecordReader.class, "require");
+    code.labelBinding(end);
+    if (opened) {
+      call(code.iload(field), RecordReader.class, "requireEnd");
+    }
+    callWithNames(code.lload(seen).loadConstant(required), RecordReader.class, "require");
     maker.construct(code, shape, i -> code.loadLocal(carrier(i), slots[i]));
     code.areturn();
   }
@@ -130,7 +163,7 @@ final class RecordReader {
 
   /** Pushes whether the field's name came next, exactly as the writer would put it. */
   private void takeName(CodeBuilder code, int i) {
-    byte[] text = RecordWriter.prefix(shape, i);
+    byte[] text = RecordWriter.prefix(shape, i, new byte[] {(byte) (opened ? ',' : '{')});
     if (text.length > JsonInput.MAX_EXACT) {
       code.iconst_0();
       return;
@@ -157,7 +190,8 @@ final class RecordReader {
       maker.push(code.aload(IN), new Names(held(i)), Names.class);
       call(code, JsonStrings.class, "readMember");
       code.aaload();
-    } else if (held(i).kind() == Kind.RECORD && !held(i).isRecursive()) {
+    } else if ((held(i).kind() == Kind.RECORD || held(i).kind() == Kind.SEALED)
+        && !held(i).isRecursive()) {
       maker.push(code, JsonLines.PARSERS.get(components[i].getType()), Parser.class);
       call(code.aload(IN).aload(SCRATCH), Parser.class, "parse");
     } else {
@@ -190,6 +224,12 @@ final class RecordReader {
       throw JsonToAvro.repeated();
     }
     return seen | bit;
+  }
+
+  static void requireEnd(int field) {
+    if (field != JsonInput.END) {
+      throw JsonToAvro.repeated();
+    }
   }
 
   static void require(long seen, long required, Names names) {

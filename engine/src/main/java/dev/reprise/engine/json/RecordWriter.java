@@ -7,6 +7,7 @@ import dev.reprise.engine.bytes.LittleEndian;
 import dev.reprise.engine.codec.Appender;
 import dev.reprise.engine.codec.ClassMaker;
 import dev.reprise.engine.codec.Coders;
+import dev.reprise.engine.codec.Kind;
 import dev.reprise.engine.codec.Shape;
 import java.lang.classfile.CodeBuilder;
 import java.lang.invoke.MethodHandles;
@@ -24,7 +25,12 @@ final class RecordWriter {
 
   private RecordWriter() {}
 
-  static Printer generate(Class<?> type, Shape shape) {
+  static boolean suits(Shape shape) {
+    return shape.kind() == Kind.RECORD && shape.memberCount() > 0;
+  }
+
+  /** {@code opening} goes before the first field's name. */
+  static Printer generate(Class<?> type, Shape shape, byte[] opening) {
     var maker = new ClassMaker(MethodHandles.lookup(), type);
     RecordComponent[] components = type.getRecordComponents();
     maker.implement(
@@ -32,10 +38,12 @@ final class RecordWriter {
         "print",
         code -> {
           int textBytes =
-              IntStream.range(0, components.length).map(i -> prefix(shape, i).length).sum();
+              IntStream.range(0, components.length)
+                  .map(i -> prefix(shape, i, opening).length)
+                  .sum();
           var out = new Appender(maker, code, type, JsonOutput.class, textBytes + 1);
           for (int i = 0; i < components.length; i++) {
-            putText(code, out, prefix(shape, i));
+            putText(code, out, prefix(shape, i, opening));
             Shape held = shape.member(i).shape();
             RecordComponent component = components[i];
             if (ClassMaker.isDirect(component, held)) {
@@ -50,10 +58,11 @@ final class RecordWriter {
     return (Printer) maker.make(Printer.class);
   }
 
-  /** What stands before a field's value: a brace or comma, its name, and a colon. */
-  static byte[] prefix(Shape record, int field) {
+  /** What stands before a field's value: the opening or a comma, its name, and a colon. */
+  static byte[] prefix(Shape record, int field, byte[] opening) {
     var text = new ByteWriter();
-    text.writeByte(field == 0 ? '{' : ',');
+    byte[] before = field == 0 ? opening : new byte[] {','};
+    text.write(before, 0, before.length);
     JsonOutput.writeString(record.member(field).jsonName(), text);
     text.writeByte(':');
     return text.toArray();

@@ -217,6 +217,35 @@ class JsonLinesTest {
     assertThat(read(Long.class, " -7 ")).isEqualTo(-7);
   }
 
+  sealed interface Move {
+    record Walk(int stepsTaken, @Nullable String byWhom) implements Move {}
+
+    record Rest() implements Move {}
+  }
+
+  @Test
+  void aSealedLineReadsTheSameWhereverItNamesItsCase() {
+    var walk = new Move.Walk(2, "a");
+    String written = write(Move.class, walk);
+    assertThat(written).isEqualTo("{\"@type\":\"Walk\",\"steps_taken\":2,\"by_whom\":\"a\"}\n");
+    for (String line :
+        List.of(
+            written,
+            "{ '@type' : 'Walk' , 'x':[1], 'by_whom':'a', 'steps_taken': 2 }",
+            "{'@type':'Walk','steps_taken':2,'byWhom':'a'}",
+            "{'steps_taken':2,'@type':'Walk','by_whom':'a'}")) {
+      assertThat(read(Move.class, line.replace('\'', '"'))).isEqualTo(walk);
+    }
+    assertThat(read(Move.class, write(Move.class, new Move.Rest()))).isEqualTo(new Move.Rest());
+    Map.of(
+            "{'@type':'Walk','steps_taken':2,'@type':'Rest'}", "field @type",
+            "{'@type':'Walk'}", "field steps_taken: it is missing",
+            "{'@type':'Run'}", "field @type: expected one of")
+        .forEach((line, message) ->
+            assertThatThrownBy(() -> read(Move.class, line.replace('\'', '"')))
+                .hasMessageStartingWith(message));
+  }
+
   @Test
   void aFailedWriteLeavesNoPartOfALine() {
     var out = new ByteWriter();
