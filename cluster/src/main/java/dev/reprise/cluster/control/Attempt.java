@@ -48,6 +48,10 @@ final class Attempt {
   record Outcome(String why, boolean failed, @Nullable Crash crash) {}
 
   private static final int LONGEST_TEXT = 4_000;
+  private static final String STOPPED = "it was stopped";
+
+  /** How long a stop waits for a last epoch to commit, before it settles for the one before. */
+  private static final long STOP_MILLIS = 30_000;
 
   private static final class Node {
     long heardAt;
@@ -75,6 +79,7 @@ final class Attempt {
   private @Nullable String moving;
 
   private boolean hurried;
+  private long stopBy = Long.MAX_VALUE;
 
   private @Nullable Barrier barrier;
   private long openEpoch;
@@ -95,6 +100,7 @@ final class Attempt {
     recordings = new Recordings(context, version, number, members.size());
     Set<String> capture = recordings.open(openEpoch, true);
     List<Plan.Task> tasks = version.plan().tasks();
+    Plan restored = history.committed().plan();
     for (Member member : members) {
       nodes.computeIfAbsent(member, _ -> new Node()).heardAt = context.now();
       Set<Integer> share =
@@ -110,7 +116,8 @@ final class Attempt {
               openEpoch,
               history.snapshots(),
               share,
-              capture);
+              capture,
+              restored.equals(version.plan()) ? null : restored);
       context.env.send(member, new Message.Deploy(pipeline, number, assignment, members));
     }
   }
@@ -175,8 +182,7 @@ final class Attempt {
   Entry.@Nullable EpochCommitted commit(History history) {
     if (barrier == null
         || barrier.epoch() != history.lastEpoch() + 1
-        || history.attempt() != number
-        || history.ended()
+        || !history.mayCommit(number)
         || nodes.values().stream().anyMatch(node -> node.checkpoint == null)) {
       return null;
     }
@@ -195,8 +201,16 @@ final class Attempt {
   void step(History history, boolean mayEndEpoch) {
     recordings.committed(history.lastEpoch());
     boolean committed = history.lastEpoch() == openEpoch - 1;
+    if (history.stopped()) {
+      retire(STOPPED, true);
+      stopBy = Math.min(stopBy, context.now() + STOP_MILLIS);
+    }
     if (history.ended() || history.drained()) {
       close(new Outcome("the pipeline ended", false, null));
+    } else if (!history.mayCommit(number)) {
+      close(new Outcome("it was upgraded", false, null));
+    } else if (history.stopped() && (phase == Phase.DEPLOYING || context.now() >= stopBy)) {
+      close(new Outcome(STOPPED, false, null));
     } else if (phase == Phase.DEPLOYING && nodes.values().stream().allMatch(node -> node.ready)) {
       phase = Phase.RUNNING;
       openedAtWall = context.env.wallMillis();

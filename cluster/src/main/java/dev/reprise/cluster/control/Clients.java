@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,10 +57,10 @@ final class Clients {
   void propose(Draft draft) {
     History history = draft.history();
     for (Question question : waiting) {
-      Entry entry = refusal(question, history) == null ? needed(question, history) : null;
-      if (entry != null) {
-        draft.add(entry);
-
+      List<Entry> entries =
+          refusal(question, history) == null ? needed(question, history) : List.of();
+      if (!entries.isEmpty()) {
+        entries.forEach(draft::add);
         return;
       }
     }
@@ -76,11 +77,11 @@ final class Clients {
    * @param verifiedAt when {@code history} was last known to be the newest, or -1 if this leader
    *     has yet to fence the others
    */
-  void answer(History history, long verifiedAt, Supplier<PipelineStatus> status) {
+  void answer(History history, long verifiedAt, boolean tasksRun, Supplier<PipelineStatus> status) {
     waiting.removeIf(question -> {
       boolean current = current(question, history, verifiedAt);
       Reply reply = current ? refusal(question, history) : null;
-      if (reply == null && current && holds(question, history)) {
+      if (reply == null && current && holds(question, history, tasksRun)) {
         reply = new Reply.Done(status.get());
       } else if (reply == null && question.overdue()) {
         reply =
@@ -112,8 +113,10 @@ final class Clients {
     String name = version.submission().name();
     String why =
         switch (question.request()) {
-          case Request.Submit submit when !submit.id().equals(version.request()) ->
+          case Request.Submit submit when !Upgrades.made(submit.id(), history) ->
               "the name " + name + " is taken, and its captures are kept under it; choose another";
+          case Request.Upgrade upgrade -> Upgrades.refusal(upgrade, history);
+          case Request.Switch _ when history.ended() -> name + " has ended";
           case Request.Rescale _ when history.ended() || history.drained() -> name + " has ended";
           case Request.Rescale rescale
               when rescale.parallelism() < 1
@@ -144,10 +147,28 @@ final class Clients {
     return null;
   }
 
-  private @Nullable Entry needed(Question question, History history) {
+  private List<Entry> needed(Question question, History history) {
+    long now = context.env.wallMillis();
     return switch (question.request()) {
-      case Request.Submit submit when history.state() == History.State.ABSENT ->
-          new Entry.Submitted(submit.id(), submit.submission(), submit.plan());
+      case Request.Submit(var id, var submission, var plan, var origin)
+          when history.state() == History.State.ABSENT ->
+          origin == null
+              ? List.of(new Entry.Submitted(id, submission, plan))
+              : Upgrades.from(origin, id, submission, plan, history, now);
+      case Request.Upgrade(var id, _, var submission, var plan, _, var origin)
+          when !Upgrades.made(id, history) ->
+          origin == null
+              ? List.of(new Entry.Upgraded(id, submission, plan))
+              : Upgrades.from(origin, id, submission, plan, history, now);
+      default -> Stream.ofNullable(oneEntry(question, history)).toList();
+    };
+  }
+
+  private @Nullable Entry oneEntry(Question question, History history) {
+    return switch (question.request()) {
+      case Request.Switch(_, boolean stop, long seen)
+          when seen == history.switches() && stop != history.stopped() ->
+          stop ? new Entry.Stopped() : new Entry.Resumed();
       case Request.Cancel _ when !history.ended() -> new Entry.Cancelled();
       case Request.Rescale rescale -> rescaled(history, rescale.parallelism());
       case Request.Keep keep -> keeps(history, keep.hold()) ? null : new Entry.Held(keep.hold());
@@ -184,28 +205,36 @@ final class Clients {
     return remains ? new Entry.Purged(from, to) : null;
   }
 
-  private boolean holds(Question question, History history) {
-    if (needed(question, history) != null) {
+  private boolean holds(Question question, History history, boolean tasksRun) {
+    if (!needed(question, history).isEmpty()) {
       return false;
     }
     return switch (question.request()) {
       case Request.Await _ -> closed(history);
       case Request.Cancel _ -> closed(history) || publisher.problem() != null;
       case Request.Rescale rescale ->
-          history.version().firstAttempt() <= history.attempt()
+          (history.version().firstAttempt() <= history.attempt() || history.stopped())
               && history
                   .version()
                   .plan()
                   .rescaled(rescale.parallelism())
                   .equals(history.version().plan());
+      case Request.Upgrade _ ->
+          history.version().firstAttempt() <= history.attempt()
+              || history.stopped()
+              || history.ended();
+      case Request.Switch _ ->
+          !history.stopped() || (!tasksRun && (settled(history) || publisher.problem() != null));
       case Request.Purge _ -> housekeeper.evictionsSwept(history);
       default -> true;
     };
   }
 
   private boolean closed(History history) {
-    return history.ended()
-        && publisher.published() == history.lastEpoch()
-        && history.pending().isEmpty();
+    return history.ended() && settled(history);
+  }
+
+  private boolean settled(History history) {
+    return publisher.published() == history.lastEpoch() && history.pending().isEmpty();
   }
 }

@@ -125,7 +125,9 @@ final class Collector {
               && history.crashes().stream()
                   .noneMatch(
                       c -> c.evidence() != null && c.evidence().name().equals(object.name()));
-      case STATE -> over && orphan(object);
+      // A client's copy is in no snapshot until its request lands, which it may at any time.
+      case STATE ->
+          object.attempt() == 0 ? history.ended() && pinned.isEmpty() : over && orphan(object);
     };
   }
 

@@ -90,7 +90,9 @@ final class Leader {
 
   /** Null unless the pipeline is running, or about to. */
   Message.@Nullable Demand demand() {
-    return history == null || history.state() != History.State.ACTIVE ? null : spread.demand();
+    return history == null || history.state() != History.State.ACTIVE || history.stopped()
+        ? null
+        : spread.demand();
   }
 
   void stop() {
@@ -159,7 +161,7 @@ final class Leader {
     if (now.state() != History.State.ABSENT) {
       housekeeper.step(now, attempt);
     }
-    clients.answer(now, now.fence().equals(fence) ? verifiedAt : -1, () -> status(now));
+    clients.answer(now, now.fence().equals(fence) ? verifiedAt : -1, tasksRun(), () -> status(now));
     if (writer.idle()) {
       write(now);
     }
@@ -170,9 +172,13 @@ final class Leader {
     }
   }
 
+  private boolean tasksRun() {
+    return attempt != null && attempt.phase() != Phase.OVER;
+  }
+
   /** Whether a new leader would find nothing half done. */
   private boolean settled(History now) {
-    return (attempt == null || attempt.phase() == Phase.OVER)
+    return !tasksRun()
         && pending.isEmpty()
         && (now.published() == now.lastEpoch() || publisher.problem() != null);
   }
@@ -214,6 +220,15 @@ final class Leader {
         outcome = null;
         failuresInARow = 0;
       }
+      if (history != null && isFreshStart(history, read)) {
+        outcome =
+            new Outcome(
+                read.switches() > history.switches() ? "it was stopped" : "it was upgraded",
+                false,
+                null);
+        failuresInARow = 0;
+        restartAt = context.env.monotonicMillis();
+      }
       history = read;
       pending = read.pending();
       if (attempt != null) {
@@ -222,6 +237,13 @@ final class Leader {
             .settledBefore(pending.isEmpty() ? read.lastEpoch() + 1 : pending.getFirst().number());
       }
     }
+  }
+
+  /** Whether the failures so far say nothing of the next attempt. */
+  private static boolean isFreshStart(History before, History after) {
+    return before.state() == History.State.ACTIVE
+        && (after.switches() > before.switches()
+            || !after.version().request().equals(before.version().request()));
   }
 
   private static @Nullable Outcome outcome(@Nullable Attempt of) {
@@ -330,7 +352,8 @@ final class Leader {
     History next = draft.history();
     if (next.ended()
         || next.drained()
-        || (attempt != null && attempt.phase() != Phase.OVER)
+        || next.stopped()
+        || tasksRun()
         || context.env.monotonicMillis() < restartAt
         || spread.leaderLeaves()
         || publisher.backlogFull(next)) {
@@ -356,6 +379,7 @@ final class Leader {
         && (writing
             || finishing
             || next.ended()
+            || next.stopped()
             || spread.leaderLeaves()
             || context.now() - wroteAt >= PUBLISHED_LINGER_MILLIS)) {
       draft.add(new Entry.Published(publisher.published()));
@@ -376,6 +400,8 @@ final class Leader {
               : PipelineStatus.State.CANCELLED;
     } else if (now.ended() || now.drained()) {
       state = PipelineStatus.State.ENDING;
+    } else if (now.stopped()) {
+      state = closing || tasksRun() ? PipelineStatus.State.ENDING : PipelineStatus.State.STOPPED;
     } else if (phase == Phase.RUNNING) {
       state = PipelineStatus.State.RUNNING;
     } else if (outcome != null && outcome.failed()) {

@@ -81,8 +81,10 @@ public record PipelineStatus(
     RUNNING,
     /** Waiting to run again after a task failed. */
     RESTARTING,
-    /** Settling captures and publishing, after the end of input or a cancellation. */
+    /** Settling captures and publishing, after the end of input, a stop or a cancellation. */
     ENDING,
+    /** Keeping its state until it is resumed. */
+    STOPPED,
     FINISHED,
     CANCELLED
   }

@@ -5,8 +5,10 @@ import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Submission;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,12 @@ final class Sweeper {
   private final Manifest manifest;
   private final Job sweeps;
   private final Job summaries;
+
+  /**
+   * Those of the versions seen. Each upgrade names its jar anew, so one that has left never
+   * returns.
+   */
+  private final Set<String> jars = new HashSet<>();
 
   private List<Long> collected = List.of();
   private long sweptChange;
@@ -77,6 +85,7 @@ final class Sweeper {
 
   /** {@code forfeit} is asked, as a sweep begins, for open epochs whose logs may go. */
   void step(History history, boolean storeFull, Supplier<Set<Long>> forfeit) {
+    history.versions().forEach(version -> jars.add(version.submission().code().name()));
     if (trimTo <= trimmed && summarised > trimmed && summarised <= history.change()) {
       trimTo = summarised;
       trimToAt = context.now();
@@ -120,15 +129,22 @@ final class Sweeper {
         new Collector(store, manifest, context.env.threads(), history, context.env.wallMillis());
     long boundary = trimDue() ? trimTo : history.ended() ? trimmed : 0;
     boolean spent = history.ended() && history.epochs().isEmpty() && history.crashes().isEmpty();
+    Set<String> unusedJars = new TreeSet<>(jars);
+    history.versions().forEach(version -> unusedJars.remove(version.submission().code().name()));
     sweeps.run(
         () -> {
+          for (String jar : unusedJars) {
+            store.delete(jar);
+          }
           List<Long> epochs = collector.sweep(forfeited);
           if (boundary > 0) {
             manifest.trim(boundary, history);
           }
           if (spent) {
             Submission submission = history.version().submission();
-            store.delete(submission.code().name());
+            for (Store.Listed jar : store.list(Layout.pipeline(submission.name()) + "code/", "")) {
+              store.delete(jar.name());
+            }
             store.delete(Layout.reserve(submission.name()));
           }
           return epochs;
@@ -139,6 +155,7 @@ final class Sweeper {
           newsSweptAt = sweptChange == history.change() ? newsSweptAt : sweptAt;
           sweptChange = history.change();
           collected = epochs;
+          jars.removeAll(unusedJars);
           trimmed = Math.max(trimmed, boundary);
         });
   }

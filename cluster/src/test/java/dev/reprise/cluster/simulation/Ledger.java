@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -52,6 +53,8 @@ final class Ledger {
   private final Map<List<Long>, Set<String>> recorded = new HashMap<>();
   private Fence fence = Fence.NONE;
   private int published;
+  private long replaced;
+  private boolean stopped;
 
   /** When tasks of a new attempt last started, in simulated time. */
   long startedAt;
@@ -69,6 +72,11 @@ final class Ledger {
 
   History history() {
     return histories.getLast();
+  }
+
+  /** Whether this request ever made a version. */
+  boolean made(String request) {
+    return histories.stream().skip(1).anyMatch(it -> it.version().request().equals(request));
   }
 
   List<Committed> epochs() {
@@ -95,6 +103,11 @@ final class Ledger {
     histories.add(before.after(change));
     for (Entry entry : change.entries()) {
       switch (entry) {
+        case Entry.Upgraded _ -> replaced = history().version().firstAttempt() - 1;
+        case Entry.Stopped _ -> stopped = true;
+        case Entry.Resumed _ -> stopped = false;
+        case Entry.AttemptStarted started ->
+            check(!stopped, "a stopped pipeline starts no attempt", started);
         case Entry.EpochCommitted commit -> committed(commit);
         case Entry.CaptureListed capture -> listed(capture);
         case Entry.Gap gap -> epoch(gap.epoch()).open = false;
@@ -159,6 +172,17 @@ final class Ledger {
             && assignment.restore().equals(atStart.snapshots()),
         "an attempt starts from the last committed epoch",
         attempt);
+    Plan restored = Objects.requireNonNullElse(assignment.restoredPlan(), assignment.plan());
+    check(
+        assignment.restore().stream()
+            .map(task -> task.operator() + "[" + task.index() + "]")
+            .toList()
+            .equals(
+                atStart.lastEpoch() == 0
+                    ? List.of()
+                    : restored.tasks().stream().map(Plan.Task::toString).toList()),
+        "an attempt knows the plan that took its snapshots",
+        attempt);
   }
 
   void started(Member node, Assignment assignment) {
@@ -187,6 +211,21 @@ final class Ledger {
             && history.equals(histories.get((int) history.change())),
         "a reader sees the true manifest",
         history.change());
+  }
+
+  /** Checks what a client may assume once it is told that the pipeline has stopped. */
+  void stopped(long epoch) {
+    check(epochs.stream().limit(epoch).noneMatch(e -> e.open), "a stop settles captures", epoch);
+    check(publishedUpTo(epoch), "a stop publishes what was committed", epoch);
+  }
+
+  void jarDeleted(String name) {
+    History now = history();
+    check(
+        (now.ended() && now.epochs().isEmpty() && now.crashes().isEmpty())
+            || now.versions().stream().noneMatch(it -> it.submission().code().name().equals(name)),
+        "a capture keeps its code",
+        name);
   }
 
   /** Checks what a client may assume once it is told that the pipeline has ended. */
@@ -221,6 +260,7 @@ final class Ledger {
     var epoch = new Committed();
 
     epochs.add(epoch);
+    check(commit.attempt() > replaced, "replaced code commits nothing more", commit.epoch());
     check(commit.epoch() == epochs.size(), "each epoch commits once", commit.epoch());
     check(
         commit.snapshots().size() == history().version(commit.attempt()).plan().tasks().size(),
@@ -347,7 +387,8 @@ final class Ledger {
                 case Entry.EpochCommitted commit -> "Committed " + commit.epoch();
                 case Entry.CaptureListed capture ->
                     "Listed " + capture.epoch() + capture.operators();
-                case Entry.Submitted _, Entry.Crashed _ -> entry.getClass().getSimpleName();
+                case Entry.Submitted _, Entry.Upgraded _, Entry.Crashed _ ->
+                    entry.getClass().getSimpleName();
                 default -> entry.toString();
               })
           .toList()

@@ -2,10 +2,12 @@ package dev.reprise.cluster.simulation;
 
 import static dev.reprise.cluster.simulation.Violation.check;
 
+import dev.reprise.cluster.control.PipelineStatus;
 import dev.reprise.cluster.control.Reply;
 import dev.reprise.cluster.control.Request;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Retention;
@@ -31,6 +33,7 @@ final class Scenario {
   private final Timeline time;
   private final List<String> pipelines = new ArrayList<>();
   private int unanswered;
+  private int upgrades;
 
   private Scenario(long seed) {
     var shape = new SplittableRandom(~seed);
@@ -119,7 +122,7 @@ final class Scenario {
     long now = Timeline.START_MILLIS + time.now();
     long from = now - time.between(0, 15_000);
     long to = from + time.between(0, 8_000);
-    switch (time.random.nextInt(20)) {
+    switch (time.random.nextInt(26)) {
       case 0 ->
           ask(
               new Request.Cancel(name),
@@ -128,8 +131,41 @@ final class Scenario {
       case 4, 5, 6 ->
           ask(new Request.Keep(name, new Hold(from, to, now + time.between(0, 30_000))), _ -> {});
       case 7, 8 -> purge(name, from, to);
+      case 20, 21, 22 -> upgrade(name);
+      case 23, 24, 25 -> stopAndResume(name);
       default -> world.fetch(name);
     }
+  }
+
+  private void upgrade(String name) {
+    History seen = world.ledger(name).history();
+    Request.Upgrade upgrade = Versions.next(seen, "upgrade-" + ++upgrades, time.chance(0.5), null);
+    ask(
+        upgrade,
+        reply ->
+            check(
+                !(reply instanceof Reply.Done) || world.ledger(name).made(upgrade.id()),
+                "an upgrade is durable",
+                upgrade.id()));
+  }
+
+  private void stopAndResume(String name) {
+    Ledger ledger = world.ledger(name);
+    ask(
+        new Request.Switch(name, true, ledger.history().switches()),
+        reply -> {
+          if (reply instanceof Reply.Done(var status)
+              && status.state() == PipelineStatus.State.STOPPED) {
+            ledger.stopped(status.epoch());
+          }
+          unanswered++;
+          time.after(
+              time.between(0, 5_000),
+              () -> {
+                unanswered--;
+                ask(new Request.Switch(name, false, ledger.history().switches()), _ -> {});
+              });
+        });
   }
 
   private void purge(String name, long from, long to) {

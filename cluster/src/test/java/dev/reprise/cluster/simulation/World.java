@@ -66,6 +66,8 @@ final class World {
           deleted.add(name);
           if (name.contains("/data/")) {
             ledgerOf(name).deleted(name);
+          } else if (name.contains("/code/")) {
+            ledgerOf(name).jarDeleted(name);
           }
         };
     output.written =

@@ -6,6 +6,7 @@ import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's share of an attempt.
@@ -14,6 +15,7 @@ import java.util.Set;
  * @param restore the last committed epoch's snapshots at any parallelism, or none
  * @param tasks the ids of the tasks to run here
  * @param capture the operators to record in the first epoch
+ * @param restoredPlan the plan that took those snapshots, if it is another
  */
 public record Assignment(
     Submission submission,
@@ -22,11 +24,31 @@ public record Assignment(
     long firstEpoch,
     List<TaskSnapshot> restore,
     Set<Integer> tasks,
-    Set<String> capture) {
+    Set<String> capture,
+    @Nullable Plan restoredPlan) {
+
+  /** One that starts from snapshots of the same plan, or none. */
+  public Assignment(
+      Submission submission,
+      Plan plan,
+      long attempt,
+      long firstEpoch,
+      List<TaskSnapshot> restore,
+      Set<Integer> tasks,
+      Set<String> capture) {
+    this(submission, plan, attempt, firstEpoch, restore, tasks, capture, null);
+  }
 
   /** The same, less the runs of other nodes' tasks. */
   public Assignment lean() {
     return new Assignment(
-        submission, plan, attempt, firstEpoch, Runs.neededBy(tasks, plan, restore), tasks, capture);
+        submission,
+        plan,
+        attempt,
+        firstEpoch,
+        Runs.neededBy(tasks, plan, restore),
+        tasks,
+        capture,
+        restoredPlan);
   }
 }

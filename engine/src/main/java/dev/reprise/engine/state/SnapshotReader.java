@@ -24,6 +24,7 @@ import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +37,16 @@ public final class SnapshotReader implements Iterable<Cell> {
   private static final Executor THREADS = Thread::startVirtualThread;
 
   private final Layers layers;
+  private final UnaryOperator<Cell> upgrade;
 
   /** {@code runs} are newest first, and may be those of several tasks. */
   public SnapshotReader(Store store, int keyGroups, List<Run> runs) {
+    this(store, keyGroups, runs, UnaryOperator.identity());
+  }
+
+  /** Gives each cell as {@code upgrade} rewrites it. */
+  public SnapshotReader(Store store, int keyGroups, List<Run> runs, UnaryOperator<Cell> upgrade) {
+    this.upgrade = upgrade;
     var indexes = new IndexCache(INDEX_BYTES, _ -> {});
     layers =
         Layers.of(
@@ -64,7 +72,8 @@ public final class SnapshotReader implements Iterable<Cell> {
     if (own != null) {
       stored.add(own);
     }
-    return Cell.join(key, stored);
+    Cell cell = Cell.join(key, stored);
+    return cell == null ? null : upgrade.apply(cell);
   }
 
   /** The cells of those keys that have one, in the keys' order. The reads overlap. */
@@ -126,7 +135,7 @@ public final class SnapshotReader implements Iterable<Cell> {
           stored.add(cursor.copy());
           more = cursor.next();
         }
-        ready.addAll(Cell.join(stored));
+        Cell.join(stored).forEach(cell -> ready.add(upgrade.apply(cell)));
       }
 
       @Override

@@ -10,6 +10,9 @@ import java.util.Map;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 @JsonSubTypes({
   @JsonSubTypes.Type(Entry.Submitted.class),
+  @JsonSubTypes.Type(Entry.Upgraded.class),
+  @JsonSubTypes.Type(Entry.Stopped.class),
+  @JsonSubTypes.Type(Entry.Resumed.class),
   @JsonSubTypes.Type(Entry.AttemptStarted.class),
   @JsonSubTypes.Type(Entry.EpochCommitted.class),
   @JsonSubTypes.Type(Entry.CaptureListed.class),
@@ -26,6 +29,14 @@ import java.util.Map;
 public sealed interface Entry {
   /** The code, graph and schemas that later attempts run. */
   record Submitted(String request, Submission submission, Plan plan) implements Entry {}
+
+  /** As {@link Submitted}, but no attempt that has started commits again. */
+  record Upgraded(String request, Submission submission, Plan plan) implements Entry {}
+
+  /** No attempt starts until {@link Resumed}. The one that is running may still commit. */
+  record Stopped() implements Entry {}
+
+  record Resumed() implements Entry {}
 
   /**
    * Ends every earlier attempt. The new one starts from the last committed epoch.

@@ -13,12 +13,16 @@ import java.util.HexFormat;
  * How the manifest and the control plane store a value: as text that a person can read.
  *
  * <pre>
- * reprise 1 9f3c01ab\n     the format's version, and the CRC32C of the rest
+ * reprise 2 9f3c01ab\n     the format's version, and the CRC32C of the rest
  * {"number":7,...}         JSON
  * </pre>
  */
 public final class Envelope {
-  private static final String FORMAT = "reprise 1 ";
+  private static final String FORMAT = "reprise 2 ";
+
+  /** The same, but with fewer kinds of entry. */
+  private static final String FORMAT_1 = "reprise 1 ";
+
   private static final int HEADER_BYTES = FORMAT.length() + 9;
 
   private Envelope() {}
@@ -26,24 +30,25 @@ public final class Envelope {
   public static byte[] seal(Object value) {
     byte[] json = Json.bytes(value);
     return ByteBuffer.allocate(HEADER_BYTES + json.length)
-        .put(header(json).getBytes(US_ASCII))
+        .put((FORMAT + checksum(json)).getBytes(US_ASCII))
         .put(json)
         .array();
   }
 
   public static <T> T open(String name, byte[] bytes, Class<T> type) throws Damaged {
     String header = new String(bytes, 0, Math.min(bytes.length, HEADER_BYTES), US_ASCII);
-    if (header.length() < HEADER_BYTES || !header.startsWith(FORMAT)) {
+    if (header.length() < HEADER_BYTES
+        || !(header.startsWith(FORMAT) || header.startsWith(FORMAT_1))) {
       throw new Damaged(name + " is damaged, or was written by a newer version of Reprise");
     }
     byte[] json = Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length);
-    if (!header.equals(header(json))) {
+    if (!header.substring(FORMAT.length()).equals(checksum(json))) {
       throw new Damaged(name + " is damaged: its checksum does not match");
     }
     return Json.parse(json, type);
   }
 
-  private static String header(byte[] json) {
-    return FORMAT + HexFormat.of().toHexDigits(Checked.crc32c(json)) + "\n";
+  private static String checksum(byte[] json) {
+    return HexFormat.of().toHexDigits(Checked.crc32c(json)) + "\n";
   }
 }

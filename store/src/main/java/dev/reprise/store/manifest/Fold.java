@@ -30,6 +30,8 @@ final class Fold {
   private long published;
   private long lastEviction;
   private long endMillis;
+  private long replacedAttempt;
+  private long switches;
 
   Fold(History base) {
     versions = new ArrayList<>(base.versions());
@@ -47,6 +49,8 @@ final class Fold {
     published = base.published();
     lastEviction = base.lastEviction();
     endMillis = base.endMillis();
+    replacedAttempt = base.replacedAttempt();
+    switches = base.switches();
   }
 
   Fold apply(Change next) {
@@ -86,7 +90,9 @@ final class Fold {
         List.copyOf(holds),
         List.copyOf(crashes),
         lastEviction,
-        endMillis);
+        endMillis,
+        replacedAttempt,
+        switches);
   }
 
   private void apply(Entry entry, long now) {
@@ -99,6 +105,16 @@ final class Fold {
         versions.add(
             new Version(
                 attempt + 1, submitted.request(), submitted.submission(), submitted.plan()));
+      }
+      case Entry.Upgraded(String request, Submission submission, Plan plan) -> {
+        apply(new Entry.Submitted(request, submission, plan), now);
+        replacedAttempt = attempt;
+      }
+      case Entry.Stopped _, Entry.Resumed _ -> {
+        require(
+            state == State.ACTIVE && switches % 2 == (entry instanceof Entry.Stopped ? 0 : 1),
+            "stops or resumes out of turn");
+        switches++;
       }
       case Entry.AttemptStarted started -> {
         require(state == State.ACTIVE && started.attempt() == attempt + 1, "misnumbers an attempt");
@@ -149,7 +165,8 @@ final class Fold {
 
   private void commit(Entry.EpochCommitted committed, long now) {
     require(
-        state == State.ACTIVE && committed.attempt() == attempt, "commits for an ended attempt");
+        state == State.ACTIVE && committed.attempt() == attempt && attempt > replacedAttempt,
+        "commits for an ended attempt");
     require(committed.epoch() == lastEpoch + 1, "misnumbers an epoch");
     List<TaskSnapshot> closing = committed.snapshots();
     Set<StoredObject> runs = TaskSnapshot.runs(closing);

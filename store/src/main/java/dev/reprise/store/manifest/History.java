@@ -19,6 +19,8 @@ import java.util.Optional;
  * @param crashes the most recent few, oldest first
  * @param lastEviction the last change that gave up captures to be deleted at once, or 0
  * @param endMillis when the pipeline finished or was cancelled, or 0
+ * @param replacedAttempt the last attempt that an upgrade ended, or 0
+ * @param switches how many times it has been stopped or resumed
  */
 public record History(
     long change,
@@ -35,7 +37,9 @@ public record History(
     List<Hold> holds,
     List<Crash> crashes,
     long lastEviction,
-    long endMillis) {
+    long endMillis,
+    long replacedAttempt,
+    long switches) {
 
   public enum State {
     /** Nothing was submitted under this name. */
@@ -61,6 +65,8 @@ public record History(
           List.of(),
           List.of(),
           0,
+          0,
+          0,
           0);
 
   /**
@@ -83,6 +89,21 @@ public record History(
         .filter(version -> version.firstAttempt() <= ofAttempt)
         .findFirst()
         .orElseThrow(() -> new IllegalArgumentException("attempt " + ofAttempt + " has expired"));
+  }
+
+  /** The version that took {@link #snapshots}, or the newest if there are none. */
+  public Version committed() {
+    return snapshots.isEmpty() ? version() : version(epochs.getLast().attempt());
+  }
+
+  /** Whether this attempt may commit an epoch. */
+  public boolean mayCommit(long ofAttempt) {
+    return state == State.ACTIVE && ofAttempt == attempt && ofAttempt > replacedAttempt;
+  }
+
+  /** Whether it waits to be resumed. */
+  public boolean stopped() {
+    return state == State.ACTIVE && switches % 2 == 1;
   }
 
   /** Empty if the epoch is beyond {@link #lastEpoch}, or has expired and been collected. */

@@ -1,0 +1,89 @@
+package dev.reprise.cluster.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.cluster.control.PipelineStatus.State;
+import dev.reprise.cluster.control.Reply;
+import dev.reprise.cluster.control.Request;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Retention;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LifecycleTest {
+  private final Rig rig = new Rig(1, 3);
+
+  @Test
+  void aStopCommitsOnceMoreAndOutlivesItsLeaderAndTheRetention() {
+    Ledger ledger = rig.start("p", 2, new Retention(5_000, Retention.NO_BUDGET));
+    long before = ledger.history().lastEpoch();
+    var stop = new Request.Switch("p", true, 0);
+
+    assertThat(rig.status(stop).state()).isEqualTo(State.STOPPED);
+    History stopped = ledger.history();
+    assertThat(stopped.lastEpoch()).isGreaterThan(before);
+    rig.world.kill(rig.leader("p"), false);
+    rig.time.run(120_000);
+    assertThat(rig.status("p").state()).isEqualTo(State.STOPPED);
+    assertThat(ledger.history().attempt()).isEqualTo(stopped.attempt());
+    assertThat(ledger.history().snapshots()).isEqualTo(stopped.snapshots());
+
+    rig.status(new Request.Switch("p", false, 1));
+    rig.status(stop); // A repeat that comes late.
+    assertThat(rig.timeUntil(() -> ledger.history().lastEpoch() > stopped.lastEpoch()))
+        .isLessThan(2 * Rig.EPOCH_MILLIS);
+    assertThat(rig.status("p").state()).isEqualTo(State.RUNNING);
+  }
+
+  @Test
+  void anUpgradeEndsACrashLoopWithoutWaitingForItsBackOff() {
+    Ledger ledger = rig.start("p", 2);
+    rig.world.crashChance = 1;
+    rig.world.crashWithinMillis = 10;
+    rig.status(new Request.Rescale("p", 3));
+    rig.timeUntil(() -> ledger.history().crashes().size() == 7);
+    long epoch = ledger.history().lastEpoch();
+    long asked = rig.time.now();
+
+    rig.world.crashChance = 0;
+    rig.status(Versions.next(ledger.history(), "fix", true, null));
+
+    assertThat(rig.time.now() - asked).isLessThan(1_000);
+    rig.timeUntil(() -> ledger.history().lastEpoch() > epoch);
+    assertThat(ledger.history().committed().request()).isEqualTo("fix");
+    assertThat(ledger.history().snapshots()).extracting(TaskSnapshot::operator).contains("extra");
+  }
+
+  @Test
+  void anUpgradeThatIsRefusedLeavesThePipelineRunning() {
+    Ledger ledger = rig.start("p", 2);
+    History first = ledger.history();
+    rig.status(Versions.next(first, "second", true, null));
+    rig.time.run(2 * Rig.EPOCH_MILLIS);
+    long attempt = ledger.history().attempt();
+    var back = Versions.next(ledger.history(), "third", false, null);
+
+    assertThat(refusal(Versions.next(first, "rival", true, null))).contains("someone else");
+    assertThat(
+            refusal(
+                new Request.Upgrade(
+                    back.id(), back.replaces(), back.submission(), back.plan(), List.of(), null)))
+        .contains("--drop extra");
+    assertThat(ledger.history().attempt()).isEqualTo(attempt);
+    assertThat(rig.status("p").state()).isEqualTo(State.RUNNING);
+  }
+
+  @Test
+  void aJarGoesWithTheLastCaptureThatRanIt() {
+    Ledger ledger = rig.start("p", 2, new Retention(10_000, Retention.NO_BUDGET));
+    String jar = ledger.history().version().submission().code().name();
+    rig.status(Versions.next(ledger.history(), "second", false, null));
+
+    assertThat(rig.timeUntil(() -> rig.world.trimmed(jar))).isBetween(5_000L, 40_000L);
+  }
+
+  private String refusal(Request request) {
+    return ((Reply.Refused) rig.world.call(request)).why();
+  }
+}

@@ -1,0 +1,63 @@
+package dev.reprise.engine.upgrade;
+
+import dev.reprise.engine.state.Cell;
+import dev.reprise.engine.state.KeyedState;
+import dev.reprise.engine.state.Runs;
+import dev.reprise.engine.state.SnapshotReader;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some key groups of an operator's last snapshot, as the code that starts from it sees them.
+ *
+ * @param upgrade null unless the snapshot's bytes are of another version
+ */
+public record StartingState(int keyGroups, List<Run> runs, @Nullable StateUpgrade upgrade) {
+  /** {@code written} is the plan that took the snapshots, which are of any operators. */
+  public static StartingState of(
+      Plan written, List<TaskSnapshot> all, Plan.Operator operator, int firstGroup, int lastGroup) {
+    List<TaskSnapshot> own =
+        all.stream().filter(task -> task.operator().equals(operator.name())).toList();
+    long watermark = own.stream().mapToLong(TaskSnapshot::watermark).max().orElse(0);
+    return new StartingState(
+        written.keyGroups(),
+        Runs.forTask(own, firstGroup, lastGroup),
+        own.isEmpty()
+            ? null
+            : StateUpgrade.between(written.operator(operator.name()), operator, watermark));
+  }
+
+  public SnapshotReader reader(Store store) {
+    return new SnapshotReader(
+        store, keyGroups, runs, upgrade == null ? UnaryOperator.identity() : upgrade);
+  }
+
+  /**
+   * Opens it for a task. State of another version is all rewritten first, so that every snapshot
+   * has one schema, and nothing else that reads runs need know of versions.
+   */
+  public KeyedState open(Store store, Function<List<Run>, KeyedState> opener) {
+    if (upgrade == null) {
+      return opener.apply(runs);
+    }
+    KeyedState state = opener.apply(List.of());
+    try {
+      for (Cell cell : reader(store)) {
+        if (Thread.currentThread().isInterrupted()) {
+          throw new IllegalStateException("the task was closed while its state was rewritten");
+        }
+        state.put(cell);
+      }
+      return state;
+    } catch (RuntimeException | Error e) {
+      state.close();
+      throw e;
+    }
+  }
+}
