@@ -2,6 +2,7 @@ package dev.reprise.cli;
 
 import dev.reprise.cluster.control.PipelineStatus;
 import dev.reprise.console.Words;
+import dev.reprise.engine.json.BadLine;
 import dev.reprise.engine.run.Gauge;
 import dev.reprise.replay.bundle.Counts;
 import dev.reprise.store.manifest.Crash;
@@ -81,6 +82,14 @@ final class StatusText {
             "          to reproduce it: reprise fetch "
                 + status.name()
                 + " --crash -o crash.bundle");
+      }
+      if (crash.exception().startsWith(BadLine.class.getName())
+          && crash.epoch() > status.epoch()
+          && status.state() == PipelineStatus.State.RESTARTING) {
+        lines.add(
+            "          to set it aside and go on: reprise dead-letter "
+                + status.name()
+                + " --out dead-letters=FOLDER");
       }
     }
     return String.join("\n  ", lines);

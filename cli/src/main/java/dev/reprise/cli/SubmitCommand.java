@@ -136,7 +136,7 @@ public final class SubmitCommand implements Callable<Integer> {
     }
   }
 
-  private static Map<String, String> pairs(String option, List<String> values) {
+  static Map<String, String> pairs(String option, List<String> values) {
     Map<String, String> pairs = new LinkedHashMap<>();
     for (String value : values) {
       String[] pair = value.split("=", 2);

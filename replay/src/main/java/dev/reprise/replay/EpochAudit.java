@@ -6,6 +6,7 @@ import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.state.KeyedState;
+import dev.reprise.engine.upgrade.StartingState;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Frame;
@@ -135,14 +136,21 @@ record EpochAudit(
 
   /** Null at the first difference. */
   private @Nullable Pass replay(Plan.Task task) throws IOException, CannotVerify {
-    List<Run> runs = capture.startingRuns(task);
+    StartingState start = capture.startingState(task);
+    List<Run> runs = start.runs();
     long stateBytes = runs.stream().mapToLong(run -> run.object().length()).sum();
-    if (stateBytes <= capture.log(task).rawBytes() * STATE_WORTH_DOWNLOADING) {
+    if (start.upgrade() == null
+        && stateBytes <= capture.log(task).rawBytes() * STATE_WORTH_DOWNLOADING) {
       runs = Parallel.map(Runnable::run, runs, scratch::download);
     }
     int groups = capture.plan().keyGroups();
     try (KeyedState state =
-        scratch.state(groups, capture.firstGroup(task), capture.lastGroup(task), runs)) {
+        new StartingState(groups, runs, start.upgrade())
+            .open(
+                capture.store(),
+                from ->
+                    scratch.state(
+                        groups, capture.firstGroup(task), capture.lastGroup(task), from))) {
       return replay(task, state);
     } finally {
       scratch.release(runs);

@@ -11,8 +11,11 @@ import dev.reprise.engine.run.Planner;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Crash;
+import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
@@ -28,9 +31,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -87,27 +92,74 @@ public final class ClusterClient implements AutoCloseable {
   public PipelineStatus submit(Job job) throws IOException {
     checkJar(job.jar());
     Folders.checkPlaces(job, store);
-    Plan plan = plan(job, job.parallelism() > 0 ? job.parallelism() : defaultParallelism());
-    List<Plan.Operator> captured =
-        job.capture() == null
-            ? plan.operators()
-            : job.capture().stream().distinct().map(plan::operator).toList();
+    int parallelism = job.parallelism() > 0 ? job.parallelism() : defaultParallelism();
+    Plan plan = plan(job, parallelism, () -> storeJar(job, ""), Map.of());
+    List<String> captured = captured(job, plan);
     // A name that is taken is the leader's to refuse.
     if (!overview().leaders().containsKey(job.name())) {
-      Folders.claim(job, store);
+      Folders.claim(job, store, _ -> true);
     }
-    StoredObject code = storeJar(job);
-    Submission submission =
-        new Submission(
-            job.name(),
-            code,
-            job.parameters(),
-            job.inputs(),
-            job.outputs(),
-            job.epoch().toMillis(),
-            captured.stream().map(Plan.Operator::name).toList(),
-            job.retention());
+    Submission submission = submission(job, storeJar(job, ""), captured);
     return ask(new Request.Submit(UUID.randomUUID().toString(), submission, plan));
+  }
+
+  static List<String> captured(Job job, Plan plan) {
+    Stream<Plan.Operator> operators =
+        job.capture() == null
+            ? plan.operators().stream()
+            : job.capture().stream().distinct().map(plan::operator);
+    return operators.map(Plan.Operator::name).toList();
+  }
+
+  static Submission submission(Job job, StoredObject code, List<String> captured) {
+    return new Submission(
+        job.name(),
+        code,
+        job.parameters(),
+        job.inputs(),
+        job.outputs(),
+        job.epoch().toMillis(),
+        captured,
+        job.retention());
+  }
+
+  /** Returns once the new version has started, or at once if the pipeline is stopped. */
+  public PipelineStatus upgrade(String name, Upgrade change) throws IOException {
+    return new Upgrader(this, store, history(name), name, change).run();
+  }
+
+  /** Starts a pipeline called {@code fork} from the state of another. */
+  public PipelineStatus fork(String name, String fork, Upgrade change) throws IOException {
+    if (fork.equals(name)) {
+      throw new IllegalArgumentException("a fork needs a name of its own");
+    }
+    return new Upgrader(this, store, history(name), fork, change).run();
+  }
+
+  /** Sends the record that a source is stuck at to its dead letters, and then says which it was. */
+  public PipelineStatus setAside(String name, Map<String, String> outputs, Consumer<Crash> which)
+      throws IOException {
+    History history = history(name);
+    var stuck = StuckRecord.of(store, history);
+    var change =
+        Upgrade.of(null, stuck.parameter(history.version().submission().parameters()), outputs);
+    PipelineStatus status = new Upgrader(this, store, history, name, change).run();
+    which.accept(stuck.crash());
+    return status;
+  }
+
+  /** Returns once no task runs, and all that was committed is published. */
+  public PipelineStatus stop(String name) throws IOException {
+    return ask(new Request.Switch(name, true, history(name).switches()));
+  }
+
+  public PipelineStatus resume(String name) throws IOException {
+    return ask(new Request.Switch(name, false, history(name).switches()));
+  }
+
+  private History history(String name) throws IOException {
+    status(name); // Refuses a name that is unknown, or a cluster that is down.
+    return new Manifest(store, name).read();
   }
 
   /** Returns once the node has no work left. After {@code undo}, it takes work again. */
@@ -184,7 +236,7 @@ public final class ClusterClient implements AutoCloseable {
     calls.close();
   }
 
-  private PipelineStatus ask(Request.OfPipeline request) throws IOException {
+  PipelineStatus ask(Request.OfPipeline request) throws IOException {
     Job.checkName(request.pipeline());
     return statusIn(router.ask(request), request.pipeline());
   }
@@ -200,15 +252,10 @@ public final class ClusterClient implements AutoCloseable {
     };
   }
 
-  private Plan plan(Job job, int parallelism) throws IOException {
+  /** {@code jar} is asked for only if a node must look at an input or an output. */
+  Plan plan(Job job, int parallelism, StoredJar jar, Map<String, List<Plan.Partition>> known)
+      throws IOException {
     try (PipelineCode code = PipelineCode.load(job.jar())) {
-      boolean onlyFolders =
-          Stream.concat(job.inputs().values().stream(), job.outputs().values().stream())
-              .allMatch(Connectors::isFolder);
-      if (onlyFolders) {
-        return Planner.plan(code, job.parameters(), job.inputs(), job.outputs(), parallelism);
-      }
-      StoredObject jar = storeJar(job);
       var here = new Connectors(job.name(), Connectors.class.getClassLoader());
       Plan plan =
           Planner.plan(
@@ -218,24 +265,33 @@ public final class ClusterClient implements AutoCloseable {
               job.outputs(),
               parallelism,
               (name, url) ->
-                  Connectors.isFolder(url)
-                      ? Planner.partitions(here, name, url)
-                      : new Survey(job.name(), jar, true, name, url).ask(this));
+                  known.containsKey(name)
+                      ? known.get(name)
+                      : Connectors.isFolder(url)
+                          ? Planner.partitions(here, name, url)
+                          : new Survey(job.name(), jar.get(), true, name, url).ask(this));
       for (var output : job.outputs().entrySet()) {
         if (!Connectors.isFolder(output.getValue())) {
-          new Survey(job.name(), jar, false, output.getKey(), output.getValue()).ask(this);
+          new Survey(job.name(), jar.get(), false, output.getKey(), output.getValue()).ask(this);
         }
       }
       return plan;
     }
   }
 
-  private StoredObject storeJar(Job job) throws IOException {
+  interface StoredJar {
+    StoredObject get() throws IOException;
+  }
+
+  /** The name is the jar's hash and then {@code suffix}. */
+  StoredObject storeJar(Job job, String suffix) throws IOException {
     byte[] jar = Files.readAllBytes(job.jar());
     StoredObject code =
-        Checked.describe(Layout.code(job.name(), sha256(jar)), ByteBuffer.wrap(jar));
+        Checked.describe(Layout.code(job.name(), sha256(jar) + suffix), ByteBuffer.wrap(jar));
     nodes(); // Nothing is stored unless a cluster is up.
-    store.put(code.name(), ByteBuffer.wrap(jar));
+    if (store.list(code.name(), "").stream().noneMatch(it -> it.name().equals(code.name()))) {
+      store.put(code.name(), ByteBuffer.wrap(jar));
+    }
     return code;
   }
 
@@ -251,7 +307,7 @@ public final class ClusterClient implements AutoCloseable {
     return Math.clamp(cores, 1, MAX_DEFAULT_PARALLELISM);
   }
 
-  private static void checkJar(Path jar) throws IOException {
+  static void checkJar(Path jar) throws IOException {
     if (!Files.isRegularFile(jar)) {
       throw new IllegalArgumentException(jar + " is not a file; build the pipeline's jar first");
     }

@@ -127,6 +127,7 @@ final class Publisher {
         StagedOutput.of(
             store,
             submission.name(),
+            history.version(epoch.attempt()).plan(),
             epoch,
             epoch.number() == history.lastEpoch()
                 ? history.snapshots()

@@ -45,7 +45,7 @@ public sealed interface Request {
    * Snapshots to start from, whose runs have been copied among the pipeline's own objects.
    *
    * @param name for people, as in "epoch 7 of eta"
-   * @param plan the one that took them, with no ports, since nothing is published for it
+   * @param plan the one that took them
    */
   record Origin(String name, Plan plan, List<TaskSnapshot> snapshots) {}
 

@@ -23,7 +23,7 @@ final class Upgrades {
       return null;
     }
     if (history.ended() || history.drained()) {
-      return upgrade.pipeline() + " has ended; `submit --from` starts another from its epochs";
+      return upgrade.pipeline() + " has ended; `reprise fork` starts another from its epochs";
     }
     if (!history.version().request().equals(upgrade.replaces())) {
       return upgrade.pipeline() + " was upgraded by someone else meanwhile; look, and try again";

@@ -8,6 +8,7 @@ import dev.reprise.cluster.control.Request;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Retention;
 import dev.reprise.store.manifest.TaskSnapshot;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -75,12 +76,13 @@ class LifecycleTest {
   }
 
   @Test
-  void aJarGoesWithTheLastCaptureThatRanIt() {
+  void aJarGoesWithTheLastCaptureThatRanIt() throws IOException {
     Ledger ledger = rig.start("p", 2, new Retention(10_000, Retention.NO_BUDGET));
     String jar = ledger.history().version().submission().code().name();
+    rig.world.shared.put(jar, new byte[1]);
     rig.status(Versions.next(ledger.history(), "second", false, null));
 
-    assertThat(rig.timeUntil(() -> rig.world.trimmed(jar))).isBetween(5_000L, 40_000L);
+    assertThat(rig.timeUntil(() -> !rig.world.shared.has(jar))).isBetween(5_000L, 40_000L);
   }
 
   private String refusal(Request request) {

@@ -107,7 +107,11 @@ public final class TreeUpgrade {
     List<Column> columns = new ArrayList<>();
     boolean same = true;
     for (int i = 0; i < before.size(); i++) {
-      columns.add(new Column(before.get(i), Codecs.upgrade(before.get(i), after.get(i))));
+      try {
+        columns.add(new Column(before.get(i), Codecs.upgrade(before.get(i), after.get(i))));
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException("in " + label(name) + ": " + e.getMessage(), e);
+      }
       same &= SameBytes.test(before.get(i), after.get(i));
     }
     return same ? List.of() : columns;

@@ -1,5 +1,7 @@
 package dev.reprise.engine.format;
 
+import dev.reprise.api.Message;
+import dev.reprise.api.connect.Sink;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.codec.Shape;
 import dev.reprise.engine.json.AsText;
@@ -7,34 +9,39 @@ import dev.reprise.engine.record.Bytes;
 import dev.reprise.store.manifest.Encoding;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.function.UnaryOperator;
 import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
 
-/** Turns the values that a sink staged into those that are published. One thread owns each. */
+/** Turns the values that a sink staged into those that are published. */
 public final class Outgoing {
   private Outgoing() {}
 
-  /** Registers the output's schema, if it has a registry. */
-  public static UnaryOperator<byte[]> values(Encoding encoding) throws IOException {
+  /** Returns what finishes messages for {@code receiver}, once any registry has their schema. */
+  public static Sink.Receiver before(Sink.Receiver receiver, @Nullable Encoding encoding)
+      throws IOException {
     return switch (encoding) {
-      case Encoding.Avro avro -> toAvro(avro.schema(), new byte[0]);
+      case Encoding.Avro avro -> toAvro(avro.schema(), new byte[0], receiver);
       case Encoding.RegistryAvro avro -> {
         int id = new SchemaRegistry(avro.url()).register(avro.subject(), avro.schema());
-        yield toAvro(
-            avro.schema(), ByteBuffer.allocate(AvroDecoder.PREFIX_BYTES).putInt(1, id).array());
+        byte[] prefix = ByteBuffer.allocate(AvroDecoder.PREFIX_BYTES).putInt(1, id).array();
+        yield toAvro(avro.schema(), prefix, receiver);
       }
-      case Encoding.Lines _, Encoding.Delimited _, Encoding.Csv _ -> UnaryOperator.identity();
+      case null, default -> receiver;
     };
   }
 
-  private static UnaryOperator<byte[]> toAvro(String schema, byte[] prefix) {
+  private static Sink.Receiver toAvro(String schema, byte[] prefix, Sink.Receiver receiver) {
     var text = new AsText(Shape.of(new Schema.Parser().parse(schema)));
     var out = new ByteWriter();
-    return json -> {
-      out.clear();
-      out.write(prefix);
-      text.parseJson(Bytes.of(json), out);
-      return out.toArray();
+    return (id, staged) -> {
+      byte[] value = staged.value();
+      if (value != null) {
+        out.clear();
+        out.write(prefix);
+        text.parseJson(Bytes.of(value), out);
+        value = out.toArray();
+      }
+      receiver.accept(id, new Message(staged.key(), value, staged.headers(), staged.timestamp()));
     };
   }
 }

@@ -27,8 +27,9 @@ public final class OutputFile {
     container = encoding instanceof Encoding.Avro avro ? container(avro.schema(), name) : null;
   }
 
-  public static String extension(Encoding encoding) {
+  public static String extension(@Nullable Encoding encoding) {
     return switch (encoding) {
+      case null -> ".jsonl";
       case Encoding.Lines _ -> ".txt";
       case Encoding.Csv _ -> ".csv";
       case Encoding.Avro _ -> ".avro";

@@ -2,7 +2,6 @@ package dev.reprise.engine.sink;
 
 import dev.reprise.api.connect.Sink;
 import dev.reprise.store.Store;
-import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.OutputFolder;
 import java.io.IOException;
 import java.util.HashMap;
@@ -10,7 +9,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** Makes each part a file of a folder, by a copy that need not pass through this node. */
+/** Makes each part a file of a folder. */
 public final class FolderSink implements Sink {
   private final Store store;
   private final Store folder;
@@ -33,9 +32,9 @@ public final class FolderSink implements Sink {
     if (claimed == null) {
       claimed = OutputFolder.claim(store, pipeline, name, folder);
     }
-    Map<String, StoredObject> files = new HashMap<>();
-    output.parts().forEach(part -> files.put(part.name(), ((StagedOutput) part).object()));
-    claimed.publish(output.epoch(), files, store, threads);
+    Map<String, OutputFolder.File> files = new HashMap<>();
+    output.parts().forEach(part -> files.put(part.name(), ((StagedOutput) part)::writeTo));
+    claimed.publish(output.epoch(), files, threads);
   }
 
   @Override

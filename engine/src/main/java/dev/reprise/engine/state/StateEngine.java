@@ -77,6 +77,11 @@ public final class StateEngine implements AutoCloseable {
     return new TaskState(this, spec);
   }
 
+  /** Where runs are read from. */
+  public Store store() {
+    return store;
+  }
+
   /** The memory that state holds now. */
   public long memoryBytes() {
     return memory.used();

@@ -61,9 +61,13 @@ public final class Succession {
 
   /** Positions mean nothing in another input, though options such as a rate may change. */
   private static void checkInput(@Nullable String was, @Nullable String is) {
-    if (was != null && is != null && !input(was).equals(input(is))) {
+    if (was != null && is != null && !isSameInput(was, is)) {
       throw new IllegalArgumentException("its position is in " + was + ", not in " + is);
     }
+  }
+
+  public static boolean isSameInput(String was, String is) {
+    return input(was).equals(input(is));
   }
 
   private static Object input(String url) {

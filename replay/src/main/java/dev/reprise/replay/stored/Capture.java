@@ -3,15 +3,13 @@ package dev.reprise.replay.stored;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.Keys;
 import dev.reprise.engine.state.Cell;
-import dev.reprise.engine.state.Runs;
-import dev.reprise.engine.state.SnapshotReader;
+import dev.reprise.engine.upgrade.StartingState;
 import dev.reprise.store.Ahead;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Plan;
-import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.TaskLog;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -28,6 +26,7 @@ public record Capture(
     Epoch epoch,
     Version version,
     List<TaskLog> logs,
+    Plan startingPlan,
     List<TaskSnapshot> starting,
     List<TaskSnapshot> closing) {
 
@@ -37,7 +36,9 @@ public record Capture(
     var starting = Ahead.of(() -> manifest.startingSnapshots(archive.history(), epoch));
     List<TaskSnapshot> closing = manifest.snapshots(epoch);
     Version version = archive.history().version(epoch.attempt());
-    return new Capture(archive.store(), epoch, version, logs.get(), starting.get(), closing);
+    Plan before = archive.history().startingVersion(epoch).plan();
+    return new Capture(
+        archive.store(), epoch, version, logs.get(), before, starting.get(), closing);
   }
 
   public Plan plan() {
@@ -50,31 +51,36 @@ public record Capture(
   }
 
   public boolean runsSameCodeAs(Capture other) {
-    return version.submission().code().equals(other.version.submission().code());
+    return version.submission().code().equals(other.version.submission().code())
+        && version.submission().parameters().equals(other.version.submission().parameters());
   }
 
   public Cell startingCell(String operator, byte[] key) throws IOException {
-    return cell(starting, operator, key);
+    return cell(startingPlan, starting, operator, key);
   }
 
   /** A cell for each of some keys of one task, even if it is empty. */
   public List<Cell> startingCells(Plan.Task task, Set<Bytes> keys) throws IOException {
     Map<Bytes, Cell> cells = new LinkedHashMap<>();
     keys.forEach(key -> cells.put(key, Cell.empty(key.toArray())));
-    new SnapshotReader(store, plan().keyGroups(), startingRuns(task))
+    startingState(task)
+        .reader(store)
         .getAll(keys.stream().map(Bytes::toArray).toList())
         .forEach(cell -> cells.put(Bytes.of(cell.key()), cell));
     return List.copyOf(cells.values());
   }
 
   public Cell closingCell(String operator, byte[] key) throws IOException {
-    return cell(closing, operator, key);
+    return cell(plan(), closing, operator, key);
   }
 
-  private Cell cell(List<TaskSnapshot> snapshots, String operator, byte[] key) throws IOException {
+  private Cell cell(Plan written, List<TaskSnapshot> snapshots, String operator, byte[] key)
+      throws IOException {
     int group = group(key);
-    List<Run> runs = Runs.forTask(of(snapshots, plan().operator(operator)), group, group);
-    Cell cell = new SnapshotReader(store, plan().keyGroups(), runs).get(key);
+    Cell cell =
+        StartingState.of(written, snapshots, plan().operator(operator), group, group)
+            .reader(store)
+            .get(key);
     return cell == null ? Cell.empty(key) : cell;
   }
 
@@ -115,8 +121,9 @@ public record Capture(
     return Keys.firstGroup(task.index() + 1, plan().keyGroups(), task.operator().parallelism()) - 1;
   }
 
-  public List<Run> startingRuns(Plan.Task task) {
-    return Runs.forTask(of(starting, task.operator()), firstGroup(task), lastGroup(task));
+  public StartingState startingState(Plan.Task task) {
+    return StartingState.of(
+        startingPlan, starting, task.operator(), firstGroup(task), lastGroup(task));
   }
 
   private static List<TaskSnapshot> of(List<TaskSnapshot> snapshots, Plan.Operator operator) {

@@ -5,12 +5,12 @@ import dev.reprise.engine.record.Keys;
 import dev.reprise.engine.record.Records;
 import dev.reprise.engine.state.Cell;
 import dev.reprise.engine.state.SnapshotReader;
+import dev.reprise.engine.upgrade.StartingState;
 import dev.reprise.replay.bundle.BundleWriter;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.store.manifest.Plan;
-import dev.reprise.store.manifest.Run;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,9 +36,9 @@ public final class TouchedKeys {
   private int count;
 
   public TouchedKeys(Capture first, Plan.Task task) {
-    List<Run> runs = first.startingRuns(task);
-    this.snapshot = new SnapshotReader(first.store(), first.plan().keyGroups(), runs);
-    this.stateBytes = runs.stream().mapToLong(run -> run.object().length()).sum();
+    StartingState state = first.startingState(task);
+    this.snapshot = state.reader(first.store());
+    this.stateBytes = state.runs().stream().mapToLong(run -> run.object().length()).sum();
   }
 
   public void note(Frame frame) {

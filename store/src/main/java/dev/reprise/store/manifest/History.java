@@ -96,6 +96,11 @@ public record History(
     return snapshots.isEmpty() ? version() : version(epochs.getLast().attempt());
   }
 
+  /** The version that took the snapshots which an epoch started from, or for the first its own. */
+  public Version startingVersion(Epoch epoch) {
+    return version(epoch(epoch.number() - 1).orElse(epoch).attempt());
+  }
+
   /** Whether this attempt may commit an epoch. */
   public boolean mayCommit(long ofAttempt) {
     return state == State.ACTIVE && ofAttempt == attempt && ofAttempt > replacedAttempt;

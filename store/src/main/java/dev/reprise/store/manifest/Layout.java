@@ -65,6 +65,11 @@ public final class Layout {
    * @param part the part's place in {@code snapshot.staged()}
    */
   public static String published(String pipeline, Epoch epoch, TaskSnapshot snapshot, int part) {
+    return published(pipeline, epoch, snapshot, part, ".jsonl");
+  }
+
+  public static String published(
+      String pipeline, Epoch epoch, TaskSnapshot snapshot, int part, String extension) {
     return String.join(
             "-",
             pipeline,
@@ -73,7 +78,7 @@ public final class Layout {
             snapshot.operator(),
             "t" + snapshot.index(),
             "p" + number(part).substring(DIGITS - 6))
-        + ".jsonl";
+        + extension;
   }
 
   /** What the ids of a route's outputs in an epoch start with. Each ends in its count from 0. */
@@ -83,7 +88,7 @@ public final class Layout {
 
   /** Whether a file in an output folder has a name that {@link #published} gives the pipeline. */
   public static boolean isPublished(String pipeline, String file) {
-    return file.matches(Pattern.quote(pipeline) + "-e\\d{10}-a\\d+-.+\\.jsonl");
+    return file.matches(Pattern.quote(pipeline) + "-e\\d{10}-a\\d+-.+\\.\\w+");
   }
 
   /** A number that sorts as text. */

@@ -8,7 +8,6 @@ import dev.reprise.store.Identity;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Renaming;
 import dev.reprise.store.Store;
-import dev.reprise.store.StoredObject;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -45,6 +44,11 @@ public final class OutputFolder {
     this.marks = marks;
   }
 
+  /** A file's content, which is the same each time. */
+  public interface File {
+    void write(Store folder, String name) throws IOException;
+  }
+
   /** The folder belongs to a pipeline of the same name on another store. */
   public static final class Taken extends IOException {
     private static final long serialVersionUID = 1;
@@ -73,12 +77,11 @@ public final class OutputFolder {
   /**
    * Shows an epoch's files, unless that has been done. Every earlier epoch must be out.
    *
-   * @param files the staged object for each file's name, in {@code store}
+   * @param files by name
    */
-  public void publish(long epoch, Map<String, StoredObject> files, Store store, Executor threads)
-      throws IOException {
+  public void publish(long epoch, Map<String, File> files, Executor threads) throws IOException {
     if (folder instanceof Renaming renaming) {
-      renameIntoView(renaming, marks + Layout.number(epoch), files, store, threads);
+      renameIntoView(renaming, marks + Layout.number(epoch), files, threads);
       return;
     }
     if (!markRead) {
@@ -86,24 +89,20 @@ public final class OutputFolder {
       markRead = true;
     }
     if (marked < epoch) {
-      copy(files, files.keySet().stream().collect(toMap(n -> n, n -> n)), store, threads);
+      copy(files, files.keySet().stream().collect(toMap(n -> n, n -> n)), threads);
       marked = epoch;
     }
     folder.put(marks + "last", ByteBuffer.wrap(Long.toString(marked).getBytes(UTF_8)));
   }
 
   private void renameIntoView(
-      Renaming renaming,
-      String mark,
-      Map<String, StoredObject> files,
-      Store store,
-      Executor threads)
+      Renaming renaming, String mark, Map<String, File> files, Executor threads)
       throws IOException {
     List<String> names = files.keySet().stream().sorted().toList();
     List<String> notes = notes();
     if (newestMark(notes).compareTo(mark) < 0) {
       String batch = UUID.randomUUID().toString();
-      copy(files, waiting(mark, batch, names), store, threads);
+      copy(files, waiting(mark, batch, names), threads);
       folder.create(mark, batch.getBytes(UTF_8));
     } else if (!notes.contains(mark)) {
       return;
@@ -123,14 +122,12 @@ public final class OutputFolder {
   }
 
   /** {@code targets} says which file to copy to each name. */
-  private void copy(
-      Map<String, StoredObject> files, Map<String, String> targets, Store store, Executor threads)
+  private void copy(Map<String, File> files, Map<String, String> targets, Executor threads)
       throws IOException {
     Parallel.forEach(
         threads,
         new ArrayList<>(targets.entrySet()),
-        target ->
-            folder.copy(store, requireNonNull(files.get(target.getValue())), target.getKey()));
+        target -> requireNonNull(files.get(target.getValue())).write(folder, target.getKey()));
   }
 
   /** Each file's hidden name in a batch, with its name in view, in the order of the latter. */

@@ -24,6 +24,12 @@ public record Run(
     this(object, firstKeyGroup, lastKeyGroup, 0, -1, Long.MIN_VALUE, 0);
   }
 
+  /** This run, in a copy of its object. */
+  public Run in(StoredObject copy) {
+    return new Run(
+        copy, firstKeyGroup, lastKeyGroup, firstHash, lastHash, wakesFrom, writtenMillis);
+  }
+
   /** The part of this run that lies in the given key groups, which must overlap its own. */
   public Run within(int first, int last) {
     return new Run(

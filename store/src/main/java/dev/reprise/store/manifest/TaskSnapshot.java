@@ -32,6 +32,11 @@ public record TaskSnapshot(
         operator, index, watermark, positions, others, staged, events, late, drained);
   }
 
+  /** The same state in other runs, as of an epoch in which the task did nothing. */
+  public TaskSnapshot carriedOver(List<Run> copies) {
+    return new TaskSnapshot(operator, index, watermark, positions, copies, List.of(), 0, 0, false);
+  }
+
   /** The objects that hold these snapshots' state. After a rescale, tasks share some. */
   public static Set<StoredObject> runs(List<TaskSnapshot> snapshots) {
     Set<StoredObject> objects = new LinkedHashSet<>();

@@ -9,7 +9,6 @@ import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Renaming;
 import dev.reprise.store.Store;
-import dev.reprise.store.StoredObject;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -101,14 +100,14 @@ class OutputFolderTest {
   }
 
   private void publish(Store folder, String output, int epoch) throws IOException {
-    Map<String, StoredObject> files = new HashMap<>();
+    Map<String, OutputFolder.File> files = new HashMap<>();
     for (int part = 0; part < 2; part++) {
       String name = "p-" + output + "-" + epoch + "-" + part;
       var bytes = ByteBuffer.wrap(name.getBytes(UTF_8));
       store.put(name, bytes);
-      files.put(name, Checked.describe(name, bytes));
+      files.put(name, (into, target) -> into.copy(store, Checked.describe(name, bytes), target));
     }
-    OutputFolder.claim(store, "p", output, folder).publish(epoch, files, store, Runnable::run);
+    OutputFolder.claim(store, "p", output, folder).publish(epoch, files, Runnable::run);
   }
 
   /** As a reader that moves files away. */

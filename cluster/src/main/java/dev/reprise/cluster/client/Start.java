@@ -1,0 +1,84 @@
+package dev.reprise.cluster.client;
+
+import dev.reprise.cluster.control.Request;
+import dev.reprise.store.Parallel;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.TaskSnapshot;
+import dev.reprise.store.manifest.Version;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** The snapshots that an epoch started from, and the version that took them. */
+record Start(long epoch, Version version, List<TaskSnapshot> snapshots) {
+  static Start of(Store store, History history, long epoch) throws IOException {
+    String pipeline = history.version().submission().name();
+    long next = history.lastEpoch() + 1;
+    if (epoch == next && (next == 1 || !history.snapshots().isEmpty())) {
+      return new Start(epoch, history.committed(), history.snapshots());
+    }
+    List<Long> retained =
+        history.epochs().stream()
+            .filter(it -> it.status() == Epoch.Status.LISTED || it.status() == Epoch.Status.PENDING)
+            .map(Epoch::number)
+            .toList();
+    if (!retained.contains(epoch)) {
+      throw new IllegalArgumentException(
+          "%s does not retain the start of epoch %d; it does for each that `reprise captures %s` lists%s"
+              .formatted(
+                  pipeline,
+                  epoch,
+                  pipeline,
+                  retained.isEmpty()
+                      ? ", which is none"
+                      : ", from " + retained.getFirst() + " to " + retained.getLast()));
+    }
+    Epoch own = history.epoch(epoch).orElseThrow();
+    return new Start(
+        epoch,
+        history.startingVersion(own),
+        new Manifest(store, pipeline).startingSnapshots(history, own));
+  }
+
+  /**
+   * Copies the runs to a pipeline under fresh names. It then depends on nothing that another may
+   * delete, and no run returns to its snapshots after leaving them, which its collector relies on.
+   */
+  Request.Origin copy(Store store, String pipeline, String request) throws IOException {
+    Map<StoredObject, StoredObject> copies = new HashMap<>();
+    for (StoredObject run : TaskSnapshot.runs(snapshots)) {
+      String name = Layout.data(pipeline, 0, 0, Layout.Kind.STATE, request + "-" + copies.size());
+      copies.put(run, new StoredObject(name, run.length(), run.crc32c()));
+    }
+    String name = "the start of epoch " + epoch + " of " + version.submission().name();
+    try {
+      Parallel.forEach(
+          Thread::startVirtualThread,
+          List.copyOf(copies.entrySet()),
+          copy -> store.copy(store, copy.getKey(), copy.getValue().name()));
+    } catch (NoSuchFileException e) {
+      for (StoredObject copy : copies.values()) {
+        store.delete(copy.name());
+      }
+      throw new IOException(name + " expired while it was copied; hold it, and try again", e);
+    }
+    return new Request.Origin(
+        name,
+        version.plan(),
+        snapshots.stream()
+            .map(task ->
+                task.carriedOver(
+                    task.runs().stream()
+                        .map(run -> run.in(Objects.requireNonNull(copies.get(run.object()))))
+                        .toList()))
+            .toList());
+  }
+}

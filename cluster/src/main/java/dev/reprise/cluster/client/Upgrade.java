@@ -1,0 +1,36 @@
+package dev.reprise.cluster.client;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What to change in a pipeline. Whatever is null, 0 or left out of a map stays as it is.
+ *
+ * @param capture given the operators that are recorded, or null for all, gives the same for the new
+ *     version
+ * @param dropped the operators whose state may be lost
+ * @param fromEpoch the first epoch to run again
+ * @param republish whether output that was committed may be published again
+ */
+public record Upgrade(
+    @Nullable Path jar,
+    Map<String, String> parameters,
+    Map<String, String> inputs,
+    Map<String, String> outputs,
+    int parallelism,
+    @Nullable Duration epoch,
+    UnaryOperator<@Nullable List<String>> capture,
+    List<String> dropped,
+    long fromEpoch,
+    boolean republish) {
+
+  /** Changes only these, and carries on from the last committed epoch. */
+  public static Upgrade of(
+      @Nullable Path jar, Map<String, String> parameters, Map<String, String> outputs) {
+    return new Upgrade(jar, parameters, Map.of(), outputs, 0, null, it -> it, List.of(), 0, false);
+  }
+}

@@ -1,0 +1,184 @@
+package dev.reprise.cluster.client;
+
+import dev.reprise.cluster.control.PipelineStatus;
+import dev.reprise.cluster.control.Request;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.engine.upgrade.Succession;
+import dev.reprise.store.Checked;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.Version;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+
+/** Prepares one upgrade or fork, and asks for it. All that it can refuse, it refuses first. */
+final class Upgrader {
+  private final ClusterClient client;
+  private final Store store;
+  private final String name;
+  private final Upgrade change;
+  private final History history;
+  private final Version current;
+  private final boolean forks;
+  private final String id = UUID.randomUUID().toString();
+
+  /** The new version is called {@code name}, and so is a fork unless that is the history's own. */
+  Upgrader(ClusterClient client, Store store, History history, String name, Upgrade change) {
+    this.client = client;
+    this.store = store;
+    this.name = name;
+    this.change = change;
+    this.history = history;
+    this.current = history.version();
+    this.forks = !name.equals(current.submission().name());
+  }
+
+  PipelineStatus run() throws IOException {
+    if (change.jar() != null) {
+      return run(change.jar());
+    }
+    Path jar = Files.createTempFile("reprise-", ".jar");
+    try {
+      return run(Files.write(jar, Checked.read(store, current.submission().code())));
+    } finally {
+      Files.delete(jar);
+    }
+  }
+
+  private PipelineStatus run(Path jar) throws IOException {
+    if (forks && client.overview().leaders().containsKey(name)) {
+      throw new IllegalArgumentException("the name " + name + " is taken; choose another");
+    }
+    if (!forks && history.ended()) {
+      throw new IllegalArgumentException(
+          name + " has ended; `reprise fork` starts another from its epochs");
+    }
+    Start start =
+        Start.of(
+            store, history, change.fromEpoch() > 0 ? change.fromEpoch() : history.lastEpoch() + 1);
+    ClusterClient.checkJar(jar);
+    Job job = job(jar, start.version());
+    checkRepublishing(job, start);
+    Folders.checkPlaces(job, store);
+    boolean sameJar = change.jar() == null && !forks;
+    StoredObject code = sameJar ? current.submission().code() : client.storeJar(job, "-" + id);
+    boolean rewinds = forks || change.fromEpoch() > 0;
+    Request.OfPipeline request;
+    try {
+      Plan plan = client.plan(job, job.parallelism(), () -> code, knownPartitions(job, start));
+      Submission submission =
+          ClusterClient.submission(job, code, ClusterClient.captured(job, plan));
+      String refusal =
+          start.snapshots().isEmpty()
+              ? null
+              : Succession.refusal(start.version(), submission, plan, change.dropped());
+      if (refusal != null) {
+        throw new IllegalArgumentException(refusal);
+      }
+      Folders.claim(job, store, url -> forks || !hasWrittenTo(url));
+      Request.Origin origin = rewinds ? start.copy(store, name, id) : null;
+      request =
+          forks
+              ? new Request.Submit(id, submission, plan, origin)
+              : new Request.Upgrade(
+                  id, current.request(), submission, plan, change.dropped(), origin);
+    } catch (IOException | IllegalArgumentException e) {
+      if (!sameJar) {
+        store.delete(code.name());
+      }
+      throw e;
+    }
+    return client.ask(request);
+  }
+
+  private Job job(Path jar, Version start) throws IOException {
+    Submission was = current.submission();
+    Map<String, String> parameters = new TreeMap<>(was.parameters());
+    parameters.putAll(change.parameters());
+    Plan shape;
+    try (PipelineCode code = PipelineCode.load(jar)) {
+      shape = Dataflow.of(code.get(), parameters).plan(1, Map.of());
+    }
+    List<String> operators = shape.operators().stream().map(Plan.Operator::name).toList();
+    Set<String> outputs = new TreeSet<>();
+    for (Plan.Operator operator : shape.operators()) {
+      operator.ports().stream().filter(Plan.Port::sink).forEach(port -> outputs.add(port.target()));
+    }
+    Map<String, String> inputs = new TreeMap<>(start.submission().inputs());
+    inputs.putAll(was.inputs());
+    List<String> captured =
+        was.capture().size() == current.plan().operators().size()
+            ? null
+            : was.capture().stream().filter(operators::contains).toList();
+    return new Job(
+        name,
+        jar,
+        parameters,
+        bind(inputs, operators, change.inputs()),
+        bind(was.outputs(), List.copyOf(outputs), change.outputs()),
+        change.parallelism() != 0 ? change.parallelism() : current.width(),
+        Objects.requireNonNullElse(change.epoch(), Duration.ofMillis(was.epochMillis())),
+        change.capture().apply(captured),
+        was.retention());
+  }
+
+  private static Map<String, String> bind(
+      Map<String, String> old, List<String> stillUsed, Map<String, String> given) {
+    Map<String, String> urls = new TreeMap<>(old);
+    urls.keySet().retainAll(stillUsed);
+    urls.putAll(given);
+    return urls;
+  }
+
+  /** An input keeps the partitions, starts and ends that were fixed when it was first submitted. */
+  private Map<String, List<Plan.Partition>> knownPartitions(Job job, Start start) {
+    Map<String, List<Plan.Partition>> known = new HashMap<>();
+    for (Version version : List.of(current, start.version())) {
+      version
+          .submission()
+          .inputs()
+          .forEach((input, url) -> {
+            if (job.inputs().containsKey(input)
+                && Succession.isSameInput(url, Objects.requireNonNull(job.inputs().get(input)))) {
+              known.put(input, version.plan().operator(input).partitions());
+            }
+          });
+    }
+    return known;
+  }
+
+  private boolean hasWrittenTo(String url) {
+    return history.versions().stream()
+        .flatMap(version -> version.submission().outputs().values().stream())
+        .anyMatch(used -> Succession.place(used).equals(Succession.place(url)));
+  }
+
+  private void checkRepublishing(Job job, Start start) {
+    boolean carriesOn =
+        forks ? history.ended() && start.epoch() > history.lastEpoch() : change.fromEpoch() == 0;
+    List<String> shared =
+        job.outputs().entrySet().stream()
+            .filter(output -> hasWrittenTo(output.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!carriesOn && !change.republish() && !shared.isEmpty()) {
+      throw new IllegalArgumentException(
+          "%s would get again what %s writes there from epoch %d on. Give each another place with --out NAME=URL, or allow that with --republish"
+              .formatted(shared, current.submission().name(), start.epoch()));
+    }
+  }
+}
