@@ -44,6 +44,7 @@ public final class Reprise {
           NodeCommand.class,
           NodesCommand.class,
           DrainCommand.class,
+          CheckCommand.class,
           SubmitCommand.class,
           StatusCommand.class,
           ConsoleCommand.class,

@@ -1,6 +1,7 @@
 package dev.reprise.junit;
 
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.code.Reloaded;
 import dev.reprise.engine.json.JsonLines;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.record.Bytes;
@@ -25,11 +26,12 @@ final class TestInput {
   }
 
   byte[] encode(Object record) {
-    if (!type.isInstance(record)) {
+    Class<?> own = Reloaded.asSeenBy(record.getClass(), type);
+    if (!own.isInstance(record)) {
       throw new IllegalArgumentException(
           "%s reads %s, but was sent %s".formatted(name, type.getSimpleName(), record));
     }
-    return encode(type, record);
+    return encode(own, record);
   }
 
   private static <T> byte[] encode(Class<T> type, Object record) {

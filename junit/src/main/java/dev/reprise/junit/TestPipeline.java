@@ -3,6 +3,7 @@ package dev.reprise.junit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.engine.code.Reloaded;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -34,7 +35,7 @@ public final class TestPipeline implements AutoCloseable {
   private @Nullable Stepper stepper;
 
   private TestPipeline(Supplier<PipelineDefinition> code) {
-    this.code = code;
+    this.code = Reloaded.of(code);
   }
 
   /** {@code code} is asked for a new definition whenever a task starts, as in production. */

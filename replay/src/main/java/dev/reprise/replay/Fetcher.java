@@ -205,9 +205,10 @@ public final class Fetcher {
     var opening = new Frame.Opening(crash.header(), version.plan());
     Cell cell = crash.cell();
     try (var out = new BundleWriter(file)) {
-      var effects = new LogEntry.Effects(crash.header().emittedWatermark(), Bytes.EMPTY);
+      Bytes told = crash.readings() == null ? Bytes.EMPTY : Bytes.of(crash.readings());
+      var effects = new LogEntry.Effects(crash.header().emittedWatermark(), Bytes.EMPTY, told);
       out.add(opening);
-      out.add(new Step(0, 0, List.of(), cause, effects, List.of()));
+      out.add(new Step(crash.event(), 0, List.of(), cause, effects, List.of()));
       out.add(Frame.Closing.EARLY);
       if (cell != null) {
         out.add(cell);

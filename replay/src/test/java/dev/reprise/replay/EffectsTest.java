@@ -162,4 +162,15 @@ class EffectsTest {
     assertNull(answered.thrown());
     assertTrue(answered.outputs().getFirst().json().contains("\"rate\":\"42\""));
   }
+
+  @Test
+  void aCrashBundleHasItsEventsReadings(@TempDir Path own) throws Exception {
+    try (var crashing = new Recording(own, 2, Rated.class).start(1, Recording.ALL)) {
+      crashing.feed(50, 10).pause().feed(List.of(new Payment(50, "a1", "b", 50, Rated.FATAL)));
+      Path file = crashing.awaitCrash().stop().fetch(new Selection.Crash());
+
+      // The exception's message has the time, a UUID and the answer.
+      assertIdentical(Replay.run(file, null, null));
+    }
+  }
 }

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CodeCheck {
   private static final Pattern NEVER_REPLAYED =
-      Pattern.compile("dev/reprise/api/(Lookup\\$(Client|Opener)|connect/(?!Format).*)");
+      Pattern.compile("dev/reprise/api/(Lookup\\$(Client|Opener)|connect/.*)");
   private static final Pattern ORGANISATION =
       Pattern.compile("^((com|io)/git(hub|lab)/|[a-z]{2}/(co|com|ac|org)/|[^/]+/)?([^/]+/)?");
 
@@ -48,6 +49,7 @@ public final class CodeCheck {
       boolean excused,
       List<Value> arguments) {}
 
+  private final String definition;
   private final ClassFiles classes;
   private final List<String> ownPackages;
   private final Queue<Visit> waiting = new ArrayDeque<>();
@@ -59,7 +61,8 @@ public final class CodeCheck {
               .thenComparingInt(Finding::line)
               .thenComparing(Finding::hazard));
 
-  private CodeCheck(ClassFiles classes, List<String> ownPackages) {
+  private CodeCheck(String definition, ClassFiles classes, List<String> ownPackages) {
+    this.definition = definition;
     this.classes = classes;
     this.ownPackages = ownPackages;
   }
@@ -74,17 +77,18 @@ public final class CodeCheck {
     String organisation = ORGANISATION.matcher(name).results().findFirst().orElseThrow().group();
     var check =
         new CodeCheck(
+            name,
             new ClassFiles(definition.getClassLoader()),
             Stream.concat(
                     Stream.of(organisation),
                     otherPackages.stream().map(it -> it.replace('.', '/') + "/"))
                 .toList());
-    check.run(name);
-    check.run(name); // Now that it is known what each field may hold.
+    check.run();
+    check.run(); // Now that it is known what each field may hold.
     return List.copyOf(check.findings);
   }
 
-  private void run(String definition) {
+  private void run() {
     seen.clear();
     List<Value> self = List.of(Value.with(Trait.LONG_LIVED));
     visit(definition, "<init>", "()V", true, false, self);
@@ -124,9 +128,12 @@ public final class CodeCheck {
   }
 
   boolean neverReplayed(String name) {
+    return isA(name, NEVER_REPLAYED.asMatchPredicate());
+  }
+
+  private boolean isA(String name, Predicate<String> wanted) {
     ClassModel type = own(name);
-    return NEVER_REPLAYED.matcher(name).matches()
-        || (type != null && supertypes(type).anyMatch(this::neverReplayed));
+    return wanted.test(name) || (type != null && supertypes(type).anyMatch(it -> isA(it, wanted)));
   }
 
   private static Stream<String> supertypes(ClassModel type) {
@@ -135,13 +142,12 @@ public final class CodeCheck {
   }
 
   void visit(MemberRefEntry method, boolean defining, boolean excused, List<Value> arguments) {
-    visit(
-        method.owner().asInternalName(),
-        method.name().stringValue(),
-        method.type().stringValue(),
-        defining,
-        excused,
-        arguments);
+    String owner = method.owner().asInternalName();
+    String name = method.name().stringValue();
+    visit(owner, name, method.type().stringValue(), defining, excused, arguments);
+    if (!name.startsWith("<") && own(owner) != null && isA(definition, owner::equals)) {
+      visit(definition, name, method.type().stringValue(), defining, excused, arguments);
+    }
   }
 
   private void visit(

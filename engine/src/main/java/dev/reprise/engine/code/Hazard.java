@@ -33,7 +33,6 @@ public enum Hazard {
       "java/lang/(System\\.(getenv|getPropert\\w+|lineSeparator)|Boolean\\.getBoolean"
           + "|Integer\\.getInteger|Long\\.getLong|ProcessHandle\\.current|management/.*"
           + "|Runtime\\.(availableProcessors|version|\\w+Memory))"
-          + "|java/nio/charset/Charset\\.defaultCharset"
           + "|java/(util/Date\\.(toString|get(Year|Month|Date|Day|Hours))"
           + "|sql/(Date|Time|Timestamp)\\.(valueOf|toLocal\\w+))"),
   CLOCK(

@@ -11,6 +11,7 @@ import static java.lang.invoke.MethodHandleInfo.REF_newInvokeSpecial;
 
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
+import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.constantpool.MemberRefEntry;
@@ -36,6 +37,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Passes once over a method, following a few {@link Value}s from their making to their use. */
 final class MethodCheck {
@@ -68,6 +70,7 @@ final class MethodCheck {
   private final Map<Integer, Value> locals = new HashMap<>();
   private final List<ExceptionCatch> handlers = new ArrayList<>();
   private int line;
+  private @Nullable String caught;
 
   MethodCheck(CodeCheck check, CodeCheck.Visit visit) {
     this.check = check;
@@ -99,6 +102,10 @@ final class MethodCheck {
   }
 
   private void step(CodeElement element) {
+    if (caught != null && element instanceof Instruction) {
+      report(Hazard.MEMORY, "catches " + caught);
+      caught = null;
+    }
     switch (element) {
       case LineNumber number -> line = number.line();
       case ExceptionCatch handler -> handlers.add(handler);
@@ -124,7 +131,7 @@ final class MethodCheck {
       case NewObjectInstruction made -> {
         Value instance = new Value().and(LONG_LIVED, visit.defining());
         check.instantiate(made.className().asInternalName(), instance, false);
-        stack.push(instance, TypeKind.REFERENCE);
+        stack.push(typed(instance, made.className().asSymbol()), TypeKind.REFERENCE);
       }
       case TypeCheckInstruction cast when cast.opcode() == Opcode.CHECKCAST ->
           stack.push(typed(stack.pop(), cast.type().asSymbol()), TypeKind.REFERENCE);
@@ -141,7 +148,7 @@ final class MethodCheck {
       String type = handler.catchType().map(it -> it.asInternalName()).orElse("");
       if (handler.handler().equals(target.label())
           && type.matches("java/lang/(StackOverflow|OutOfMemory|VirtualMachine)Error")) {
-        report(Hazard.MEMORY, "catches " + type.substring("java/lang/".length()));
+        caught = type.substring("java/lang/".length());
       }
     }
   }

@@ -98,6 +98,12 @@ public final class Redirects {
     add("util/Locale", "getDefault", "", to("locale"));
     add("util/Locale", "getDefault", "Ljava/util/Locale$Category;", to("locale"));
     add("lang/String", "toUpperCase toLowerCase", "", locale);
+    Redirect charset = adding("defaultCharset", "()Ljava/nio/charset/Charset;");
+    add("nio/charset/Charset", "defaultCharset", "", to(null));
+    add("lang/String", "getBytes", "", charset);
+    add("lang/String", "<init>", "[B", charset);
+    add("lang/String", "<init>", "[BII", charset);
+    add("io/InputStreamReader", "<init>", "Ljava/io/InputStream;", charset);
     add("text/Collator", "getInstance", "", locale);
     add("lang/String", "format", FORMAT, to(null));
     add("lang/String", "formatted", "[Ljava/lang/Object;", to("format"));

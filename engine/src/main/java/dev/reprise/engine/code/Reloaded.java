@@ -54,6 +54,15 @@ public final class Reloaded {
     };
   }
 
+  /** The class that a test's own code knows by the name of one that may have been reloaded. */
+  public static Class<?> asSeenBy(Class<?> test, Class<?> type) {
+    try {
+      return Class.forName(type.getName(), false, test.getClassLoader());
+    } catch (ClassNotFoundException _) {
+      return type;
+    }
+  }
+
   private static PipelineDefinition copy(PipelineDefinition original, Constructor<?> constructor)
       throws ReflectiveOperationException {
     var copy = (PipelineDefinition) constructor.newInstance();

@@ -4,6 +4,7 @@ import dev.reprise.engine.log.LogHeader;
 import dev.reprise.engine.log.Origin;
 import dev.reprise.engine.log.Readings.Answer;
 import dev.reprise.engine.log.Readings.Question;
+import java.nio.charset.Charset;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
@@ -99,5 +100,9 @@ public abstract class Outside {
       locale = Locale.forLanguageTag(environment.getOrDefault("locale", "und"));
     }
     return locale;
+  }
+
+  final Charset charset() {
+    return Charset.forName(environment.getOrDefault("charset", "UTF-8"));
   }
 }

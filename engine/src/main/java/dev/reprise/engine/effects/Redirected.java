@@ -1,5 +1,6 @@
 package dev.reprise.engine.effects;
 
+import java.nio.charset.Charset;
 import java.text.DateFormat;
 import java.text.DecimalFormatSymbols;
 import java.text.MessageFormat;
@@ -117,6 +118,11 @@ public final class Redirected {
   public static Locale locale(Locale.Category category) {
     Outside outside = Outside.current();
     return outside == null ? Locale.getDefault(category) : outside.locale();
+  }
+
+  public static Charset defaultCharset() {
+    Outside outside = Outside.current();
+    return outside == null ? Charset.defaultCharset() : outside.charset();
   }
 
   public static Locale formatLocale() {

@@ -2,6 +2,7 @@ package dev.reprise.engine.run;
 
 import java.nio.charset.Charset;
 import java.time.ZoneId;
+import java.time.zone.ZoneRulesProvider;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -17,6 +18,7 @@ public final class Environment {
         "java", Runtime.version().toString(),
         "arch", System.getProperty("os.arch"),
         "zone", ZoneId.systemDefault().getId(),
+        "tzdata", ZoneRulesProvider.getVersions("UTC").lastKey(),
         "locale", Locale.getDefault().toLanguageTag(),
         "charset", Charset.defaultCharset().name());
   }
