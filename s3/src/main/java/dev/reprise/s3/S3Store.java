@@ -1,5 +1,8 @@
 package dev.reprise.s3;
 
+import software.amazon.awssdk.http.SdkHttpClient;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Names;
@@ -62,6 +65,9 @@ final class S3Store implements Store {
   private static final int RANGE_NOT_SATISFIABLE = 416;
   private static final int INSUFFICIENT_STORAGE = 507;
 
+  /** A node opens a store for each output and server, and a pool has a thread of its own. */
+  private static final Map<Duration, SdkHttpClient> POOLS = new ConcurrentHashMap<>();
+
   private interface BodyReader<T> {
     T read(GetObjectResponse response, InputStream body) throws IOException;
   }
@@ -80,12 +86,7 @@ final class S3Store implements Store {
     var builder =
         S3Client.builder()
             .credentialsProvider(credentials)
-            .httpClientBuilder(
-                Apache5HttpClient.builder()
-                    .maxConnections(256)
-                    .connectionTimeout(patience.dividedBy(4))
-                    .socketTimeout(patience)
-                    .expectContinueEnabled(false))
+            .httpClient(POOLS.computeIfAbsent(patience, S3Store::pool))
             .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
@@ -109,6 +110,15 @@ final class S3Store implements Store {
           "can't open %s; set AWS_REGION or add ?region=NAME (%s)".formatted(url, e.getMessage()),
           e);
     }
+  }
+
+  private static SdkHttpClient pool(Duration patience) {
+    return Apache5HttpClient.builder()
+        .maxConnections(4096)
+        .connectionTimeout(patience.dividedBy(4))
+        .socketTimeout(patience)
+        .expectContinueEnabled(false)
+        .build();
   }
 
   @Override

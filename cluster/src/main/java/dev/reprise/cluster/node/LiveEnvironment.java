@@ -41,6 +41,9 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   private static final int CORES_A_NETWORK_THREAD = 8;
   private static final int QUERIES_AT_ONCE = 4;
 
+  /** Submissions query too, and a deployment tool may make hundreds at once. */
+  private static final int QUERY_WAIT_SECONDS = 5;
+
   private final Store store;
   private final Worker worker;
   private final Deployer deployer;
@@ -134,7 +137,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   }
 
   private void serve(byte[] request, OutputStream reply) throws Exception {
-    if (!queries.tryAcquire()) {
+    if (!queries.tryAcquire(QUERY_WAIT_SECONDS, TimeUnit.SECONDS)) {
       throw new IOException("the node is busy with " + QUERIES_AT_ONCE + " other queries");
     }
     try {

@@ -1,5 +1,6 @@
 package dev.reprise.engine.recorder;
 
+import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.log.LogEncoder;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.LogIndex;
@@ -21,6 +22,9 @@ public final class LogWriter {
   /** A log of so few segments is quicker to read than to look things up in. */
   private static final int SEGMENTS_WITHOUT_FILTERS = 2;
 
+  /** A log this short waits on the heap, or hundreds of quiet tasks would hold every chunk. */
+  private static final int QUIET_BYTES = 32 << 10;
+
   final String operator;
   final int task;
 
@@ -33,6 +37,7 @@ public final class LogWriter {
   private final Mark.Writer marks = new Mark.Writer();
   private final List<SegmentFilter> filters = new ArrayList<>();
   private final CRC32C checksum = new CRC32C();
+  private final ByteWriter beginning = new ByteWriter();
   private boolean filtered;
   private long length;
   private @Nullable ByteBuffer chunk;
@@ -86,6 +91,22 @@ public final class LogWriter {
 
   private void write(byte[] bytes, int offset, int length) {
     this.length += length;
+    if (this.length <= QUIET_BYTES) {
+      beginning.write(bytes, offset, length);
+    } else {
+      storeBeginning();
+      store(bytes, offset, length);
+    }
+  }
+
+  private void storeBeginning() {
+    if (beginning.size() > 0) {
+      store(beginning.array(), 0, beginning.size());
+      beginning.clear();
+    }
+  }
+
+  private void store(byte[] bytes, int offset, int length) {
     while (length > 0 && !abandoned) {
       ByteBuffer to = chunk == null ? nextChunk() : chunk;
       if (to == null) {
@@ -121,6 +142,7 @@ public final class LogWriter {
 
   /** Ends the log, whose last entry was its trailer. */
   public void finish() {
+    storeBeginning();
     if (chunk != null) {
       sealEntries(chunk);
     }
