@@ -65,6 +65,17 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    // A task's own lack of heap only fails its pipeline. Without one of its threads, a node is
+    // unfit.
+    Thread.setDefaultUncaughtExceptionHandler((thread, thrown) -> {
+      try {
+        thrown.printStackTrace();
+      } finally {
+        if (thrown instanceof OutOfMemoryError && !thread.isVirtual()) {
+          Runtime.getRuntime().halt(Exit.FAILED);
+        }
+      }
+    });
     var options =
         new Node.Options(
             store.url(),

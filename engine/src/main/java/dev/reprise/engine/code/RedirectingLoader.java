@@ -63,7 +63,7 @@ public class RedirectingLoader extends URLClassLoader {
 
   private static byte[] rewrite(String name, byte[] bytes) {
     try {
-      return Rewriter.rewrite(bytes);
+      return Polls.addTo(Rewriter.rewrite(bytes));
     } catch (IllegalArgumentException e) {
       throw new LinkageError("can't read the class " + name + ": " + e.getMessage(), e);
     }

@@ -9,6 +9,8 @@ import dev.reprise.engine.sink.Stager;
 import dev.reprise.engine.upload.UploadQueue;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +29,12 @@ final class RunningTasks implements Deployment {
   final UploadQueue.Session uploads;
   final Stager.Shared staging;
   final EpochReports epochs;
+
+  /** The pipeline's classes, once a task has loaded them. */
+  volatile Reference<ClassLoader> loader = new WeakReference<>(null);
+
+  /** Only the watchdog uses it. */
+  int ticksSinceClosed;
 
   private final IntFunction<Peer> remote;
   private final Consumer<Report> reports;
@@ -70,7 +78,10 @@ final class RunningTasks implements Deployment {
 
   @Override
   public synchronized void start() {
-    if (!started && !closed) {
+    String refusal = worker.watchdog.heap().refusal(pipeline());
+    if (refusal != null) {
+      fail(refusal);
+    } else if (!started && !closed) {
       started = true;
       runners.forEach(TaskRunner::start);
     }
@@ -138,6 +149,22 @@ final class RunningTasks implements Deployment {
     if (!closed) {
       reports.accept(report);
     }
+  }
+
+  /** Ends the attempt for a reason that concerns all its tasks, in the name of the first. */
+  void fail(String why) {
+    Plan.Task first = runners.getFirst().self;
+    report(
+        new Report.Failed(
+            assignment.firstEpoch(), first.operator().name(), first.index(), why, null, null));
+  }
+
+  String pipeline() {
+    return assignment.submission().name();
+  }
+
+  List<TaskRunner> runners() {
+    return runners;
   }
 
   boolean closed() {

@@ -25,6 +25,7 @@ import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
@@ -77,7 +78,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     this.epoch = owner.assignment.firstEpoch();
     this.captured = owner.assignment.capture();
     this.thread =
-        Thread.ofVirtual()
+        Carriers.virtual()
             .name(owner.assignment.submission().name() + "/" + self)
             .unstarted(this::run);
   }
@@ -127,6 +128,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   final Dataflow define() {
     var definition = owner.code.get();
     thread.setContextClassLoader(definition.getClass().getClassLoader());
+    owner.loader = new WeakReference<>(thread.getContextClassLoader());
     return Dataflow.of(definition, owner.assignment.submission().parameters());
   }
 
@@ -138,6 +140,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private void loop() throws IOException {
     long turnStart = System.nanoTime();
     long now = turnStart;
+    meter.begin(Meter.Activity.BUSY, now);
     while (!owner.closed()) {
       if (busySince == IDLE) {
         busySince = now;
@@ -388,6 +391,10 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   final Gauge gauge() {
     boolean behind = this instanceof SourceRunner source && source.behind();
     return meter.read(self.operator().name(), self.index(), behind, System.nanoTime());
+  }
+
+  final long threadId() {
+    return thread.threadId();
   }
 
   final void start() {

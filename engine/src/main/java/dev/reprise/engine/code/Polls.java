@@ -1,0 +1,74 @@
+package dev.reprise.engine.code;
+
+import dev.reprise.engine.effects.Poll;
+import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.Label;
+import java.lang.classfile.attribute.CodeAttribute;
+import java.lang.classfile.attribute.StackMapTableAttribute;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LabelTarget;
+import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
+import java.lang.classfile.instruction.NewReferenceArrayInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Adds a {@link Poll} to each loop, and to each method that could recurse or fill the heap. */
+final class Polls {
+  private static final ClassFile CLASS_FILES =
+      ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS);
+  private static final ClassDesc POLL = ClassDesc.of(Poll.class.getName());
+
+  /** Polls at most double a method, so its jumps stay short and its stack maps whole. */
+  private static final int LONGEST_METHOD = Short.MAX_VALUE / 2;
+
+  private Polls() {}
+
+  static byte[] addTo(byte[] bytes) {
+    return CLASS_FILES.transformClass(
+        CLASS_FILES.parse(bytes),
+        ClassTransform.transformingMethods((method, element) -> {
+          if (element instanceof CodeAttribute body && body.codeLength() <= LONGEST_METHOD) {
+            method.withCode(code -> copy(body, code));
+          } else {
+            method.with(element);
+          }
+        }));
+  }
+
+  private static void copy(CodeModel body, CodeBuilder code) {
+    if (body.elementStream().anyMatch(Polls::mayTakeLong)) {
+      poll(code);
+    }
+    Set<Label> passed = new HashSet<>();
+    for (CodeElement element : body) {
+      if (element instanceof LabelTarget target) {
+        passed.add(target.label());
+      } else if (element instanceof BranchInstruction jump && passed.contains(jump.target())) {
+        poll(code);
+      }
+      if (!(element instanceof StackMapTableAttribute)) {
+        code.with(element);
+      }
+    }
+    body.findAttribute(Attributes.stackMapTable())
+        .ifPresent(maps -> code.with(StackMapTableAttribute.of(maps.entries())));
+  }
+
+  private static boolean mayTakeLong(CodeElement element) {
+    return element instanceof NewPrimitiveArrayInstruction
+        || element instanceof NewReferenceArrayInstruction
+        || (element instanceof InvokeInstruction call && !call.name().equalsString("<init>"));
+  }
+
+  private static void poll(CodeBuilder code) {
+    code.invokestatic(POLL, "poll", ConstantDescs.MTD_void);
+  }
+}
