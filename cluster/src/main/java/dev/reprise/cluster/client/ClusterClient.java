@@ -9,6 +9,7 @@ import dev.reprise.engine.connect.Connectors;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.engine.run.Planner;
 import dev.reprise.store.Checked;
+import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Crash;
@@ -32,7 +33,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -171,13 +172,19 @@ public final class ClusterClient implements AutoCloseable {
 
   /** Every pipeline, by name. */
   public List<PipelineStatus> status() throws IOException {
+    var leaders = List.copyOf(new TreeMap<>(overview().leaders()).entrySet());
+    List<Reply> replies =
+        Parallel.map(
+            Thread.ofPlatform().daemon()::start,
+            leaders,
+            leader -> router.ask(new Request.Status(leader.getKey()), leader.getValue()));
     List<PipelineStatus> all = new ArrayList<>();
-    for (String name : new TreeSet<>(overview().leaders().keySet())) {
-      Reply reply = router.ask(new Request.Status(name));
+    for (int i = 0; i < replies.size(); i++) {
+      Reply reply = replies.get(i);
       if (reply instanceof Reply.Done(PipelineStatus status)) {
         all.add(status);
       } else if (reply instanceof Reply.Refused(String why)) {
-        LOG.warn("{} can't run: {}", name, why);
+        LOG.warn("{} can't run: {}", leaders.get(i).getKey(), why);
       }
     }
     return all;

@@ -37,9 +37,15 @@ final class Router {
 
   /** Returns a reply other than {@link Reply.Redirect} and {@link Reply.Retry}. */
   Reply ask(Request request) throws IOException {
+    return ask(request, term().controller());
+  }
+
+  /**
+   * Tries {@code first} before the controller, which spares it and the store if that node knows.
+   */
+  Reply ask(Request request, Member first) throws IOException {
     long giveUpNanos = System.nanoTime() + PATIENCE.toNanos();
-    while (true) {
-      Member node = term().controller();
+    for (Member node = first; ; node = term().controller()) {
       String obstacle;
       try {
         Reply reply = calls.call(node, request);
