@@ -1,5 +1,6 @@
 package dev.reprise.cli;
 
+import dev.reprise.replay.Answers;
 import dev.reprise.replay.Breakpoint;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -27,7 +28,7 @@ final class Debuggee {
   private Debuggee() {}
 
   /** Returns the exit code. */
-  static int launch(Path bundle, @Nullable Path jar, String event, int port)
+  static int launch(Path bundle, @Nullable Path jar, @Nullable Path answers, String event, int port)
       throws IOException, InterruptedException {
     if (port < 1 || port > 65_535) {
       throw new IllegalArgumentException("--port takes a number from 1 to 65535");
@@ -52,6 +53,7 @@ final class Debuggee {
             Debuggee.class.getName(),
             bundle.toString(),
             Objects.toString(jar, ""),
+            Objects.toString(answers, ""),
             event,
             String.valueOf(port)));
     Process child = new ProcessBuilder(command).inheritIO().start();
@@ -59,19 +61,24 @@ final class Debuggee {
     return child.waitFor();
   }
 
-  /** Takes the bundle, the jar or nothing, the event and the port. */
+  /** Takes the bundle, the jar and the answers or empty words, the event and the port. */
   public static void main(String[] args) {
     Terminal.claimStandardOutput();
     try {
       Breakpoint.run(
           Path.of(args[0]),
-          args[1].isEmpty() ? null : Path.of(args[1]),
-          args[2],
-          id -> pause(id, args[3]));
+          path(args[1]),
+          Answers.of(path(args[2])),
+          args[3],
+          id -> pause(id, args[4]));
       System.exit(Exit.OK);
     } catch (Throwable e) {
       System.exit(Reprise.report(e));
     }
+  }
+
+  private static @Nullable Path path(String word) {
+    return word.isEmpty() ? null : Path.of(word);
   }
 
   private static void pause(String id, String port) {

@@ -56,7 +56,8 @@ final class FetchCommand extends PipelineCommand {
   @Option(
       names = "--wide",
       description =
-          "With --chain: follow every record of its keys upstream, even where logs are large.")
+          "With --chain: every event of every operator upstream, in up to 1 GiB of logs. It is for"
+              + " a fix that sends records which production did not.")
   boolean wide;
 
   @Option(names = "--operator", paramLabel = "OP", description = "The operator to replay.")

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -55,9 +56,17 @@ final class KeepCommand implements Callable<Integer> {
       description = "Replace these fields' values with random ones of the same shape.")
   List<String> pseudonyms = new ArrayList<>();
 
+  @Mixin AnswersOption answers;
+
   @Override
   public Integer call() throws Exception {
-    Terminal.print(Keeper.keep(bundle, code, project, name, pseudonyms, new ProgressNotes()));
+    Terminal.print(
+        Keeper.keep(
+            bundle,
+            code,
+            project,
+            new Keeper.Options(name, pseudonyms, answers.file),
+            new ProgressNotes()));
     return Exit.OK;
   }
 }

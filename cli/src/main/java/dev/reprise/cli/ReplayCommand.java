@@ -1,8 +1,10 @@
 package dev.reprise.cli;
 
+import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Change;
 import dev.reprise.replay.Changes;
+import dev.reprise.replay.Remedy;
 import dev.reprise.replay.Replay;
 import dev.reprise.replay.Tally;
 import dev.reprise.replay.Verdict;
@@ -76,6 +78,7 @@ final class ReplayCommand implements Callable<Integer> {
       description = "With --break: where on 127.0.0.1 to wait. Default: ${DEFAULT-VALUE}.")
   int port = 5005;
 
+  @Mixin AnswersOption answers;
   @Mixin FormatOption format;
 
   private long changes;
@@ -86,13 +89,13 @@ final class ReplayCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--diff needs --code JAR");
     }
     if (breakAt != null) {
-      int exit = Debuggee.launch(bundle, code, breakAt, port);
+      int exit = Debuggee.launch(bundle, code, answers.file, breakAt, port);
       if (exit != Exit.OK) {
         return exit == Exit.USAGE || exit == Exit.CANNOT_VERIFY ? exit : Exit.FAILED;
       }
     }
     var lines = new BufferedOutputStream(Terminal.RESULTS, 1 << 16);
-    Verdict verdict = Replay.run(bundle, code, print ? lines : null);
+    Verdict verdict = Replay.run(bundle, code, Answers.of(answers.file), print ? lines : null);
     lines.flush();
     say(verdict);
     if (code != null
@@ -100,16 +103,15 @@ final class ReplayCommand implements Callable<Integer> {
         && (diff || !(format.json || print))) {
       listChanges(code);
     } else if (code != null && verdict.verdict() == Verdict.Outcome.IDENTICAL && !format.json) {
-      Terminal.note(
-          "This code changes nothing here. If it is a fix, check that the jar was rebuilt; if the"
-              + " cause is upstream or came earlier, `reprise trace` finds it.");
+      Terminal.note("This code changes nothing here. " + Remedy.of(bundle));
     }
     return verdict.exitCode();
   }
 
-  private void listChanges(Path jar) {
+  private void listChanges(Path jar) throws IOException {
     try {
-      Tally tally = Changes.list(bundle, jar, this::list, new ProgressNotes());
+      Tally tally =
+          Changes.list(bundle, jar, Answers.of(answers.file), this::list, new ProgressNotes());
       if (!diff && changes > CHANGES_SHOWN) {
         say("...and " + Counts.of(changes - CHANGES_SHOWN, "more event") + "; --diff lists all.");
       }

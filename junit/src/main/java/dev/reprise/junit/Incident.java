@@ -26,20 +26,25 @@ public final class Incident {
   }
 
   private final Path bundle;
+  private final Path resources;
   private final Answers answers = new Answers();
 
-  private Incident(Path bundle) {
+  private Incident(Path bundle, Path resources) {
+    this.resources = resources;
     this.bundle = bundle;
   }
 
   /** A bundle under {@code src/test/resources} of the project that the test runs in. */
   public static Incident resource(String name) {
-    return new Incident(Path.of(Approval.RESOURCES, name));
+    Path resources = Resources.folderOf(name);
+    return new Incident(resources.resolve(name), resources);
   }
 
-  /** A bundle anywhere. Approved files are looked for in the same way as by {@link #resource}. */
+  /**
+   * A bundle anywhere. Approved files are under the working folder's {@code src/test/resources}.
+   */
   public static Incident file(Path bundle) {
-    return new Incident(bundle);
+    return new Incident(bundle, Path.of(Approval.RESOURCES));
   }
 
   /** Says what a lookup answers to a question that production did not ask. */
@@ -51,7 +56,7 @@ public final class Incident {
   /** As {@link #answering}, from a file like that of {@code reprise replay --answers}. */
   public Incident answeringFrom(String resource) {
     try {
-      answers.read(Path.of(Approval.RESOURCES, resource));
+      answers.read(resources.resolve(resource));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -70,7 +75,8 @@ public final class Incident {
    */
   public Replayed replay(PipelineDefinition definition) {
     try {
-      return new Replayed(Transcript.of(bundle, answers.givenTo(Reloaded.of(() -> definition))));
+      return new Replayed(
+          Transcript.of(bundle, answers.givenTo(Reloaded.of(() -> definition))), resources);
     } catch (CannotVerify e) {
       throw new AssertionError("cannot verify " + bundle + ": " + e.getMessage(), e);
     }

@@ -23,8 +23,10 @@ import java.util.function.Predicate;
  */
 public final class Replayed {
   private final Transcript transcript;
+  private final Path resources;
 
-  Replayed(Transcript transcript) {
+  Replayed(Transcript transcript, Path resources) {
+    this.resources = resources;
     this.transcript = transcript;
   }
 
@@ -61,7 +63,7 @@ public final class Replayed {
 
   private Replayed matches(String resource, boolean withState) {
     checkRanToTheEnd();
-    Path file = Path.of(Approval.RESOURCES).resolve(resource);
+    Path file = resources.resolve(resource);
     List<String> actual = transcript.lines(withState);
     String remedy = "If that is right, run with -D" + Approval.FLAG + "=true and review the diff.";
     try {

@@ -34,6 +34,11 @@ public final class Answers {
 
   private final Map<List<Object>, Answer> known = new HashMap<>();
 
+  /** Those of a file, or with null none. */
+  public static Answers of(@Nullable Path file) throws IOException {
+    return file == null ? new Answers() : new Answers().read(file);
+  }
+
   public Supplier<PipelineDefinition> givenTo(Supplier<PipelineDefinition> code) {
     return new Supplied(code, this);
   }

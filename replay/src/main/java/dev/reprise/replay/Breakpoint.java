@@ -24,15 +24,19 @@ public final class Breakpoint {
    *     that crashed or that the bundle was fetched for, or else the first that diverges
    * @param pause is given the event's id, and returns when the event may run
    */
-  public static void run(Path file, @Nullable Path jar, String event, Consumer<String> pause)
+  public static void run(
+      Path file, @Nullable Path jar, Answers answers, String event, Consumer<String> pause)
       throws CannotVerify {
     try (Bundle bundle = Bundle.open(file);
         var scratch = new Scratch();
         Parts parts = Parts.of(bundle, scratch);
         PipelineCode code = jar == null ? Code.of(bundle, scratch) : PipelineCode.load(jar);
-        var rerun = new Rerun(parts, code, scratch, Rerun.ALL_STATES)) {
+        var rerun = new Rerun(parts, answers.givenTo(code), scratch, Rerun.ALL_STATES)) {
       Predicate<EventId> wanted =
-          choose(event.strip(), bundle.contents(), () -> Replay.run(file, jar, null).divergence());
+          choose(
+              event.strip(),
+              bundle.contents(),
+              () -> Replay.run(file, jar, answers, null).divergence());
       var paused = new AtomicBoolean();
       rerun.beforeEach(id -> {
         if (wanted.test(id) && !paused.getAndSet(true)) {

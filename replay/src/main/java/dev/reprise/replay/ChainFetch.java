@@ -3,6 +3,7 @@ package dev.reprise.replay;
 import static java.util.stream.Collectors.toSet;
 
 import dev.reprise.engine.record.Bytes;
+import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.BundleWriter;
 import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Event;
@@ -16,6 +17,7 @@ import dev.reprise.store.Parallel;
 import dev.reprise.store.ReadAhead;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -81,6 +83,7 @@ final class ChainFetch {
   private final Capture first;
   private final Plan plan;
   private final ChainWindow window;
+  private final DroppedLines dropped;
   private int consequences;
 
   private ChainFetch(Archive archive, Selection.Chain selection, Progress progress, Scratch scratch)
@@ -95,6 +98,7 @@ final class ChainFetch {
     this.first = archive.capture(start.epoch(), start.operator());
     this.plan = first.plan();
     this.window = new ChainWindow(archive, first, selection, event != null, limits);
+    this.dropped = new DroppedLines(window, plan);
   }
 
   static Contents fetch(Archive archive, Selection.Chain selection, Path file, Progress progress)
@@ -112,17 +116,22 @@ final class ChainFetch {
     var slicer = new ChainPart(archive.pipeline(), window, jars, scratch, progress);
     for (Plan.Task task : plan.tasks().reversed()) {
       Wanted here = wanted.get(task.id());
-      if (here != null) {
-        Path part = scratch.file(".bundle");
-        parts.addFirst(part);
-        if (task.operator().kind() == Plan.Kind.SOURCE) {
-          lines(task, here, part);
-        } else {
-          for (long epoch : here.outputs.keySet()) {
-            findSenders(task, epoch, here);
-          }
-          follow(task, here, slicer.write(task, here.events, part));
+      Path part = scratch.file(".bundle");
+      if (selection.width() == Selection.Chain.Width.ALL && feeds(task.operator())) {
+        whole(task, part);
+      } else if (task.operator().kind() == Plan.Kind.SOURCE) {
+        lines(task, wanted(task), part);
+      } else if (here != null) {
+        for (long epoch : here.outputs.keySet()) {
+          findSenders(task, epoch, here);
         }
+        follow(task, here, slicer.write(task, here.events, part));
+        if (selection.width() == Selection.Chain.Width.CHEAP) {
+          dropped.note(task, here.events);
+        }
+      }
+      if (Files.exists(part)) {
+        parts.addFirst(part);
       }
     }
     return Parts.chain(parts, focus, List.copyOf(limits), code.get(), file);
@@ -170,6 +179,34 @@ final class ChainFetch {
     return event.number;
   }
 
+  /** Whether an operator's records can reach that of the event. */
+  private boolean feeds(Plan.Operator operator) {
+    return operator.ports().stream()
+        .anyMatch(port ->
+            !port.sink()
+                && (port.target().equals(start.operator()) || feeds(plan.operator(port.target()))));
+  }
+
+  private void whole(Plan.Task task, Path part) throws IOException, CannotVerify {
+    List<Long> epochs = window.run(task.operator().name());
+    if (!epochs.isEmpty()) {
+      Path withCode = scratch.file(".bundle");
+      Fetcher.fetch(
+          archive,
+          new Selection.Task(
+              task.operator().name(), epochs.getFirst(), epochs.getLast(), task.index()),
+          withCode,
+          progress);
+      try (Bundle bundle = Bundle.open(withCode)) {
+        bundle.copyTo(part, null);
+      }
+      progress.counted(
+          "reading " + task.operator().name() + ", tasks",
+          task.operator().parallelism() - task.index(),
+          task.operator().parallelism());
+    }
+  }
+
   private Wanted wanted(Plan.Task task) {
     return wanted.computeIfAbsent(task.id(), _ -> new Wanted());
   }
@@ -212,8 +249,12 @@ final class ChainFetch {
 
   /** A source has no state, so its part has the wanted lines alone. */
   private void lines(Plan.Task task, Wanted here, Path file) throws IOException {
+    here.direct.addAll(dropped.find(task));
     var epochs = new TreeSet<>(here.outputs.keySet());
     here.direct.forEach(it -> epochs.add(it.epoch));
+    if (epochs.isEmpty()) {
+      return;
+    }
     try (var out = new BundleWriter(file)) {
       for (long epoch : epochs) {
         var reader = new SliceReader(window.capture(epoch), task);
@@ -252,21 +293,20 @@ final class ChainFetch {
             .forEach(it -> follow(channels, it, true));
       }
     }
-    if (selection.width() == Selection.Chain.Width.LINE) {
+    if (selection.width() != Selection.Chain.Width.CHEAP) {
       return;
     }
     int followed = 0;
     for (Seen record : records.reversed()) {
       boolean fromSource =
           channels.get(record.channel).producer().operator().kind() == Plan.Kind.SOURCE;
-      if (selection.width() == Selection.Chain.Width.ALL
-          || (window.isCheap(record.epoch) && followed < MOST_FOLLOWED)
+      if ((window.isCheap(record.epoch) && followed < MOST_FOLLOWED)
           || (fromSource && followed < RECORDS_FROM_A_SOURCE)) {
         followed++;
         follow(channels, record, false);
       } else if (!here.direct.contains(record)) {
         limits.add(
-            "Not all of %s's records are followed to the events that sent them; --wide follows all, however long it takes."
+            "Where logs are large, not all of %s's records are followed to the events that sent them. To follow one, trace its id."
                 .formatted(task.operator().name()));
       }
     }

@@ -11,12 +11,13 @@ import dev.reprise.store.manifest.Version;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
 
 /** The consecutive captures, of one code and parallelism, that a chain may draw on. */
 final class ChainWindow {
@@ -31,7 +32,7 @@ final class ChainWindow {
   private final Set<String> limits;
   private final boolean thrifty;
   private final NavigableMap<Long, Capture> captures = new TreeMap<>();
-  private final Set<Long> cheap = new HashSet<>();
+  private final Set<Long> cheap = new TreeSet<>();
 
   /**
    * Reads the captures before {@code focus}, and with {@code later} those after it.
@@ -59,6 +60,18 @@ final class ChainWindow {
       if (bytes <= CHEAP_BYTES) {
         cheap.add(capture.epoch().number());
       }
+    }
+    if (selection.width() == Selection.Chain.Width.ALL && bytes > CHEAP_BYTES) {
+      if (!thrifty || cheap.isEmpty()) {
+        throw new IllegalArgumentException(
+            "--wide takes up to %s of logs, and these epochs have %s; leave it out, or give fewer --epochs"
+                .formatted(Counts.ofBytes(CHEAP_BYTES), Counts.ofBytes(bytes)));
+      }
+      captures.keySet().retainAll(cheap);
+      limits.clear();
+      limits.add(
+          "The chain starts at epoch %s, as --wide takes up to %s of logs."
+              .formatted(captures.firstKey(), Counts.ofBytes(CHEAP_BYTES)));
     }
   }
 
@@ -108,6 +121,26 @@ final class ChainWindow {
 
   Capture capture(long epoch) {
     return Objects.requireNonNull(captures.get(epoch));
+  }
+
+  /** In order. */
+  List<Long> cheapEpochs() {
+    return List.copyOf(cheap);
+  }
+
+  /**
+   * The unbroken run of an operator's captures around the event's epoch, in order; may be empty.
+   */
+  List<Long> run(String operator) {
+    long middle = focus.epoch().number();
+    long first =
+        middle
+            + 1
+            - LongStream.iterate(middle, it -> it - 1).takeWhile(it -> has(it, operator)).count();
+    return LongStream.iterate(first, it -> it + 1)
+        .takeWhile(it -> has(it, operator))
+        .boxed()
+        .toList();
   }
 
   boolean isCheap(long epoch) {

@@ -30,20 +30,24 @@ public final class Changes {
   private Changes() {}
 
   /** Passes on each change, upstream first and then in order, and sums them up. */
-  public static Tally list(Path file, Path jar, Consumer<Change> each, Progress progress)
+  public static Tally list(
+      Path file, Path jar, Answers answers, Consumer<Change> each, Progress progress)
       throws CannotVerify {
     try (Bundle bundle = Bundle.open(file);
         var scratch = new Scratch();
         Parts parts = Parts.of(bundle, scratch);
         PipelineCode code = PipelineCode.load(jar)) {
-      boolean states = parts.events() <= EVENTS_WITH_STATES && bundle.code() != null;
+      boolean states =
+          parts.events() <= EVENTS_WITH_STATES
+              && bundle.code() != null
+              && bundle.contents().crash() == null;
       var tally = new Tally.Builder(bundle.contents().output());
       try (PipelineCode production = states ? Code.of(bundle, scratch) : null) {
         tally.ran(
             compare(
                 parts,
                 production,
-                code,
+                answers.givenTo(code),
                 scratch,
                 progress,
                 (_, _, change) -> each.accept(tally.add(change))));

@@ -7,6 +7,7 @@ import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.json.SchemaJson;
 import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.log.Readings;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.Records;
 import dev.reprise.engine.state.Cell;
@@ -21,7 +22,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -34,24 +34,7 @@ record Disguise(Pseudonyms pseudonyms, Scratch scratch) {
       Path file, List<String> fields, Supplier<PipelineDefinition> production, Scratch scratch)
       throws IOException, CannotVerify {
     var pseudonyms = new Pseudonyms(fields);
-    Listing.show(
-        file,
-        null,
-        json ->
-            Stream.of("key", "input", "starts")
-                .map(json::get)
-                .filter(Objects::nonNull)
-                .forEach(pseudonyms::note));
-    Listing.show(
-        file,
-        null,
-        json ->
-            json.path("outputs")
-                .forEach(it ->
-                    pseudonyms.note(
-                        it.path("record").has("key")
-                            ? it.path("record").path("value")
-                            : it.path("record"))));
+    Listing.show(file, null, json -> note(json, pseudonyms));
     pseudonyms.checkAllMet();
     String how = "given pseudonyms for " + String.join(", ", fields);
     try (Bundle bundle = Bundle.open(file);
@@ -70,6 +53,20 @@ record Disguise(Pseudonyms pseudonyms, Scratch scratch) {
     }
   }
 
+  /** Takes the user's data out of a listing, whose own fields must not pass for theirs. */
+  private static void note(JsonNode json, Pseudonyms pseudonyms) {
+    Stream.of("/key", "/input", "/starts/state").map(json::at).forEach(pseudonyms::note);
+    for (JsonNode lookup : json.path("lookups")) {
+      pseudonyms.note(lookup.path("question"));
+      pseudonyms.note(lookup.path("answer"));
+    }
+    for (JsonNode output : json.path("outputs")) {
+      JsonNode record = output.path("record");
+      boolean keyed = record.size() == 3 && Stream.of("key", "time", "value").allMatch(record::has);
+      pseudonyms.note(keyed ? record.get("value") : record);
+    }
+  }
+
   private static void checkNoneLeft(Path file, Pseudonyms pseudonyms, Scratch scratch)
       throws IOException, CannotVerify {
     try (Bundle bundle = Bundle.open(file);
@@ -78,7 +75,7 @@ record Disguise(Pseudonyms pseudonyms, Scratch scratch) {
         if (part.anyFrame(pseudonyms::leaks)) {
           throw new CannotVerify(
               "a value of those fields is also where it can't be replaced: in a list or map of the"
-                  + " state, a lookup, a parameter, a schema or the code. Name fewer fields, or"
+                  + " state, a parameter, a schema or the code. Name fewer fields, or"
                   + " review the data and keep it as it is");
         }
       }
@@ -153,19 +150,46 @@ record Disguise(Pseudonyms pseudonyms, Scratch scratch) {
     }
     Bytes input =
         was.kind() == Event.Kind.LINE
-            ? line(task.input(was.kind(), was.input()))
+            ? text(was.input())
             : rewrite(was.input(), task.operator(), task, was.kind() == Event.Kind.RECORD);
     var is = new Event(was.number(), was.kind(), input, outputs, was.fingerprint());
-    return one.only(List.of(is))
-        .stoppingAt(is)
-        .ending(one.inputWatermark(), one.effects().watermark());
+    Step step =
+        one.only(List.of(is))
+            .stoppingAt(is)
+            .ending(one.inputWatermark(), one.effects().watermark());
+    var effects =
+        new LogEntry.Effects(
+            step.effects().watermark(),
+            step.effects().trace(),
+            rewrite(Readings.decode(step.effects().readings())).encode());
+    return new Step(
+        step.firstEvent(), step.events(), step.numbers(), step.cause(), effects, step.outputs());
   }
 
-  private Bytes line(String line) {
-    JsonNode tree = Trees.of(line);
+  private Readings rewrite(Readings readings) {
+    List<Readings.Asked> asked = new ArrayList<>();
+    for (Readings.Asked was : readings.asked()) {
+      Readings.Answer answer = was.answer();
+      asked.add(
+          new Readings.Asked(
+              was.event(),
+              new Readings.Question(was.question().lookup(), text(was.question().json())),
+              new Readings.Answer(
+                  answer.outcome(), text(answer.body()), answer.order(), answer.millis())));
+    }
+    return new Readings(readings.clock(), readings.ticks(), asked);
+  }
+
+  /** A line stays byte for byte as it was, unless something in it is replaced. */
+  private Bytes text(Bytes bytes) {
+    String text = new String(bytes.array(), bytes.from(), bytes.length(), UTF_8);
+    JsonNode was = Trees.of(text);
+    JsonNode is = pseudonyms.replace(was);
+    if (is.equals(was)) {
+      return bytes;
+    }
     return Bytes.of(
-        ((tree.isContainerNode() ? pseudonyms.replace(tree).toString() : pseudonyms.replace(line))
-                + "\n")
+        (text.equals(was.textValue()) ? is.textValue() : is + (text.endsWith("\n") ? "\n" : ""))
             .getBytes(UTF_8));
   }
 

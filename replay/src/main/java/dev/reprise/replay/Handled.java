@@ -1,11 +1,16 @@
 package dev.reprise.replay;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.LogHeader;
+import dev.reprise.engine.log.Readings;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.state.Cell;
 import dev.reprise.replay.bundle.Event;
+import dev.reprise.replay.bundle.Step;
 import dev.reprise.store.manifest.Plan;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param added whether it is a record that only a fix upstream sends. It then has the number of
  *     production's next event, as does a timer that only the fix sets
  * @param before its key's state, if that was looked at
+ * @param lookups what it asked in production
  */
 record Handled(
     LogHeader log,
@@ -25,7 +31,48 @@ record Handled(
     Event event,
     boolean added,
     @Nullable Cell before,
-    @Nullable Cell after) {
+    @Nullable Cell after,
+    List<Readings.Asked> lookups) {
+
+  Handled(
+      LogHeader log,
+      Describer reads,
+      Describer writes,
+      Event event,
+      boolean added,
+      @Nullable Cell before,
+      @Nullable Cell after) {
+    this(log, reads, writes, event, added, before, after, List.of());
+  }
+
+  /** Production's events in a step. In a crash's, the one event never ended. */
+  static List<Handled> recorded(LogHeader log, Describer task, Step step, boolean crash) {
+    var asked =
+        Readings.decode(step.effects().readings()).asked().stream()
+            .collect(groupingBy(Readings.Asked::event));
+    return (crash ? List.of(Event.unfinished(step)) : step.split(task.routes()))
+        .stream()
+            .map(it ->
+                new Handled(
+                    log,
+                    task,
+                    task,
+                    it,
+                    false,
+                    null,
+                    null,
+                    asked.getOrDefault(it.number(), List.of())))
+            .toList();
+  }
+
+  static Handled played(Player player, Event event, boolean added) {
+    return new Handled(
+        player.opening.header(), player.production, player.replay, event, added, null, null);
+  }
+
+  Handled between(@Nullable Cell was, @Nullable Cell is) {
+    return new Handled(log, reads, writes, event, added, was, is, lookups);
+  }
 
   /**
    * What two runs know the same event by. A timer or an added record has no number that both share,
@@ -77,6 +124,12 @@ record Handled(
         input(),
         state(before),
         state(after),
+        lookups.stream()
+            .map(it ->
+                it.question()
+                    + (it.answer().outcome() == Readings.Outcome.ANSWERED ? " gave " : " failed: ")
+                    + it.answer().text())
+            .toList(),
         event.outputs().stream()
             .map(it -> new Moment.Output(route(it).target(), writes.output(it)))
             .toList());

@@ -36,7 +36,7 @@ public final class Keeper {
    * @param bytes of all the files
    * @param failure how it fails on production's code
    * @param productionData what committing the files puts into the project's history
-   * @param todo what the project still needs
+   * @param todo what is left to check or to add to the project
    */
   public record Kept(
       String test,
@@ -66,27 +66,37 @@ public final class Keeper {
 
   private Keeper() {}
 
-  /** As the longer form, with no pseudonyms. */
+  /**
+   * How to keep a test.
+   *
+   * @param name of the files and the test; null makes one from the operator and epoch
+   * @param disguised the fields whose values get pseudonyms
+   * @param answers a file of {@link Answers}, which is kept with the test
+   */
+  public record Options(@Nullable String name, List<String> disguised, @Nullable Path answers) {
+    public Options {
+      if (answers != null && !disguised.isEmpty()) {
+        throw new IllegalArgumentException(
+            "answers name production's values, so they can't go with pseudonyms");
+      }
+    }
+  }
+
+  /** As the longer form, with no pseudonyms or answers. */
   static Kept keep(Path file, Path fixedJar, Path project, @Nullable String name)
       throws CannotVerify {
-    return keep(file, fixedJar, project, name, List.of(), Progress.NONE);
+    return keep(file, fixedJar, project, new Options(name, List.of(), null), Progress.NONE);
   }
 
   /**
    * Writes a test, a small bundle without code, and the approved output. It replaces no file.
    *
-   * @param name of the files and the test; null makes one from the operator and epoch
-   * @param disguised the fields whose values get pseudonyms
    * @throws CannotVerify if the test would not fail before the fix and pass after it
    */
   public static Kept keep(
-      Path file,
-      Path fixedJar,
-      Path project,
-      @Nullable String name,
-      List<String> disguised,
-      Progress progress)
+      Path file, Path fixedJar, Path project, Options options, Progress progress)
       throws CannotVerify {
+    String name = options.name;
     if (!Files.isDirectory(project)) {
       throw new IllegalArgumentException(project + " must be the folder of the pipeline's project");
     }
@@ -98,10 +108,12 @@ public final class Keeper {
         var scratch = new Scratch();
         PipelineCode buggy = Code.of(bundle, scratch);
         PipelineCode fixed = PipelineCode.load(fixedJar)) {
-      var shrinker = new Shrinker(buggy, fixed, scratch, progress);
+      Answers answers = Answers.of(options.answers);
+      var shrinker =
+          new Shrinker(answers.givenTo(buggy), answers.givenTo(fixed), scratch, progress);
       Shrinker.Shrunk shrunk = shrinker.shrink(bundle);
-      if (!disguised.isEmpty()) {
-        shrunk = disguise(shrinker, shrunk, disguised);
+      if (!options.disguised.isEmpty()) {
+        shrunk = disguise(shrinker, shrunk, options.disguised);
       }
       try (Bundle small = Bundle.open(shrunk.file())) {
         var test =
@@ -109,8 +121,9 @@ public final class Keeper {
                 name == null ? defaultName(small.contents()) : name,
                 fixed.get().getClass(),
                 small.contents(),
-                shrunk.byState());
-        return write(test, shrunk, small, project, scratch);
+                shrunk.byState(),
+                options.answers);
+        return write(test, shrunk, bundle.contents(), small, project, scratch);
       }
     } catch (IllegalArgumentException e) {
       throw e;
@@ -146,7 +159,12 @@ public final class Keeper {
   }
 
   private static Kept write(
-      TestSource test, Shrinker.Shrunk shrunk, Bundle small, Path project, Scratch scratch)
+      TestSource test,
+      Shrinker.Shrunk shrunk,
+      Contents fetched,
+      Bundle small,
+      Path project,
+      Scratch scratch)
       throws IOException, CannotVerify {
     List<String> approved = shrunk.after().lines(shrunk.byState());
     Path resources = project.resolve(Approval.RESOURCES);
@@ -154,6 +172,9 @@ public final class Keeper {
     files.put(project.resolve(test.path()), test.text().getBytes(UTF_8));
     files.put(resources.resolve(test.bundle()), Files.readAllBytes(shrunk.file()));
     files.put(resources.resolve(test.approved()), Approval.file(approved));
+    if (test.answersFile() != null) {
+      files.put(resources.resolve(test.answers()), Files.readAllBytes(test.answersFile()));
+    }
     long bytes = files.values().stream().mapToLong(content -> content.length).sum();
     if (bytes > MAX_BYTES) {
       throw new CannotVerify(
@@ -179,7 +200,7 @@ public final class Keeper {
             ? "it throws " + before.thrown()
             : Approval.difference(approved, before.lines(shrunk.byState())).orElseThrow(),
         productionData(small, approved.size(), scratch),
-        todo(project));
+        todo(project, fetched, small.contents()));
   }
 
   private static List<String> productionData(Bundle small, int approvedLines, Scratch scratch)
@@ -196,7 +217,9 @@ public final class Keeper {
         }
       }
     }
-    data.add("their outputs in production, and " + Counts.of(approvedLines, "approved line"));
+    data.add(
+        "their outputs and lookups in production, and "
+            + Counts.of(approvedLines, "approved line"));
     if (!parameters.isEmpty()) {
       data.add("the values of the parameters " + String.join(", ", parameters));
     }
@@ -222,12 +245,21 @@ public final class Keeper {
             Describer.shape(task.schema(task.operator().stateSchema())));
   }
 
-  private static List<String> todo(Path project) throws IOException {
+  private static List<String> todo(Path project, Contents fetched, Contents kept)
+      throws IOException {
+    List<String> todo = new ArrayList<>();
+    if (fetched.output() != null && kept.output() == null) {
+      todo.add(
+          "Check that this is the right fix: it changes other events, but no output of %s, which the bundle was fetched for."
+              .formatted(fetched.output().id()));
+    }
     Path pom = project.resolve("pom.xml");
-    return Files.exists(pom) && new String(Files.readAllBytes(pom), UTF_8).contains("reprise-junit")
-        ? List.of()
-        : List.of(
-            "Add dev.reprise:reprise-junit and org.junit.jupiter:junit-jupiter to the project's"
-                + " test dependencies.");
+    if (!Files.exists(pom)
+        || !new String(Files.readAllBytes(pom), UTF_8).contains("reprise-junit")) {
+      todo.add(
+          "Add dev.reprise:reprise-junit and org.junit.jupiter:junit-jupiter to the project's test"
+              + " dependencies.");
+    }
+    return todo;
   }
 }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.log.LogHeader;
+import dev.reprise.engine.log.Readings;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.state.Cell;
 import dev.reprise.replay.bundle.Bundle;
@@ -92,18 +93,26 @@ public final class Listing {
   }
 
   private void show(Step step, LogHeader log, Describer task, Contents.@Nullable Thrown crash) {
-    List<Event> events =
-        crash == null ? step.split(task.routes()) : List.of(Event.unfinished(step));
-    for (Event event : events) {
-      Moment moment = new Handled(log, task, task, event, false, null, null).moment();
+    List<Handled> events = Handled.recorded(log, task, step, crash != null);
+    for (Handled event : events) {
+      Moment moment = event.moment();
       JsonNode own = moment.key() == null ? null : Trees.of(moment.key());
       if (key == null || (own != null && isWanted(own))) {
         ObjectNode json = object().put("event", moment.id()).put("kind", moment.kind());
         if (own != null) {
           json.put("time", moment.time()).set("key", own);
         }
-        if (event.kind() != Event.Kind.TIMER) {
+        if (event.event().kind() != Event.Kind.TIMER) {
           json.set("input", Trees.of(moment.input()));
+        }
+        for (Readings.Asked asked : event.lookups()) {
+          json.withArrayProperty("lookups")
+              .addObject()
+              .put("lookup", asked.question().lookup())
+              .<ObjectNode>set("question", Trees.of(asked.question().json()))
+              .set(
+                  asked.answer().outcome() == Readings.Outcome.ANSWERED ? "answer" : "failure",
+                  Trees.of(asked.answer().text()));
         }
         ArrayNode outputs = json.putArray("outputs");
         moment

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param input the line, the record as JSON, or words for a timer
  * @param before JSON with the key's state and timer. Null for a line, and where production's code
  *     did not replay to the state that production had
+ * @param lookups each question that the event asked, with its answer
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Moment(
@@ -26,6 +27,7 @@ public record Moment(
     String input,
     @Nullable String before,
     @Nullable String after,
+    List<String> lookups,
     List<Output> outputs) {
   static final String STATES_UNKNOWN =
       "Some states are not shown, since production's code did not replay to them.";
@@ -46,6 +48,7 @@ public record Moment(
       text.append("\n  before: ").append(before);
       text.append("\n  after:  ").append(after.equals(before) ? "the same" : after);
     }
+    lookups.forEach(it -> text.append("\n  lookup: ").append(it));
     outputs.forEach(it -> text.append("\n  to %s: %s".formatted(it.to, it.json)));
     return outputs.isEmpty() ? text + "\n  no output" : text.toString();
   }

@@ -20,6 +20,10 @@ public record OutputId(String operator, int task, long attempt, long epoch, int 
 
   public static OutputId parse(String text) {
     Matcher parts = FORM.matcher(text.strip());
+    if (EventId.parse(text) != null) {
+      throw new IllegalArgumentException(
+          text + " is an event and not an output; fetch it with --chain");
+    }
     if (!parts.matches()) {
       throw new IllegalArgumentException(
           "'%s' is not an output id; `reprise find` gives ids such as estimate.3.a1.e7.r0.18204"

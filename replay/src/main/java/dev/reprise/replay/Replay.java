@@ -6,18 +6,24 @@ import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.task.EventFailed;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Replays a bundle, with no store and no cluster. */
 public final class Replay {
+  private static final int MOST_CAUSES = 4;
+  private static final int MOST_FRAMES = 12;
+
   private Replay() {}
 
   /**
@@ -28,11 +34,18 @@ public final class Replay {
    *     without a sink prints the records that it sends on, as JSON
    */
   public static Verdict run(Path file, @Nullable Path jar, @Nullable OutputStream print) {
+    return run(file, jar, new Answers(), print);
+  }
+
+  /** As the shorter form, with answers to lookups that production did not make. */
+  public static Verdict run(
+      Path file, @Nullable Path jar, Answers answers, @Nullable OutputStream print) {
     String scope = file.toString();
     try (Bundle bundle = Bundle.open(file);
         var scratch = new Scratch()) {
       scope = bundle.contents().scope();
-      try (PipelineCode code = jar == null ? Code.of(bundle, scratch) : PipelineCode.load(jar)) {
+      try (PipelineCode loaded = jar == null ? Code.of(bundle, scratch) : PipelineCode.load(jar)) {
+        Supplier<PipelineDefinition> code = answers.givenTo(loaded);
         return bundle.contents().chain() == null
             ? StateDiff.explain(run(bundle, code, scratch, print), bundle, code, bundle, scratch)
             : chain(bundle, code, scratch, print);
@@ -52,17 +65,55 @@ public final class Replay {
     }
     try (var verifier = new Verifier(bundle, code, scratch)) {
       if (out == null) {
-        return verifier.run();
+        return withStack(verifier.run(), verifier.failure());
       }
       try {
-        return verifier
-            .listen((player, step) ->
-                print(player.replay, step.split(player.replay.routes()), true, out))
-            .run();
+        Verdict verdict =
+            verifier
+                .listen((player, step) ->
+                    print(player.replay, step.split(player.replay.routes()), true, out))
+                .run();
+        return withStack(verdict, verifier.failure());
       } finally {
         out.flush();
       }
     }
+  }
+
+  /** Adds where the pipeline's code threw, if it did. */
+  private static Verdict withStack(Verdict verdict, @Nullable EventFailed failure) {
+    List<String> lines = new ArrayList<>();
+    Throwable thrown = failure == null ? null : failure.thrown();
+    for (int depth = 0;
+        thrown != null && depth < MOST_CAUSES;
+        depth++, thrown = thrown.getCause()) {
+      lines.addAll(depth == 0 ? List.of() : List.of("caused by " + thrown));
+      Arrays.stream(thrown.getStackTrace())
+          .takeWhile(it -> !it.getClassName().startsWith("dev.reprise.replay.Player"))
+          .filter(it -> !it.getClassName().startsWith("dev.reprise.engine."))
+          .limit(MOST_FRAMES)
+          .forEach(it ->
+              lines.add(
+                  "  at %s.%s(%s:%s)"
+                      .formatted(
+                          it.getClassName(),
+                          it.getMethodName(),
+                          it.getFileName(),
+                          it.getLineNumber())));
+    }
+    if (lines.isEmpty()) {
+      return verdict;
+    }
+    if (verdict.detail() != null) {
+      lines.add(verdict.divergence() == null ? 0 : lines.size(), verdict.detail());
+    }
+    return new Verdict(
+        verdict.verdict(),
+        verdict.scope(),
+        verdict.events(),
+        verdict.outputs(),
+        String.join("\n  ", lines),
+        verdict.divergence());
   }
 
   /** Until a part diverges, each gets production's input, so they are verified one by one. */

@@ -53,14 +53,7 @@ final class Rerun implements AutoCloseable {
         if (was != null) {
           events.add(
               is != null && is.event().fingerprint() == was.event().fingerprint()
-                  ? new Handled(
-                      was.log(),
-                      was.reads(),
-                      was.writes(),
-                      was.event(),
-                      false,
-                      is.before(),
-                      is.after())
+                  ? was.between(is.before(), is.after())
                   : was);
         }
       }
@@ -137,8 +130,8 @@ final class Rerun implements AutoCloseable {
     LogHeader log = verifier().player().opening.header();
     for (Frame frame : frames) {
       if (frame instanceof Step step) {
-        step.split(task.routes())
-            .forEach(it -> recorded.add(new Handled(log, task, task, it, false, null, null)));
+        recorded.addAll(
+            Handled.recorded(log, task, step, parts.get(part).contents().crash() != null));
       }
     }
     if (splice != null) {
@@ -224,15 +217,7 @@ final class Rerun implements AutoCloseable {
           states.put(event.key(), after);
         }
       }
-      played.add(
-          new Handled(
-              player.opening.header(),
-              player.production,
-              player.replay,
-              event,
-              added,
-              before,
-              after));
+      played.add(Handled.played(player, event, added).between(before, after));
     }
   }
 

@@ -24,8 +24,9 @@ public sealed interface Selection {
     public enum Width {
       /** None: only the line from the event back to a source. */
       LINE,
-      /** All, where the logs are small. */
+      /** All, where the logs are small; and sources' lines that name a key but sent it nothing. */
       CHEAP,
+      /** Every event of every operator upstream, since a fix may send what production did not. */
       ALL
     }
 

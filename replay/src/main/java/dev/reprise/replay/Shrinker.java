@@ -21,10 +21,10 @@ record Shrinker(
     Scratch scratch,
     Progress progress) {
   /** Events that the test could do without stay, up to so many, if production's bytes then do. */
-  private static final int MOST_FOR_EXACTNESS = 40;
+  private static final int MOST_FOR_EXACTNESS = 8;
 
   /** A cause is usually among a key's first changed events, and its effect among the last. */
-  private static final int ENDS = 8;
+  private static final int ENDS = 16;
 
   /**
    * A bundle without code, and what each version does with it.
@@ -62,21 +62,9 @@ record Shrinker(
   }
 
   private static CannotVerify changesNothing(Bundle bundle) {
-    Contents contents = bundle.contents();
-    String remedy =
-        contents.crash() != null
-            ? "A crash's bundle has only the event that threw, so the fix must be in "
-                + contents.operator()
-            : contents.chain() != null
-                ? "If the cause came earlier, fetch with --epochs N or --wide. If an input was dropped on its way, start from that: reprise find %s --inputs --match TEXT"
-                    .formatted(contents.pipeline())
-                : "If the cause is upstream or came earlier, fetch all that led to it: reprise fetch %s --chain %s -o FILE"
-                    .formatted(
-                        contents.pipeline(),
-                        contents.output() == null ? "ID" : contents.output().id());
     return new CannotVerify(
-        "the fix changes no output and no final state in %s, so a test of it would pass without the fix. Check that the jar was rebuilt. %s"
-            .formatted(contents.scope(), remedy));
+        "the fix changes no output and no final state in %s, so a test of it would pass without the fix. %s"
+            .formatted(bundle.contents().scope(), Remedy.of(bundle.contents())));
   }
 
   private Shrunk confirm(Path file, Bundle whole) throws IOException, CannotVerify {
@@ -131,7 +119,7 @@ record Shrinker(
       }
       List<Excerpt.Piece> kept = null;
       for (List<Excerpt.Piece> guess :
-          List.of(ends(all, 0, MOST_FOR_EXACTNESS), ends(all, ENDS, ENDS), all)) {
+          List.of(ends(all, 0, 2 * ENDS), ends(all, ENDS, ENDS), all)) {
         kept = kept == null && shows(guess) ? guess : kept;
       }
       if (kept == null) {

@@ -3,6 +3,7 @@ package dev.reprise.replay;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
@@ -44,7 +45,7 @@ final class Splice {
 
   private record Key(String operator, Bytes key) {}
 
-  private record Lane(Key key, int channel) {}
+  private record Lane(int part, Bytes key, int channel) {}
 
   private record Link(int channel, Bytes record) {}
 
@@ -54,6 +55,10 @@ final class Splice {
 
   private final List<Bundle> parts;
   private final Map<Key, Integer> partOf = new HashMap<>();
+
+  /** By operator and index, the parts that have a whole task, and so any key of it. */
+  private final Map<List<Object>, Integer> wholeTasks = new HashMap<>();
+
   private final Map<Integer, NavigableMap<Long, List<Edit>>> edits = new HashMap<>();
 
   /** The type of each operator's input in the code that is running. */
@@ -63,10 +68,15 @@ final class Splice {
     this.parts = parts;
     for (int i = 0; i < parts.size(); i++) {
       int part = i;
-      String operator = parts.get(part).contents().operator();
-      parts
-          .get(part)
-          .forEachCell(cell -> partOf.put(new Key(operator, Bytes.of(cell.key())), part));
+      Contents contents = parts.get(part).contents();
+      if (contents.wholeTask()) {
+        wholeTasks.put(List.of(contents.operator(), contents.task()), part);
+      } else {
+        parts
+            .get(part)
+            .forEachCell(
+                cell -> partOf.put(new Key(contents.operator(), Bytes.of(cell.key())), part));
+      }
     }
   }
 
@@ -105,15 +115,18 @@ final class Splice {
       Plan.Route route = event.route(output);
       if (route.consumer() != null) {
         var key = new Key(route.target(), Event.key(Event.first(output.records())));
-        if (partOf.containsKey(key)) {
-          action.accept(new Lane(key, route.channel()), output.records());
+        Integer part =
+            partOf.getOrDefault(
+                key, wholeTasks.get(List.of(route.target(), route.consumer().index())));
+        if (part != null) {
+          action.accept(new Lane(part, key.key, route.channel()), output.records());
         }
       }
     }
   }
 
   private void add(Lane lane, Edit edit) {
-    int part = Objects.requireNonNull(partOf.get(lane.key));
+    int part = lane.part;
     if (edit.epoch >= parts.get(part).contents().firstEpoch()) {
       edits
           .computeIfAbsent(part, _ -> new TreeMap<>())

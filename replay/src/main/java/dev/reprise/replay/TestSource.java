@@ -1,9 +1,11 @@
 package dev.reprise.replay;
 
 import dev.reprise.replay.bundle.Contents;
+import java.nio.file.Path;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import javax.lang.model.SourceVersion;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The Java source of a kept test.
@@ -11,7 +13,12 @@ import javax.lang.model.SourceVersion;
  * @param name has only letters, digits, '-' and '_'
  * @param definition the pipeline's class, in whose package the test goes
  */
-record TestSource(String name, Class<?> definition, Contents contents, boolean byState) {
+record TestSource(
+    String name,
+    Class<?> definition,
+    Contents contents,
+    boolean byState,
+    @Nullable Path answersFile) {
   private static final Pattern WORD = Pattern.compile("(?:^|[-_]+)(.?)");
 
   TestSource {
@@ -38,6 +45,10 @@ record TestSource(String name, Class<?> definition, Contents contents, boolean b
     return "incidents/" + name + ".approved.jsonl";
   }
 
+  String answers() {
+    return "incidents/" + name + ".answers.jsonl";
+  }
+
   String text() {
     String inPackage = definition.getPackageName();
     return """
@@ -50,7 +61,7 @@ record TestSource(String name, Class<?> definition, Contents contents, boolean b
       @Test
       @DisplayName(%s)
       void givesTheApprovedOutput() {
-        Incident.resource(%s)
+        Incident.resource(%s)%s
             .replay(new %s())
             .%s(%s);
       }
@@ -62,6 +73,7 @@ record TestSource(String name, Class<?> definition, Contents contents, boolean b
             className(),
             literal(contents.scope()),
             literal(bundle()),
+            answersFile == null ? "" : "\n        .answeringFrom(" + literal(answers()) + ")",
             definition
                 .getCanonicalName()
                 .substring(inPackage.isEmpty() ? 0 : inPackage.length() + 1),

@@ -1,11 +1,14 @@
 package dev.reprise.replay;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.reprise.engine.record.Bytes;
 import dev.reprise.store.Json;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +31,10 @@ final class Trees {
     } catch (JsonProcessingException notJson) {
       return TextNode.valueOf(text);
     }
+  }
+
+  static JsonNode of(Bytes text) {
+    return of(new String(text.array(), text.from(), text.length(), UTF_8));
   }
 
   /** Whether two names are those of one field, as {@code hopsLeft} and {@code hops_left} are. */

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import javax.tools.DiagnosticCollector;
 import javax.tools.JavaFileObject;
 import javax.tools.ToolProvider;
@@ -59,7 +60,13 @@ class KeeperTest {
 
   @Test
   void aBusyKeysOutputBecomesASmallTestThatHasTheWrongLine() throws Exception {
-    Finder.Match wrong = run.find("\"branch\":\"busy\",\"total\"").get(3000);
+    List<Finder.Match> lines = busyLines();
+    Finder.Match wrong =
+        lines.get(
+            IntStream.range(3000, lines.size())
+                .filter(it -> isSeventh(lines.get(it - 1)) && isSeventh(lines.get(it - 2)))
+                .findFirst()
+                .orElseThrow());
     Keeper.Kept kept =
         Keeper.keep(run.fetch(new Selection.Output(wrong.id())), fixed, project, "busy-total");
 
@@ -71,6 +78,32 @@ class KeeperTest {
         .endsWith("src/test/java/dev/reprise/replay/sample/BusyTotalTest.java");
     assertThat(kept.toString())
         .contains("key \"busy\"", "id, account, branch, entry, total", "reprise-junit");
+  }
+
+  private static List<Finder.Match> busyLines() throws CannotVerify {
+    return run.find("\"branch\":\"busy\",\"total\"").stream()
+        .filter(it -> it.output().equals("running"))
+        .toList();
+  }
+
+  /** Whether the fix leaves the line's entry out. */
+  private static boolean isSeventh(Finder.Match line) {
+    return Trees.of(line.line()).get("id").asLong() % 7 == 0;
+  }
+
+  @Test
+  void eventsBetweenACauseAndADistantEffectAreDropped() throws Exception {
+    List<Finder.Match> lines = busyLines();
+    int far =
+        IntStream.range(1000, lines.size())
+            .filter(it -> lines.subList(it - 40, it + 1).stream().noneMatch(KeeperTest::isSeventh))
+            .findFirst()
+            .orElseThrow();
+    Keeper.Kept kept =
+        Keeper.keep(run.fetch(new Selection.Output(lines.get(far).id())), fixed, project, null);
+
+    assertTellsApart(kept, new Bank.Fixed(), false);
+    assertThat(kept.scope()).startsWith("2 events").endsWith("(thinned)");
   }
 
   @Test

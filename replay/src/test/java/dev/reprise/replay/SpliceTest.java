@@ -147,7 +147,7 @@ class SpliceTest {
 
     Path small = Path.of(kept.files().get(1));
     try (Bundle bundle = Bundle.open(small)) {
-      assertThat(bundle.contents().events()).isLessThanOrEqualTo(40);
+      assertThat(bundle.contents().events()).isLessThanOrEqualTo(8);
     }
     assertThat(kept.bytes()).isLessThan(50_000);
     List<String> approved = Files.readAllLines(Path.of(kept.files().get(2)));

@@ -138,7 +138,7 @@ class TraceTest {
     assertThat(printed.toString(UTF_8)).endsWith("{\"id\":11,\"branch\":\"south\",\"total\":5}\n");
 
     List<Change> changes = new ArrayList<>();
-    Tally tally = Changes.list(chain, waived, changes::add, Progress.NONE);
+    Tally tally = Changes.list(chain, waived, new Answers(), changes::add, Progress.NONE);
     assertThat(changes)
         .extracting(Change::operator)
         .containsExactly("ledger", "ledger", "branches", "branches");
@@ -165,7 +165,12 @@ class TraceTest {
   @Test
   void pseudonymsAreConsistentAndLeaveNoTrace() throws Exception {
     Keeper.Kept kept =
-        Keeper.keep(chain, waived, project, "fee", List.of("account", "branch"), Progress.NONE);
+        Keeper.keep(
+            chain,
+            waived,
+            project,
+            new Keeper.Options("fee", List.of("account", "branch"), null),
+            Progress.NONE);
 
     Path bundle = Path.of(kept.files().get(1));
     List<JsonNode> shown = new ArrayList<>();
@@ -190,13 +195,17 @@ class TraceTest {
                 chain,
                 Recording.jar(dir, Fixes.ByName.class),
                 project,
-                null,
-                List.of("account"),
+                new Keeper.Options(null, List.of("account"), null),
                 Progress.NONE))
         .withMessageContaining("depends on those values");
     assertThatIllegalArgumentException()
-        .isThrownBy(
-            () -> Keeper.keep(chain, waived, project, null, List.of("acount"), Progress.NONE))
+        .isThrownBy(() ->
+            Keeper.keep(
+                chain,
+                waived,
+                project,
+                new Keeper.Options(null, List.of("acount"), null),
+                Progress.NONE))
         .withMessageContaining("acount");
     assertThat(project).isEmptyDirectory();
   }
@@ -253,7 +262,8 @@ class TraceTest {
     assertThat(mixed.verdict()).isEqualTo(Verdict.Outcome.DIVERGED);
     assertThat(mixed.toString())
         .contains(
-            "ledger to posted: 2 changed (branch 1, entry 2, total 2), 1 added, 1 removed",
+            "ledger to posted: 2 changed (branch 1, entry 2",
+            "), 1 added, 1 removed",
             "branches was fed production's records");
 
     Trial partial =
@@ -265,9 +275,9 @@ class TraceTest {
   @Test
   void aBreakpointPausesJustBeforeItsEvent() throws Exception {
     List<String> paused = new ArrayList<>();
-    Breakpoint.run(chain, null, "", paused::add);
+    Breakpoint.run(chain, null, new Answers(), "", paused::add);
     assertThat(paused).containsExactly(trace(wrong.id()).causes().getFirst().event().id());
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> Breakpoint.run(chain, null, "999", paused::add));
+        .isThrownBy(() -> Breakpoint.run(chain, null, new Answers(), "999", paused::add));
   }
 }

@@ -52,6 +52,7 @@ public class Bank implements PipelineDefinition {
     payments.filter(payment -> payment.amount() > largeAmount(payment)).writeTo("large");
     var posted =
         payments
+            .filter(this::accepts)
             .keyBy(Payment::account)
             .process("ledger", Balance.class, Posted.class, this::post, Bank::close);
     posted.writeTo("posted");
@@ -102,6 +103,10 @@ public class Bank implements PipelineDefinition {
     if (now == Fault.EXTRA_OUTPUT) {
       out.emit(closing);
     }
+  }
+
+  protected boolean accepts(Payment payment) {
+    return true;
   }
 
   protected int largeAmount(Payment payment) {

@@ -82,6 +82,14 @@ public final class Fixes {
     }
   }
 
+  /** Drops each fee at the source. Here it is the bug, and {@link Bank} is the fix. */
+  public static final class Picky extends Bank {
+    @Override
+    protected boolean accepts(Payment payment) {
+      return payment.amount() != FEE;
+    }
+  }
+
   /** Differs only for one account, by its name. */
   public static final class ByName extends Bank {
     @Override
