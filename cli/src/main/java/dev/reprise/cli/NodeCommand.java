@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -61,6 +62,15 @@ final class NodeCommand implements Callable<Integer> {
       description = "Serve the cluster's /metrics for Prometheus, and this node's /healthz.")
   @Nullable String metrics;
 
+  @Option(
+      names = "--audit-every",
+      paramLabel = "TIME",
+      defaultValue = "${env:REPRISE_AUDIT_EVERY:-2m}",
+      description =
+          "How often to replay a sample of a capture, if the node is not busy; 0s is never."
+              + " Default: $REPRISE_AUDIT_EVERY, or 2m.")
+  Duration auditEvery;
+
   @Mixin NodeLimits limits;
 
   @Override
@@ -85,7 +95,10 @@ final class NodeCommand implements Callable<Integer> {
             limits.memoryBytes(),
             limits.diskBytes());
     try (var console = new Console(store.url());
-        Node node = Node.start(options, Tunnel.from(console, Remote::serve));
+        var audit =
+            new BackgroundAudit(
+                auditEvery, new SampleProcess(store.url(), dir), new OwnLoad()::busy);
+        Node node = Node.start(options, Tunnel.from(console, Remote::serve), audit);
         var _ = metrics == null ? null : serve(console, address("--metrics", metrics))) {
       Runtime.getRuntime().addShutdownHook(new Thread(node::drainAndClose));
       Files.writeString(new LocalNode(dir).addressFile(), node.member().address() + "\n");

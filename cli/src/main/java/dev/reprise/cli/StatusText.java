@@ -1,6 +1,7 @@
 package dev.reprise.cli;
 
 import dev.reprise.cluster.control.PipelineStatus;
+import dev.reprise.cluster.control.Sampling;
 import dev.reprise.console.Words;
 import dev.reprise.engine.json.BadLine;
 import dev.reprise.engine.run.Gauge;
@@ -56,6 +57,7 @@ final class StatusText {
               + String.join(", ", status.shed())
               + ": not being recorded, as the store is under pressure");
     }
+    lines.addAll(samples(status));
     for (Hold hold : status.holds()) {
       lines.add(
           "hold      %s to %s, until %s"
@@ -93,6 +95,31 @@ final class StatusText {
       }
     }
     return String.join("\n  ", lines);
+  }
+
+  private static List<String> samples(PipelineStatus status) {
+    List<String> lines = new ArrayList<>();
+    long matched = status.samples().stream().mapToLong(Sampling.Result::events).sum();
+    if (matched > 0) {
+      lines.add("sampled   " + Counts.of(matched, "event") + " replayed as in production");
+    }
+    for (Sampling.Result result : status.samples()) {
+      if (result.divergence() != null) {
+        lines.add(
+            "diverges  %s, in %s of %s: %s"
+                .formatted(
+                    result.operator(),
+                    result.diverged(),
+                    Counts.of(result.samples(), "sample"),
+                    result.divergence()));
+        lines.add(
+            "          to see it: reprise fetch %s --operator %s --epoch %s --task %s -o it.bundle"
+                .formatted(status.name(), result.operator(), result.epoch(), result.task()));
+      } else if (result.skipped() != null) {
+        lines.add("unsampled " + result.operator() + ": " + result.skipped());
+      }
+    }
+    return lines;
   }
 
   private static String of(Gauge gauge) {

@@ -45,7 +45,7 @@ public record Divergence(
         "the replay asked for something that production did not, and can be given --answers"),
     EXCEPTION("the exception differs");
 
-    private final String sentence;
+    final String sentence;
 
     Kind(String sentence) {
       this.sentence = sentence;

@@ -5,6 +5,7 @@ import dev.reprise.engine.state.StateEngine;
 import dev.reprise.engine.state.StateSpec;
 import dev.reprise.engine.upload.UploadQueue;
 import dev.reprise.store.Checked;
+import dev.reprise.store.FileTrees;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
@@ -15,10 +16,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 
 /**
  * A temporary folder, and the engine's own state over it. State that outgrows memory spills there,
@@ -93,11 +92,7 @@ final class Scratch implements Closeable {
     uploads.close();
     engine.close();
     queue.close();
-    try (Stream<Path> files = Files.walk(folder)) {
-      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-        Files.deleteIfExists(file);
-      }
-    }
+    FileTrees.delete(folder);
   }
 
   /** Reads production's objects and its own, and does all else in its own. */

@@ -65,6 +65,10 @@ public interface Environment {
 
   Pressure pressure();
 
+  default Sampling sampling() {
+    return Sampling.NONE;
+  }
+
   /**
    * Loads the code and prepares this node's share of an attempt. Once {@code ready} runs, batches
    * for it are accepted. The control plane starts it and closes it, and may have several attempts

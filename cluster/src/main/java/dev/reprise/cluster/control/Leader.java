@@ -231,6 +231,7 @@ final class Leader {
       }
       history = read;
       pending = read.pending();
+      context.env.sampling().offer(pipeline, read);
       if (attempt != null) {
         attempt
             .recordings()
@@ -443,6 +444,7 @@ final class Leader {
         Expiry.captureBytes(now),
         PipelineStatus.Pace.of(now),
         now.holds(),
+        context.env.sampling().results(pipeline),
         problem,
         now.crashes().isEmpty() ? null : now.crashes().getLast());
   }

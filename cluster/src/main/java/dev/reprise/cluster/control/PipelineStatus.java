@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param shed the operators that are not being recorded because of storage pressure
  * @param captureBytes what captures alone keep in the store
  * @param pace null while no epoch is retained
+ * @param samples how each operator has fared in the background audit
  * @param problem what is holding the pipeline up
  * @param crash the last failure of a task
  */
@@ -45,6 +46,7 @@ public record PipelineStatus(
     long captureBytes,
     @Nullable Pace pace,
     List<Hold> holds,
+    List<Sampling.Result> samples,
     @Nullable String problem,
     @Nullable Crash crash) {
 

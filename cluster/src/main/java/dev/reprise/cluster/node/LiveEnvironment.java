@@ -6,6 +6,7 @@ import dev.reprise.cluster.control.Environment;
 import dev.reprise.cluster.control.Farewell;
 import dev.reprise.cluster.control.Member;
 import dev.reprise.cluster.control.Message;
+import dev.reprise.cluster.control.Sampling;
 import dev.reprise.cluster.net.Messages;
 import dev.reprise.cluster.net.Query;
 import dev.reprise.cluster.net.Secret;
@@ -45,6 +46,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   private static final int QUERY_WAIT_SECONDS = 5;
 
   private final Store store;
+  private final Sampling sampling;
   private final Worker worker;
   private final Deployer deployer;
   private final Endpoints endpoints;
@@ -66,8 +68,10 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
       Worker worker,
       JarCache jars,
       Node.Service service,
+      Sampling sampling,
       Consumer<Throwable> onCrash) {
     this.store = store;
+    this.sampling = sampling;
     this.worker = worker;
     this.endpoints = new Endpoints(jars);
     this.service = endpoints.before(service);
@@ -193,6 +197,11 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   @Override
   public Executor threads() {
     return threads;
+  }
+
+  @Override
+  public Sampling sampling() {
+    return sampling;
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.reprise.cluster.control.Member;
+import dev.reprise.cluster.control.Sampling;
 import dev.reprise.cluster.net.Secret;
 import dev.reprise.engine.run.Worker;
 import dev.reprise.store.Store;
@@ -78,9 +79,9 @@ public final class Node implements AutoCloseable {
   private final Member member;
   private @Nullable LiveEnvironment environment;
 
-  private Node(Options options, Service service) throws IOException {
+  private Node(Options options, Service service, Sampling sampling) throws IOException {
     try {
-      member = open(options, service);
+      member = open(options, service, sampling);
     } catch (IOException | RuntimeException e) {
       closeParts();
       throw e;
@@ -88,15 +89,20 @@ public final class Node implements AutoCloseable {
   }
 
   /** Returns once the node is listening. It joins the cluster a moment later. */
+  public static Node start(Options options, Service service, Sampling sampling) throws IOException {
+    return new Node(options, service, sampling);
+  }
+
   public static Node start(Options options, Service service) throws IOException {
-    return new Node(options, service);
+    return start(options, service, Sampling.NONE);
   }
 
   public static Node start(Options options) throws IOException {
     return start(options, Service.NONE);
   }
 
-  private synchronized Member open(Options options, Service service) throws IOException {
+  private synchronized Member open(Options options, Service service, Sampling sampling)
+      throws IOException {
     String host = advertisedHost(options);
     Path dir = Files.createDirectories(options.dir());
     Worker.Limits limits = Budget.of(options);
@@ -107,7 +113,8 @@ public final class Node implements AutoCloseable {
     JarCache jars = new JarCache(store, dir.resolve("code"));
     Worker worker = new Worker(store, dir.resolve("state"), limits);
     parts.push(() -> stop(worker));
-    environment = own(new LiveEnvironment(store, secret, worker, jars, service, this::crash));
+    environment =
+        own(new LiveEnvironment(store, secret, worker, jars, service, sampling, this::crash));
     Member self = environment.join(options.listen(), host);
     LOG.info(
         "Node {} is listening on {} with {} cores, {} MiB for state, {} MiB for logs and {} MiB of"
