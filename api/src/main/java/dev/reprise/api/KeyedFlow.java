@@ -1,7 +1,9 @@
 package dev.reprise.api;
 
 import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A stream divided by key. Operators are named because snapshots and bundles refer to them. */
 public interface KeyedFlow<K, T> {
@@ -15,6 +17,19 @@ public interface KeyedFlow<K, T> {
   @FunctionalInterface
   interface OnTimer<K, S, R> {
     void handle(K key, KeyState<S> state, Emitter<R> out);
+
+    /** For an operator that sets no timers. */
+    static <K, S, R> OnTimer<K, S, R> none() {
+      return (_, _, _) -> {
+        throw new IllegalStateException("a timer was set, but process was given no timer function");
+      };
+    }
+  }
+
+  /** Gives a key's new value in a broadcast table, or null to remove it. */
+  @FunctionalInterface
+  interface Update<T, V> {
+    @Nullable V apply(T record, @Nullable V old);
   }
 
   /**
@@ -23,7 +38,10 @@ public interface KeyedFlow<K, T> {
    */
   <R> KeyedFlow<K, R> mapValues(Class<R> type, Function<? super T, ? extends R> function);
 
-  /** Gives each key of the next {@code process} these lists, maps and totals beside its value. */
+  /**
+   * Gives each key of the next {@code process} these lists, maps, totals and timers beside its
+   * value.
+   */
   KeyedFlow<K, T> keeping(StateField<?>... fields);
 
   /**
@@ -32,6 +50,31 @@ public interface KeyedFlow<K, T> {
    * which it was written. A timer does not expire, and finds all that was there at its time.
    */
   KeyedFlow<K, T> expireAfter(Duration lifetime);
+
+  /**
+   * Holds each record back from the next {@code process} until the watermark has reached its time,
+   * so that a key's records and timers come in order of event time. A record that is too late for
+   * that is counted, and goes to {@code late} instead.
+   */
+  KeyedFlow<K, T> inTimeOrder(Consumer<Flow<T>> late);
+
+  /** As the other, with late records written to the output called {@code lateOutput}. */
+  default KeyedFlow<K, T> inTimeOrder(String lateOutput) {
+    return inTimeOrder(late -> late.writeTo(lateOutput));
+  }
+
+  /** Adds an operator that keeps a table with a value for each key, for others to read. */
+  <V> Broadcast<K, V> broadcast(String name, Class<V> valueType, Update<T, V> update);
+
+  /** Adds an operator that keeps each key's latest record, for others to read. */
+  Broadcast<K, T> broadcast(String name);
+
+  /**
+   * Gives each task of the next operator a copy of these tables. A table whose input has event time
+   * holds that operator's watermark back like any input; one that is untimed does so only with
+   * {@link #inTimeOrder}.
+   */
+  KeyedFlow<K, T> reading(Broadcast<?, ?>... tables);
 
   /** Adds an operator that keeps state and an event-time timer for each key. */
   <S, R> Flow<R> process(
@@ -44,16 +87,22 @@ public interface KeyedFlow<K, T> {
   /** Adds an operator that keeps state for each key, and sets no timers. */
   default <S, R> Flow<R> process(
       String name, Class<S> stateType, Class<R> resultType, OnRecord<T, S, R> onRecord) {
-    return process(
-        name,
-        stateType,
-        resultType,
-        onRecord,
-        (key, state, out) -> {
-          throw new IllegalStateException(
-              name + " called wakeAt, but has no timer function: pass one to process");
-        });
+    return process(name, stateType, resultType, onRecord, OnTimer.none());
   }
+
+  /**
+   * Adds an operator that also calls {@code onEnd} at the end of bounded input, once for each key
+   * that holds state, after its timers. The key's state is then gone. Those results have the
+   * highest event time, so they can go to outputs and to {@code process}, but not to windows or
+   * joins.
+   */
+  <S, R> Flow<R> process(
+      String name,
+      Class<S> stateType,
+      Class<R> resultType,
+      OnRecord<T, S, R> onRecord,
+      OnTimer<K, S, R> onTimer,
+      OnTimer<K, S, R> onEnd);
 
   WindowedFlow<K, T> window(Windows windows);
 

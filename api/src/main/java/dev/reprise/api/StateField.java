@@ -1,8 +1,8 @@
 package dev.reprise.api;
 
 /**
- * A named list, map or total that each key keeps beside its value. Declare it with {@link
- * KeyedFlow#keeping}, and reach it with {@link KeyState#get(StateField)}.
+ * A named list, map, total or set of timers that each key keeps beside its value. Declare it with
+ * {@link KeyedFlow#keeping}, and reach it with {@link KeyState#get(StateField)}.
  *
  * @param <V> what the operator's functions see
  */
@@ -21,6 +21,12 @@ public sealed interface StateField<V> {
   static <T, A> StateField<TotalState<T, A>> total(String name, Aggregate<T, A> aggregate) {
     return new OfTotal<>(name, aggregate);
   }
+
+  static <I> StateField<TimerState<I>> timers(String name, Class<I> idType) {
+    return new OfTimers<>(name, idType);
+  }
+
+  record OfTimers<I>(String name, Class<I> idType) implements StateField<TimerState<I>> {}
 
   record OfList<E>(String name, Class<E> elementType) implements StateField<ListState<E>> {}
 

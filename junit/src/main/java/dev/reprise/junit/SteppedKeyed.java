@@ -5,8 +5,10 @@ import dev.reprise.engine.exchange.Inbox;
 import dev.reprise.engine.exchange.Peer;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.record.Keys;
+import dev.reprise.engine.state.Cell;
 import dev.reprise.engine.state.KeyedState;
 import dev.reprise.engine.task.KeyedTask;
+import dev.reprise.engine.task.Tables;
 import dev.reprise.engine.task.Task;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Run;
@@ -37,6 +39,7 @@ final class SteppedKeyed extends SteppedTask {
     super(stepper, self);
     this.inbox = new Inbox(stepper.plan.channels(self), _ -> NOBODY, Long.MIN_VALUE);
     open(List.of());
+    Tables.timeless(stepper.define(), stepper.plan, self).forEach(inbox::ignoreTimeOf);
   }
 
   private void open(List<Run> runs) {
@@ -87,7 +90,9 @@ final class SteppedKeyed extends SteppedTask {
   void restore() {
     List<Run> runs = state.snapshot(epoch).join();
     state.close();
+    List<Cell> tables = task.tables().cells();
     open(runs);
+    tables.forEach(task.tables()::load);
   }
 
   @Override

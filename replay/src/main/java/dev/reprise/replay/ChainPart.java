@@ -3,7 +3,6 @@ package dev.reprise.replay;
 import static java.util.stream.Collectors.toSet;
 
 import dev.reprise.engine.record.Bytes;
-import dev.reprise.engine.state.Cell;
 import dev.reprise.replay.bundle.BundleWriter;
 import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Event;
@@ -142,7 +141,7 @@ record ChainPart(
                 epoch.segments,
                 AT_ONCE,
                 number -> {
-                  SliceReader.Segment segment = reader.ofKeys(number, keys);
+                  SliceReader.Segment segment = reader.ofKeys(number, reader.withTables(keys));
                   return new Read(segment.placed(), segment.steps());
                 });
         while (segments.hasNext()) {
@@ -156,9 +155,8 @@ record ChainPart(
         slice.add(List.of(reader.end()));
         slice.close(Frame.Closing.EARLY);
       }
-      for (Cell cell : cells.get()) {
-        out.add(cell);
-      }
+      out.addAll(cells.get());
+      out.addAll(first.startingTables(task.operator().name()));
       String key =
           keys.size() == 1 ? new Describer(first.plan(), task).key(keys.iterator().next()) : null;
       out.commit(

@@ -9,6 +9,7 @@ import dev.reprise.engine.json.SchemaJson;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.Records;
+import dev.reprise.engine.record.TableChange;
 import dev.reprise.engine.state.Cell;
 import dev.reprise.engine.state.KeyedState;
 import dev.reprise.replay.bundle.Event;
@@ -18,6 +19,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +27,13 @@ import org.jspecify.annotations.Nullable;
 final class Describer {
   private final Plan.Operator operator;
   private final List<Plan.Route> routes;
+  private final Map<Bytes, Plan.Operator> tables = new HashMap<>();
   private final Map<String, Schema> schemas = new HashMap<>();
 
   Describer(Plan plan, Plan.Task task) {
     this.operator = task.operator();
     this.routes = plan.routes(task);
+    plan.tablesReadBy(operator.name()).forEach(it -> tables.put(TableChange.keyOf(it.name()), it));
   }
 
   Plan.Operator operator() {
@@ -63,14 +67,27 @@ final class Describer {
         : "values of type " + schema.getName();
   }
 
+  /** The keys that stand for the broadcast tables that the task reads. */
+  Set<Bytes> tables() {
+    return tables.keySet();
+  }
+
   String key(Bytes key) {
+    Plan.Operator table = tables.get(key);
+    if (table != null) {
+      return "{\"table\":\"%s\"}".formatted(table.name());
+    }
     return print(operator.keySchema(), key.array(), key.from(), key.to());
   }
 
   String input(Event.Kind kind, Bytes input) {
     return switch (kind) {
       case LINE -> line(input);
-      case RECORD -> value(operator, Event.first(input));
+      case RECORD -> {
+        Records record = Event.first(input);
+        Plan.Operator table = tables.get(Event.key(record));
+        yield table == null ? value(operator, record) : change(table, record);
+      }
       case TIMER -> "the timer at " + Event.first(input).time();
     };
   }
@@ -88,6 +105,9 @@ final class Describer {
       return line(output.records());
     }
     Records record = Event.first(output.records());
+    if (operator.kind() == Plan.Kind.BROADCAST) {
+      return change(operator, record);
+    }
     int keyEnd = record.keyOffset() + record.keyLength();
     return "{\"key\":%s,\"time\":%s,\"value\":%s}"
         .formatted(
@@ -124,6 +144,20 @@ final class Describer {
     byte[] value = cell.value();
     return new Divergence.Side(
         null, cell(cell), value == null ? "" : HexFormat.of().formatHex(value));
+  }
+
+  /** A change to a broadcast table, in the form of a record for another operator. */
+  private String change(Plan.Operator table, Records record) {
+    var change = TableChange.read(new Bytes(record.array(), record.valueOffset(), record.end()));
+    Bytes key = change.key();
+    Bytes value = change.value();
+    return "{\"key\":%s,\"time\":%s,\"value\":%s}"
+        .formatted(
+            print(table.keySchema(), key.array(), key.from(), key.to()),
+            record.time(),
+            value == null
+                ? null
+                : print(table.stateSchema(), value.array(), value.from(), value.to()));
   }
 
   private String value(Plan.Operator consumer, Records record) {

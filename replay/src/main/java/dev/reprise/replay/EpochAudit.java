@@ -165,6 +165,7 @@ record EpochAudit(
       return null;
     }
     var player = new Player(code, opening, state, null);
+    capture.startingTables(task.operator().name()).forEach(player::load);
     Frame frame = tape.next();
     for (; frame instanceof Step step; frame = tape.next()) {
       if (step.cause() instanceof LogEntry.Input input) {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.state.Cell;
+import dev.reprise.engine.task.Tables;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.BundleWriter;
 import dev.reprise.replay.bundle.Contents;
@@ -38,10 +39,17 @@ record Excerpt(Contents whole, Scratch scratch) {
    *
    * @param step without any watermark
    * @param before its key's state
+   * @param tables the broadcast tables before it
    * @param input the task's watermark before it
    */
   record Piece(
-      int part, Frame.Opening opening, Step step, @Nullable Cell before, long input, long emitted) {
+      int part,
+      Frame.Opening opening,
+      Step step,
+      @Nullable Cell before,
+      TableTrail.Place tables,
+      long input,
+      long emitted) {
     static final Comparator<Piece> ORDER =
         Comparator.comparingInt(Piece::part)
             .thenComparingLong(Piece::epoch)
@@ -73,7 +81,8 @@ record Excerpt(Contents whole, Scratch scratch) {
   List<Piece> read(int index, Bundle part, Wanted wanted, Supplier<PipelineDefinition> production)
       throws IOException, CannotVerify {
     List<Piece> pieces = new ArrayList<>();
-    try (Parts slice = Parts.open(List.of(slice(part, wanted)));
+    var trail = new TableTrail();
+    try (Parts slice = Parts.open(List.of(slice(part, wanted, trail)));
         var rerun = new Rerun(slice, production, scratch, Rerun.ALL_STATES)) {
       Frame.Opening opening = null;
       long input = 0;
@@ -91,6 +100,7 @@ record Excerpt(Contents whole, Scratch scratch) {
                       next,
                       Step.watermarks(place.number, Long.MIN_VALUE, Long.MIN_VALUE),
                       null,
+                      trail.end(),
                       time,
                       time));
             }
@@ -98,7 +108,9 @@ record Excerpt(Contents whole, Scratch scratch) {
         } else if (round.frames().getFirst() instanceof Step step && opening != null) {
           for (Pairing.Pair pair : Pairing.of(round.recorded(), round.played())) {
             Event event = pair.either().event();
-            if (pair.was() != null
+            if (pair.was() != null && trail.has(event.key())) {
+              trail.changes.add(step.only(List.of(event)).stoppingAt(event));
+            } else if (pair.was() != null
                 && wanted.events.contains(new Place(opening.header().epoch(), event.number()))) {
               Cell before = pair.is() == null ? null : pair.is().before();
               if (before != null || event.kind() == Event.Kind.LINE) {
@@ -108,6 +120,7 @@ record Excerpt(Contents whole, Scratch scratch) {
                         opening,
                         step.only(List.of(event)).stoppingAt(event),
                         before,
+                        trail.end(),
                         input,
                         emitted));
               }
@@ -123,16 +136,20 @@ record Excerpt(Contents whole, Scratch scratch) {
   }
 
   /** The wanted keys' events alone, or a source's wanted lines, which are quick to play singly. */
-  private Path slice(Bundle part, Wanted wanted) throws IOException {
+  private Path slice(Bundle part, Wanted wanted, TableTrail trail) throws IOException {
+    Set<Bytes> keys = new HashSet<>(wanted.keys);
+    Set<Bytes> tables = new HashSet<>();
     Path file = scratch.file(".bundle");
     try (var out = new BundleWriter(file);
         Tape tape = part.tape()) {
       while (tape.next() instanceof Frame.Opening opening) {
+        tables.addAll(Tables.keys(opening.plan(), opening.header().operator()));
+        keys.addAll(tables);
         var slice = new KeySlice(opening, out);
         List<Plan.Route> routes = opening.plan().routes(opening.task());
         while (tape.next() instanceof Step step) {
           if (step.kind() != Event.Kind.LINE) {
-            slice.cut(step, wanted.keys);
+            slice.cut(step, keys);
           } else {
             for (Event line : step.split(routes)) {
               if (wanted.events.contains(new Place(opening.header().epoch(), line.number()))) {
@@ -145,13 +162,14 @@ record Excerpt(Contents whole, Scratch scratch) {
       }
       List<Cell> cells = new ArrayList<>();
       part.forEachCell(cell -> {
-        if (wanted.keys.contains(Bytes.of(cell.key()))) {
+        if (keys.contains(Bytes.of(cell.key()))) {
           cells.add(cell);
         }
       });
-      for (Cell cell : cells) {
-        out.add(cell);
-      }
+      out.addAll(cells);
+      cells.stream()
+          .filter(cell -> tables.contains(Bytes.of(cell.key())))
+          .forEach(trail.start::add);
       out.commit(part.contents().part(null, Contents.Cut.SOME_EVENTS, out.events()), null);
     }
     return file;
@@ -174,6 +192,7 @@ record Excerpt(Contents whole, Scratch scratch) {
     Map<Bytes, Cell> cells = new LinkedHashMap<>();
     Piece first = pieces.getFirst();
     Piece last = null;
+    TableTrail.Place tables = first.tables;
     long input = first.input;
     long emitted = first.emitted;
     try (var out = new BundleWriter(file)) {
@@ -183,6 +202,10 @@ record Excerpt(Contents whole, Scratch scratch) {
             out.add(Frame.Closing.EARLY);
           }
           out.add(piece.opening.at(input, emitted));
+        }
+        for (Step change : piece.tables.since(tables)) {
+          out.add(change);
+          tables = piece.tables;
         }
         if (piece.step.kind() != Event.Kind.LINE
             && (piece.input > input || piece.emitted > emitted)) {
@@ -199,9 +222,8 @@ record Excerpt(Contents whole, Scratch scratch) {
         last = piece;
       }
       out.add(Frame.Closing.EARLY);
-      for (Cell cell : cells.values()) {
-        out.add(cell);
-      }
+      out.addAll(List.copyOf(cells.values()));
+      out.addAll(first.tables.cells());
       Frame.Opening end = pieces.getLast().opening;
       String key =
           cells.size() == 1

@@ -161,6 +161,7 @@ public final class Fetcher {
         }
         done += tape.position();
       }
+      out.addAll(first.startingTables(operator));
       touched.copyCells(out, (read, all) -> progress.advanced("reading state", read, all));
       long last = captures.getLast().epoch().number();
       var contents = Contents.ofTask(archive.pipeline(), task, epoch, last, out.events());

@@ -89,6 +89,9 @@ final class Player {
       outside.leave();
     }
     this.loader = dataflow.definedBy().getClassLoader();
+    if (before != null && before.task instanceof KeyedTask keyed) {
+      keyed.tables().cells().forEach(this::load);
+    }
   }
 
   /** Whether the code's state has production's bytes for equal values. */
@@ -98,11 +101,18 @@ final class Player {
 
   /** Sets a key's state from production's, before the first step. */
   void load(Cell cell) {
+    if (task instanceof KeyedTask keyed && keyed.tables().load(cell)) {
+      return;
+    }
     state.put(upgrade == null ? cell : upgrade.apply(cell));
   }
 
   /** All of a key's state. Where state has parts, this passes over every key's. */
   Cell cell(byte[] key) {
+    Cell table = task instanceof KeyedTask keyed ? keyed.tables().cell(Bytes.of(key)) : null;
+    if (table != null) {
+      return table;
+    }
     select(key);
     return state.cell(Long.MAX_VALUE);
   }

@@ -88,6 +88,7 @@ final class SliceFetch {
         slice.close(new Frame.Closing(null, after.get()));
       }
       out.add(before.get());
+      out.addAll(captures.getFirst().startingTables(operator));
       Contents contents = contents(key, Contents.Cut.WHOLE_EPOCHS, out.events(), focus);
       if (out.events() == 0) {
         throw new CannotVerify(
@@ -209,12 +210,22 @@ final class SliceFetch {
     List<Segment> segments = newestFirst.reversed();
     try (var out = new BundleWriter(file)) {
       var slice = new KeySlice(reader.opening(), out);
+      // An anchor has the key's state alone, so tables are brought up to it change by change.
+      int first = segments.getFirst().number();
+      var earlier = reader.candidates(reader.tables()).stream().filter(it -> it < first).toList();
+      for (var steps =
+              ReadAhead.of(
+                  earlier, SEGMENTS_AT_ONCE, it -> reader.ofKeys(it, reader.tables()).steps());
+          steps.hasNext(); ) {
+        slice.add(steps.next());
+      }
       for (var steps = ReadAhead.of(segments, SEGMENTS_AT_ONCE, Segment::steps);
           steps.hasNext(); ) {
         slice.add(steps.next());
       }
       slice.close(Frame.Closing.EARLY);
       out.add(start == null ? captures.getFirst().startingCell(operator, key) : start);
+      out.addAll(captures.getFirst().startingTables(operator));
       out.commit(contents(key, Contents.Cut.SOME_EVENTS, out.events(), focus), null);
     }
     return file;

@@ -132,7 +132,7 @@ public record Transcript(
     Describer task = player.replay;
 
     for (Event event : step.split(task.routes())) {
-      if (event.kind() != Event.Kind.LINE) {
+      if (event.kind() != Event.Kind.LINE && !player.production.tables().contains(event.key())) {
         keys.add(Bytes.of(event.key().toArray()));
       }
       add(

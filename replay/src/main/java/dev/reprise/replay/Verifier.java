@@ -17,8 +17,10 @@ import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.bundle.Tape;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -114,16 +116,20 @@ final class Verifier implements AutoCloseable {
     emitted = opening.header().emittedWatermark();
     nextEvent = 0;
     if (first) {
-      bundle.forEachCell(this::load);
+      Set<Bytes> missing = new HashSet<>(player.production.tables());
+      bundle.forEachCell(cell -> load(cell, missing.remove(Bytes.of(cell.key()))));
+      if (!missing.isEmpty()) {
+        throw new CannotVerify("a broadcast table that the operator reads is not in this bundle");
+      }
     }
     if (contents.key() != null && onlyKey == null) {
       throw new CannotVerify("the state of key " + contents.key() + " is not in this bundle");
     }
   }
 
-  private void load(Cell cell) {
+  private void load(Cell cell, boolean table) {
     player().load(cell);
-    onlyKey = contents.key() == null ? null : Bytes.of(cell.key());
+    onlyKey = contents.key() == null || table ? onlyKey : Bytes.of(cell.key());
   }
 
   private void step(Step recorded, Comparison compare) throws IOException, CannotVerify {
@@ -160,7 +166,7 @@ final class Verifier implements AutoCloseable {
       for (var all = new Records().reset(inputs.array(), inputs.from(), inputs.to());
           all.next(); ) {
         Bytes key = Event.key(all);
-        if (!key.equals(onlyKey)) {
+        if (!key.equals(onlyKey) && !player().production.tables().contains(key)) {
           throw new CannotVerify(
               "the state of key " + player().production.key(key) + " is not in this bundle");
         }

@@ -25,7 +25,11 @@ public final class Timeline {
 
   /** The time that a key starts with. */
   public static long time(byte[] key) {
-    return ByteBuffer.wrap(key).getLong() ^ Long.MIN_VALUE;
+    return time(key, 0);
+  }
+
+  static long time(byte[] key, int offset) {
+    return ByteBuffer.wrap(key).getLong(offset) ^ Long.MIN_VALUE;
   }
 
   /** Adds what is left in {@code value}, without moving its cursor. */

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The Avro schemas of values that hold trees. */
 public final class TreeSchemas {
   static final String NAMESPACE = "dev.reprise.tree";
+  static final String WAITING = "waiting";
   static final String KEY = "key";
   static final String VALUES = "values";
 
@@ -77,6 +78,16 @@ public final class TreeSchemas {
 
   /** The value of a key whose operator keeps fields or expires its state. */
   public static Schema withFields(Schema valueSchema, List<StateField<?>> fields) {
+    return withFields(valueSchema, fields, null, false);
+  }
+
+  /**
+   * The same, for an operator that may also keep its records waiting, or visit keys at the end.
+   *
+   * @param waiting the type of its records, if they wait
+   */
+  public static Schema withFields(
+      Schema valueSchema, List<StateField<?>> fields, @Nullable Schema waiting, boolean atEnd) {
     Schema value =
         SchemaBuilder.record("dev.reprise.Written")
             .fields()
@@ -96,6 +107,17 @@ public final class TreeSchemas {
     for (StateField<?> field : fields) {
       state.name(field.name()).type(tree(field)).withDefault(null);
     }
+    if (waiting != null) {
+      state.name("_waiting").type(optionalTree(WAITING, null, List.of(waiting))).withDefault(null);
+    }
+    if (atEnd) {
+      // It takes no bytes and has no default, so an upgrade can't add it: old keys have no such
+      // timer.
+      state
+          .name("_on_end")
+          .type(SchemaBuilder.record("dev.reprise.AtEnd").fields().endRecord())
+          .noDefault();
+    }
     return state.endRecord();
   }
 
@@ -108,6 +130,8 @@ public final class TreeSchemas {
               "map_" + field.name(),
               Codecs.of(map.keyType()).schema(),
               schemas(Stream.of(map.valueType())));
+      case StateField.OfTimers<?> timers ->
+          optionalTree("timers_" + field.name(), Codecs.of(timers.idType()).schema(), List.of());
       case StateField.OfTotal<?, ?> total ->
           optionalTree("total_" + field.name(), null, schemas(Stream.of(total.aggregate().type())));
     };

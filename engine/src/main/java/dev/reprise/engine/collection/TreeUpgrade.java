@@ -45,6 +45,10 @@ public final class TreeUpgrade {
         trees.put(name, columns(name, Objects.requireNonNull(lost.remove(name)), next));
       }
     }
+    if (lost.containsKey(TreeSchemas.WAITING)) {
+      throw new IllegalArgumentException(
+          "without inTimeOrder, the records that wait would be lost");
+    }
     if (!lost.isEmpty() && !gained.isEmpty()) {
       throw new IllegalArgumentException(
           "%s is gone and %s is new, as if it had been renamed, which would lose what it holds. Keep its name, or remove and add them in separate versions"
@@ -61,7 +65,7 @@ public final class TreeUpgrade {
   }
 
   private static String label(String tree) {
-    return tree.replaceFirst("^(list|map|total)_", "the $1 ");
+    return tree.replaceFirst("^(list|map|total|timers)_", "the $1 ");
   }
 
   private static Map<String, Schema.Field> treesIn(Schema schema) {

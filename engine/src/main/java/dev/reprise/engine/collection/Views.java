@@ -17,7 +17,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Shows a {@link PartTree} to a pipeline as a list, a map or a total. */
+/** Shows a {@link PartTree} to a pipeline as a list, a map, a total or timers. */
 public final class Views {
   private static final byte[] LOWEST_KEY = {};
 
@@ -37,6 +37,7 @@ public final class Views {
       case StateField.OfMap<?, ?> map ->
           views.new MapView<>(Codecs.of(map.keyType()), Codecs.of(map.valueType()));
       case StateField.OfTotal<?, ?> total -> views.new TotalView<>(total.aggregate());
+      case StateField.OfTimers<?> timers -> new TimerSet<>(tree, Codecs.of(timers.idType()));
     };
   }
 

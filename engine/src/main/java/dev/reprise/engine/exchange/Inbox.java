@@ -45,6 +45,11 @@ public final class Inbox {
     this.watermarks = new Watermarks(channels.size(), watermark);
   }
 
+  /** From now on, a channel holds the watermark back no more than one that has ended. */
+  public void ignoreTimeOf(int channel) {
+    watermarks.take(channel, Long.MAX_VALUE, System::nanoTime);
+  }
+
   public void add(int channel, Batch batch) {
     arrived.add(new Arrival(channel, batch));
   }

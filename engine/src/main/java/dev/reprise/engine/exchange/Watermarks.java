@@ -29,7 +29,9 @@ final class Watermarks {
   /** Takes what came with a batch, which is a watermark or {@link Batch#IDLE}. */
   void take(int channel, long said, LongSupplier nanos) {
     long before = byChannel[channel];
-    if (said == Batch.IDLE) {
+    if (before == Long.MAX_VALUE) {
+      return;
+    } else if (said == Batch.IDLE) {
       idleChannels.set(channel);
     } else {
       byChannel[channel] = Math.max(before, said);

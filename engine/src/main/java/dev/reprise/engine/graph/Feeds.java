@@ -7,8 +7,11 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** The points that will send keyed records to the next operator, and how each one keys them. */
-record Feeds<K, T>(DataflowBuilder builder, List<Feed<K, T>> all) {
+/**
+ * The points that will send keyed records to the next operator, how each one keys them, and the
+ * tables that it reads.
+ */
+record Feeds<K, T>(DataflowBuilder builder, List<Feed<K, T>> all, List<TableHandle<?, ?>> tables) {
   record Feed<K, T>(Branch.Point point, Step.Keying<?, K, T> keying) {}
 
   Class<K> keyType() {
@@ -22,14 +25,24 @@ record Feeds<K, T>(DataflowBuilder builder, List<Feed<K, T>> all) {
   <R> Feeds<K, R> then(Carried<R> type, Function<? super T, ? extends R> function) {
     return new Feeds<>(
         builder,
-        all.stream().map(it -> new Feed<K, R>(it.point, it.keying.then(type, function))).toList());
+        all.stream().map(it -> new Feed<K, R>(it.point, it.keying.then(type, function))).toList(),
+        tables);
   }
 
   <B> Feeds<K, Either<T, B>> connect(Feeds<K, B> other) {
     var type = new Carried.Two<>(type(), other.type());
     var left = this.<Either<T, B>>then(type, Either.Left::new);
     var right = other.<Either<T, B>>then(type, Either.Right::new);
-    return new Feeds<>(builder, Stream.concat(left.all.stream(), right.all.stream()).toList());
+    return new Feeds<>(
+            builder, Stream.concat(left.all.stream(), right.all.stream()).toList(), tables)
+        .reading(other.tables);
+  }
+
+  Feeds<K, T> reading(List<? extends TableHandle<?, ?>> more) {
+    return new Feeds<>(
+        builder,
+        all,
+        Stream.<TableHandle<?, ?>>concat(tables.stream(), more.stream()).distinct().toList());
   }
 
   /** Adds the operator that they feed, and returns its results. */
@@ -37,7 +50,9 @@ record Feeds<K, T>(DataflowBuilder builder, List<Feed<K, T>> all) {
     for (Feed<K, T> feed : all) {
       feed.point.steps().add(new Step.ToEdge(feed.point.stage().portTo(name), feed.keying));
     }
-    return builder.add(name, logic, resultType);
+    Branch<R> results = builder.add(name, logic, resultType);
+    tables.forEach(results.points().getFirst().stage()::read);
+    return results;
   }
 
   /**

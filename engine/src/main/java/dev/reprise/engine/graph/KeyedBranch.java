@@ -1,5 +1,6 @@
 package dev.reprise.engine.graph;
 
+import dev.reprise.api.Broadcast;
 import dev.reprise.api.Either;
 import dev.reprise.api.Flow;
 import dev.reprise.api.JoinedFlow;
@@ -9,26 +10,37 @@ import dev.reprise.api.WindowedFlow;
 import dev.reprise.api.Windows;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A branch with a key, which becomes an edge once an operator is put behind it. */
-record KeyedBranch<K, T>(Feeds<K, T> feeds, List<StateField<?>> fields, long lifetimeMillis)
+record KeyedBranch<K, T>(
+    Feeds<K, T> feeds,
+    List<StateField<?>> fields,
+    long lifetimeMillis,
+    @Nullable Consumer<Flow<T>> outOfOrder)
     implements KeyedFlow<K, T> {
   private static final Pattern FIELD_NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_]*");
 
   static <K, T> KeyedBranch<K, T> of(
       DataflowBuilder builder, List<Branch.Point> points, Step.Keying<?, K, T> keying) {
     var feeds = points.stream().map(point -> new Feeds.Feed<>(point, keying)).toList();
-    return new KeyedBranch<>(new Feeds<>(builder, feeds), List.of(), 0);
+    return new KeyedBranch<>(new Feeds<>(builder, feeds, List.of()), List.of(), 0, null);
   }
 
   @Override
   public <R> KeyedFlow<K, R> mapValues(Class<R> type, Function<? super T, ? extends R> function) {
-    return new KeyedBranch<>(feeds.then(new Carried.One<>(type), function), fields, lifetimeMillis);
+    if (outOfOrder != null) {
+      throw new IllegalArgumentException("mapValues goes before inTimeOrder");
+    }
+    return new KeyedBranch<>(
+        feeds.then(new Carried.One<>(type), function), fields, lifetimeMillis, null);
   }
 
   @Override
@@ -47,13 +59,16 @@ record KeyedBranch<K, T>(Feeds<K, T> feeds, List<StateField<?>> fields, long lif
     }
     // So that the order in which they are declared does not change the state's bytes.
     all.sort(Comparator.comparing(StateField::name));
-    return new KeyedBranch<>(feeds, List.copyOf(all), lifetimeMillis);
+    return new KeyedBranch<>(feeds, List.copyOf(all), lifetimeMillis, outOfOrder);
   }
 
   @Override
   public KeyedFlow<K, T> expireAfter(Duration lifetime) {
     return new KeyedBranch<>(
-        feeds, fields, Logic.millis("state can't expire after that: its lifetime", lifetime, 1));
+        feeds,
+        fields,
+        Logic.millis("state can't expire after that: its lifetime", lifetime, 1),
+        outOfOrder);
   }
 
   @Override
@@ -63,11 +78,72 @@ record KeyedBranch<K, T>(Feeds<K, T> feeds, List<StateField<?>> fields, long lif
       Class<R> resultType,
       OnRecord<T, S, R> onRecord,
       OnTimer<K, S, R> onTimer) {
-    return feeds.into(
-        name,
+    return add(name, stateType, resultType, onRecord, onTimer, null);
+  }
+
+  @Override
+  public <S, R> Flow<R> process(
+      String name,
+      Class<S> stateType,
+      Class<R> resultType,
+      OnRecord<T, S, R> onRecord,
+      OnTimer<K, S, R> onTimer,
+      OnTimer<K, S, R> onEnd) {
+    if (lifetimeMillis != 0) {
+      throw new IllegalArgumentException(
+          name + " can't have both expireAfter and onEnd: at the end, all its state has expired");
+    }
+    return add(name, stateType, resultType, onRecord, onTimer, onEnd);
+  }
+
+  private <S, R> Flow<R> add(
+      String name,
+      Class<S> stateType,
+      Class<R> resultType,
+      OnRecord<T, S, R> onRecord,
+      OnTimer<K, S, R> onTimer,
+      @Nullable OnTimer<K, S, R> onEnd) {
+    List<Step> lateSteps = new ArrayList<>();
+    var logic =
         new Logic.Processed<>(
-            feeds.keyType(), feeds.type(), stateType, fields, lifetimeMillis, onRecord, onTimer),
-        resultType);
+            feeds.keyType(),
+            feeds.type(),
+            stateType,
+            fields,
+            lifetimeMillis,
+            outOfOrder == null ? null : lateSteps,
+            onRecord,
+            onTimer,
+            onEnd);
+    Branch<R> results = feeds.into(name, logic, resultType);
+    if (outOfOrder != null) {
+      feeds.late(results, lateSteps, outOfOrder);
+    }
+    return results;
+  }
+
+  @Override
+  public KeyedFlow<K, T> inTimeOrder(Consumer<Flow<T>> late) {
+    return new KeyedBranch<>(feeds, fields, lifetimeMillis, late);
+  }
+
+  @Override
+  public KeyedFlow<K, T> reading(Broadcast<?, ?>... tables) {
+    List<TableHandle<?, ?>> handles =
+        Arrays.stream(tables).<TableHandle<?, ?>>map(TableHandle.class::cast).toList();
+    return new KeyedBranch<>(feeds.reading(handles), fields, lifetimeMillis, outOfOrder);
+  }
+
+  @Override
+  public Broadcast<K, T> broadcast(String name) {
+    return broadcast(name, feeds.recordClass(), (record, _) -> record);
+  }
+
+  @Override
+  public <V> Broadcast<K, V> broadcast(String name, Class<V> valueType, Update<T, V> update) {
+    var table = new Table<>(feeds.keyType(), feeds.type(), valueType, update);
+    Branch<V> none = bare("broadcast").into(name, table, valueType);
+    return new TableHandle<>(none.points().getFirst().stage(), table);
   }
 
   @Override
@@ -112,7 +188,7 @@ record KeyedBranch<K, T>(Feeds<K, T> feeds, List<StateField<?>> fields, long lif
   @Override
   public <B> KeyedFlow<K, Either<T, B>> connect(KeyedFlow<K, B> right) {
     return new KeyedBranch<>(
-        bare("connect").connect(((KeyedBranch<K, B>) right).bare("connect")), List.of(), 0);
+        bare("connect").connect(((KeyedBranch<K, B>) right).bare("connect")), List.of(), 0, null);
   }
 
   @Override
@@ -141,9 +217,9 @@ record KeyedBranch<K, T>(Feeds<K, T> feeds, List<StateField<?>> fields, long lif
 
   /** The feeds, for a step that would otherwise ignore what was said about state. */
   private Feeds<K, T> bare(String step) {
-    if (!fields.isEmpty() || lifetimeMillis != 0) {
+    if (!fields.isEmpty() || lifetimeMillis != 0 || outOfOrder != null) {
       throw new IllegalArgumentException(
-          "keeping and expireAfter go just before process, not before " + step);
+          "keeping, expireAfter and inTimeOrder go just before process, not before " + step);
     }
     return feeds;
   }

@@ -54,22 +54,29 @@ public sealed interface Logic {
     }
   }
 
-  sealed interface Keyed extends Logic permits Processed, Windowed, Sessions, Joined {
+  sealed interface Keyed extends Logic permits Processed, Windowed, Sessions, Joined, Table {
     Class<?> keyType();
 
     /** Its doc has the settings that give the state its meaning, which no upgrade may change. */
     Schema stateSchema();
   }
 
-  /** Calls functions. A {@code lifetimeMillis} of 0 means that state never expires. */
+  /**
+   * Calls functions.
+   *
+   * @param lifetimeMillis 0 if state never expires
+   * @param outOfOrder null unless records are handled in time order; takes those that are too late
+   */
   record Processed<K, T, S, R>(
       Class<K> keyType,
       Carried<T> input,
       Class<S> stateType,
       List<StateField<?>> fields,
       long lifetimeMillis,
+      @Nullable List<Step> outOfOrder,
       KeyedFlow.OnRecord<T, S, R> onRecord,
-      KeyedFlow.OnTimer<K, S, R> onTimer)
+      KeyedFlow.OnTimer<K, S, R> onTimer,
+      KeyedFlow.@Nullable OnTimer<K, S, R> onEnd)
       implements Keyed {
     /** Passes each record on, and keeps nothing. */
     static <K, T> Processed<K, T, Boolean, T> passing(Class<K> keyType, Carried<T> input) {
@@ -79,20 +86,26 @@ public sealed interface Logic {
           Boolean.class,
           List.of(),
           0,
+          null,
           (record, _, out) -> out.emit(record),
-          (_, _, _) -> {});
+          KeyedFlow.OnTimer.none(),
+          null);
     }
 
     @Override
     public Schema stateSchema() {
       return isPlain()
           ? Codecs.of(stateType).schema()
-          : TreeSchemas.withFields(Codecs.of(stateType).schema(), fields);
+          : TreeSchemas.withFields(
+              Codecs.of(stateType).schema(),
+              fields,
+              outOfOrder == null ? null : input.schema(),
+              onEnd != null);
     }
 
     /** Whether a key's value is the pipeline's own and nothing more. */
     public boolean isPlain() {
-      return fields.isEmpty() && lifetimeMillis == 0;
+      return fields.isEmpty() && lifetimeMillis == 0 && outOfOrder == null && onEnd == null;
     }
 
     public static IllegalArgumentException notKept(StateField<?> field) {

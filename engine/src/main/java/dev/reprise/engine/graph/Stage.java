@@ -12,6 +12,7 @@ public final class Stage {
   private final Logic logic;
   private final List<Step> steps = new ArrayList<>();
   private final List<Plan.Port> ports = new ArrayList<>();
+  private final List<TableHandle<?, ?>> tables = new ArrayList<>();
 
   Stage(String name, Logic logic) {
     this.name = name;
@@ -29,6 +30,16 @@ public final class Stage {
   /** The steps that take each of the logic's results, in order. */
   public List<Step> steps() {
     return steps;
+  }
+
+  /** The broadcast tables that its functions read. */
+  public List<TableHandle<?, ?>> tables() {
+    return tables;
+  }
+
+  void read(TableHandle<?, ?> table) {
+    table.owner.portTo(name);
+    tables.add(table);
   }
 
   /** Adds a port, and returns its number. */
@@ -54,6 +65,7 @@ public final class Stage {
           case Logic.Windowed<?, ?, ?> _ -> Plan.Kind.WINDOW;
           case Sessions<?, ?, ?> _ -> Plan.Kind.SESSION;
           case Joined<?, ?, ?, ?> _ -> Plan.Kind.JOIN;
+          case Table<?, ?, ?> _ -> Plan.Kind.BROADCAST;
         },
         parallelism,
         logic.input().schema().toString(),

@@ -11,6 +11,7 @@ import dev.reprise.engine.state.KeyedState;
 import dev.reprise.engine.state.Runs;
 import dev.reprise.engine.state.StateSpec;
 import dev.reprise.engine.task.KeyedTask;
+import dev.reprise.engine.task.Tables;
 import dev.reprise.engine.task.Task;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
@@ -60,7 +61,20 @@ final class KeyedRunner extends TaskRunner {
         dataflow,
         start,
         state,
-        (copy, draft) -> new KeyedTask(copy, plan, start, Objects.requireNonNull(draft)));
+        (copy, draft) -> {
+          var scout = new KeyedTask(copy, plan, start, Objects.requireNonNull(draft));
+          scout.tables().borrow(task.tables());
+          return scout;
+        });
+    Plan written = Objects.requireNonNullElse(owner.assignment.restoredPlan(), plan);
+    Tables.read(
+            owner.worker.state.store(),
+            written,
+            owner.assignment.restore(),
+            plan,
+            self.operator().name())
+        .forEach(task.tables()::load);
+    Tables.timeless(dataflow, plan, self).forEach(inbox::ignoreTimeOf);
     return task;
   }
 

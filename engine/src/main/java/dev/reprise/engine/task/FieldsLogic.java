@@ -10,6 +10,8 @@ import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.codec.Codec;
 import dev.reprise.engine.codec.Codecs;
 import dev.reprise.engine.collection.PartTree;
+import dev.reprise.engine.collection.Timeline;
+import dev.reprise.engine.collection.TimerSet;
 import dev.reprise.engine.collection.Views;
 import dev.reprise.engine.graph.Logic;
 import java.util.ArrayList;
@@ -22,12 +24,16 @@ import org.jspecify.annotations.Nullable;
  * dev.reprise.engine.collection.TreeSchemas#withFields} has the form of a key's value.
  *
  * <p>What has expired is removed as an event begins, so what the functions see never depends on
- * timers being prompt. The key's one timer is the earlier of its own and one that removes expired
- * state from a key that gets no more events.
+ * timers being prompt. The engine keeps one timer for a key, at the earliest of: its own timers, a
+ * record that waits for its time, the removal of expired state from a key that gets no more events,
+ * and the end of input.
  */
 final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   /** How many times in one lifetime a quiet key is swept, at most. */
   private static final int SWEEPS = 16;
+
+  /** The time of the last timer that can fire. */
+  private static final long END = NO_WAKE - 1;
 
   private static final int ABSENT = 0;
   private static final int PRESENT = 1;
@@ -41,7 +47,11 @@ final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   private final Outbox outbox;
   private final Emitter<R> out;
   private final List<PartTree> trees = new ArrayList<>();
+  private final List<PartTree> expiring = new ArrayList<>();
+  private final List<TimerSet<?>> timerSets = new ArrayList<>();
   private final List<Object> views = new ArrayList<>();
+  private final @Nullable Waiting<T> waiting;
+  private final Runnable callOnTimer = this::callOnTimer;
 
   private @Nullable S value;
   private long valueTime;
@@ -51,19 +61,15 @@ final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
 
   @SuppressWarnings("unchecked") // The dataflow's builder has matched the types.
   static <K, T, S, R> KeyedLogic of(
-      Logic.Processed<K, T, S, R> process,
-      Codec<?> input,
-      Slot slot,
-      Outbox outbox,
-      Emitter<?> out) {
-    return new FieldsLogic<>(process, (Codec<T>) input, slot, outbox, (Emitter<R>) out);
+      Logic.Processed<K, T, S, R> process, Codec<?> input, Slot slot, Chain chain, Emitter<?> out) {
+    return new FieldsLogic<>(process, (Codec<T>) input, slot, chain, (Emitter<R>) out);
   }
 
   private FieldsLogic(
       Logic.Processed<K, T, S, R> process,
       Codec<T> inputCodec,
       Slot slot,
-      Outbox outbox,
+      Chain chain,
       Emitter<R> out) {
     this.process = process;
     this.keyCodec = Codecs.of(process.keyType());
@@ -71,29 +77,83 @@ final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
     this.stateCodec = Codecs.of(process.stateType());
     this.slot = slot;
     this.parts = slot.parts();
-    this.outbox = outbox;
+    this.outbox = chain.outbox;
     this.out = out;
     for (StateField<?> field : process.fields()) {
       trees.add(new PartTree(parts));
       views.add(Views.of(field, trees.getLast(), outbox::time));
+      if (views.getLast() instanceof TimerSet<?> timers) {
+        timerSets.add(timers);
+      } else if (process.lifetimeMillis() > 0) {
+        expiring.add(trees.getLast());
+      }
+    }
+    if (process.outOfOrder() == null) {
+      waiting = null;
+    } else {
+      waiting =
+          new Waiting<>(
+              new Timeline(parts), process.input().codec(), chain.link(process.outOfOrder()));
+      trees.add(waiting.records().tree);
     }
   }
 
   @Override
   public void onRecord(ByteReader record) {
     load();
-    process.onRecord().handle(inputCodec.read(record), this, out);
+    if (waiting == null) {
+      process.onRecord().handle(inputCodec.read(record), this, out);
+    } else {
+      waiting.add(inputCodec.read(record), slot, outbox);
+    }
     save();
   }
 
   @Override
   public void onTimer() {
     load();
-    if (wake <= outbox.time()) {
+    long now = outbox.time();
+    if (waiting != null) {
+      waiting.release(now, record -> process.onRecord().handle(record, this, out));
+    }
+    if (wake == now) {
       cancelWake();
-      process.onTimer().handle(keyCodec.read(slot.key()), this, out);
+      callOnTimer();
+    }
+    // A timer that a function sets for an earlier time comes first, as an event of its own.
+    for (TimerSet<?> timers : timerSets) {
+      while (timers.first() == now && firstDue() == now) {
+        timers.fireFirst(callOnTimer);
+      }
+    }
+    if (now == END && process.onEnd() != null && firstDue() == NO_WAKE && holdsState()) {
+      process.onEnd().handle(keyCodec.read(slot.key()), this, out);
+      remove();
+      cancelWake();
+      trees.forEach(PartTree::clear);
     }
     save();
+  }
+
+  private void callOnTimer() {
+    process.onTimer().handle(keyCodec.read(slot.key()), this, out);
+  }
+
+  /** When one of the key's functions must next be called. */
+  private long firstDue() {
+    long first = waiting == null ? wake : Math.min(wake, waiting.first());
+    for (TimerSet<?> timers : timerSets) {
+      first = Math.min(first, timers.first());
+    }
+    return first;
+  }
+
+  private boolean holdsState() {
+    boolean holds = value != null;
+    for (PartTree tree : trees) {
+      holds |= tree.size() > 0;
+    }
+    return holds;
   }
 
   private void load() {
@@ -106,7 +166,7 @@ final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
       value = stateCodec.read(in);
     }
     for (PartTree tree : trees) {
-      tree.load(in != null && in.readZigzag() == PRESENT ? in : null);
+      tree.loadOptional(in);
     }
     changed = false;
     treeChanges = treeChanges();
@@ -124,27 +184,25 @@ final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   /** Time stands still at a timer that has yet to fire, so that it finds the state of its time. */
   private void expire() {
     long lifetime = process.lifetimeMillis();
-    long now = Math.min(slot.watermark, wake);
-    if (lifetime == 0 || now < Long.MIN_VALUE + lifetime) {
+    if (lifetime == 0) {
       return;
     }
-    long upTo = now >= NO_WAKE - 1 ? Long.MAX_VALUE : now - lifetime;
+    long now = Math.min(slot.watermark, firstDue());
+    if (now < Long.MIN_VALUE + lifetime) {
+      return;
+    }
+    long upTo = now >= END ? Long.MAX_VALUE : now - lifetime;
     if (value != null && valueTime <= upTo) {
       remove();
     }
-    for (PartTree tree : trees) {
+    for (PartTree tree : expiring) {
       tree.expire(upTo);
     }
   }
 
   private void save() {
-    boolean holds = value != null;
-    long earliest = holds ? valueTime : Long.MAX_VALUE;
-    for (PartTree tree : trees) {
-      holds |= tree.size() > 0;
-      earliest = process.lifetimeMillis() == 0 ? earliest : Math.min(earliest, tree.earliestTime());
-    }
-    slot.wake = holds && process.lifetimeMillis() > 0 ? Math.min(wake, sweepTime(earliest)) : wake;
+    boolean holds = holdsState();
+    slot.wake = holds ? Math.min(firstDue(), ownWake()) : wake;
     if (!holds && wake == NO_WAKE) {
       slot.remove();
     } else if (changed || treeChanges() != treeChanges) {
@@ -152,10 +210,18 @@ final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
     }
   }
 
-  private long sweepTime(long earliest) {
+  /** When a key that holds state must be visited, though it has asked for nothing. */
+  private long ownWake() {
+    if (process.lifetimeMillis() == 0) {
+      return process.onEnd() == null ? NO_WAKE : END;
+    }
+    long earliest = value != null ? valueTime : Long.MAX_VALUE;
+    for (PartTree tree : expiring) {
+      earliest = Math.min(earliest, tree.earliestTime());
+    }
     long step = Math.ceilDiv(process.lifetimeMillis(), SWEEPS);
     return earliest > Logic.MAX_TIME
-        ? NO_WAKE - 1
+        ? END
         : Math.ceilDiv(earliest + process.lifetimeMillis(), step) * step;
   }
 
@@ -172,10 +238,7 @@ final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
       stateCodec.write(held, to);
     }
     for (PartTree tree : trees) {
-      to.writeZigzag(tree.size() == 0 ? ABSENT : PRESENT);
-      if (tree.size() > 0) {
-        tree.write(to);
-      }
+      tree.writeOptional(to);
     }
   }
 

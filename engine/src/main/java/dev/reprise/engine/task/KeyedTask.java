@@ -13,6 +13,7 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Joined;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.graph.Sessions;
+import dev.reprise.engine.graph.Table;
 import dev.reprise.engine.json.SchemaJson;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.LogHeader;
@@ -34,6 +35,7 @@ public final class KeyedTask implements Task {
   private final Slot slot;
   private final Outbox outbox;
   private final KeyedLogic logic;
+  private final Tables tables;
   private final Schema inputSchema;
   private final Schema keySchema;
   private long emittedWatermark;
@@ -67,6 +69,8 @@ public final class KeyedTask implements Task {
     this.inputSchema = new Schema.Parser().parse(plan.operator(start.operator()).inputSchema());
     this.keySchema = Codecs.of(keyed.keyType()).schema();
     this.logic = link(chain, keyed, keyed.input().reading(inputSchema));
+    this.tables =
+        new Tables(plan, plan.tasks(start.operator()).get(start.task()), chain.stage, outbox);
     this.slot.watermark = start.watermark();
     this.emittedWatermark = start.emittedWatermark();
   }
@@ -75,7 +79,7 @@ public final class KeyedTask implements Task {
     var out = chain.link(chain.stage.steps());
     return switch (keyed) {
       case Logic.Processed<?, ?, ?, ?> process when !process.isPlain() ->
-          FieldsLogic.of(process, input, slot, outbox, out);
+          FieldsLogic.of(process, input, slot, chain, out);
       case Logic.Processed<?, ?, ?, ?> process ->
           chain.specialized.create(ProcessLogic.class, process, input, slot, outbox, out);
       case Logic.Windowed<?, ?, ?> windowed ->
@@ -98,6 +102,7 @@ public final class KeyedTask implements Task {
               outbox,
               out,
               chain.link(sessions.lateSteps()));
+      case Table<?, ?, ?> table -> new TableLogic<>(table, chain, inputSchema, slot);
       case Joined<?, ?, ?, ?> join ->
           JoinLogic.of(join, new JoinLogic.Setting(chain, inputSchema, slot, out));
     };
@@ -107,7 +112,13 @@ public final class KeyedTask implements Task {
   public void apply(LogEntry.Cause cause) {
     outbox.enter();
     switch (cause) {
-      case LogEntry.Input input -> process(input);
+      case LogEntry.Input input -> {
+        if (!tables.apply(input)) {
+          process(input);
+        }
+        slot.watermark = Math.max(slot.watermark, input.watermark());
+        advance(state.firstDue(slot.watermark, dueKey));
+      }
       case LogEntry.Timers timers -> {
         cursor.moveTo(timers.time(), timers.key());
         fire(0);
@@ -124,8 +135,6 @@ public final class KeyedTask implements Task {
       state.prefetch(array, keyOffsets, keyLengths, hashes, count);
       handle(input, array, count);
     }
-    slot.watermark = Math.max(slot.watermark, input.watermark());
-    advance(state.firstDue(slot.watermark, dueKey));
   }
 
   private int readAhead() {
@@ -258,6 +267,11 @@ public final class KeyedTask implements Task {
         new LogEntry.Timers(time, Bytes.of(dueKey), Bytes.of(timer)),
         slot.before(),
         thrown);
+  }
+
+  /** Whoever starts the task must load these before its first cause. */
+  public Tables tables() {
+    return tables;
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a {@link Bundle}: its frames in one go and its cells in another, in either order. */
@@ -33,6 +34,12 @@ public final class BundleWriter implements Closeable {
     var bytes = new ByteWriter();
     FrameCodec.write(frame, bytes);
     return FrameCodec.readFrame(bytes.toArray());
+  }
+
+  public void addAll(List<Cell> all) throws IOException {
+    for (Cell cell : all) {
+      add(cell);
+    }
   }
 
   public void add(Cell cell) throws IOException {

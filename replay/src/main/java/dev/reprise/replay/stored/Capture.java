@@ -3,6 +3,7 @@ package dev.reprise.replay.stored;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.Keys;
 import dev.reprise.engine.state.Cell;
+import dev.reprise.engine.task.Tables;
 import dev.reprise.engine.upgrade.StartingState;
 import dev.reprise.store.Ahead;
 import dev.reprise.store.Checked;
@@ -68,6 +69,11 @@ public record Capture(
         .getAll(keys.stream().map(Bytes::toArray).toList())
         .forEach(cell -> cells.put(Bytes.of(cell.key()), cell));
     return List.copyOf(cells.values());
+  }
+
+  /** The broadcast tables that every task of an operator began with. Its bundles need them all. */
+  public List<Cell> startingTables(String operator) {
+    return Tables.read(store, startingPlan, starting, plan(), operator);
   }
 
   public Cell closingCell(String operator, byte[] key) throws IOException {

@@ -8,6 +8,7 @@ import dev.reprise.engine.log.SegmentNotes;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.Keys;
 import dev.reprise.engine.state.Cell;
+import dev.reprise.engine.task.Tables;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Items;
@@ -17,14 +18,15 @@ import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Picks events, with production's outputs for them, out of one task's epoch by ranged reads. */
@@ -50,6 +52,7 @@ public final class SliceReader {
   private final Capture capture;
   private final Plan.Task task;
   private final List<Plan.Route> routes;
+  private final Set<Bytes> tables;
   private final IndexedLog log;
   private final Ahead<Frame.Opening> opening;
   private final Map<Integer, Ahead<IndexedLog>> consumers = new ConcurrentHashMap<>();
@@ -58,6 +61,7 @@ public final class SliceReader {
     this.capture = capture;
     this.task = task;
     this.routes = capture.plan().routes(task);
+    this.tables = Tables.keys(capture.plan(), task.operator().name());
     IndexedLog own = new IndexedLog(capture, task);
     this.log = own;
     this.opening = Ahead.of(() -> StepReader.opening(own.header(), capture, task));
@@ -76,12 +80,28 @@ public final class SliceReader {
     return Step.watermarks(mark.events(), mark.watermark(), mark.emittedWatermark());
   }
 
-  /** In order, every segment that has an event of the key, and those that can't be ruled out. */
+  /** The keys of the task's broadcast tables, whose events belong in every key's slice. */
+  public Set<Bytes> tables() {
+    return tables;
+  }
+
+  /** In order, every segment that may have an event of the key or of a table. */
   public List<Integer> candidates(byte[] key) throws IOException {
-    return Stream.concat(
-            log.filtered(Keys.hash(key, 0, key.length)).stream(), log.unfiltered().stream())
-        .sorted()
-        .toList();
+    return candidates(withTables(Set.of(Bytes.of(key))));
+  }
+
+  public List<Integer> candidates(Set<Bytes> keys) throws IOException {
+    Set<Integer> found = new TreeSet<>(keys.isEmpty() ? List.of() : log.unfiltered());
+    for (Bytes key : keys) {
+      found.addAll(log.filtered(Keys.hash(key.array(), key.from(), key.length())));
+    }
+    return List.copyOf(found);
+  }
+
+  public Set<Bytes> withTables(Set<Bytes> own) {
+    Set<Bytes> keys = new HashSet<>(tables);
+    keys.addAll(own);
+    return keys;
   }
 
   /** How many segments the log has. */
@@ -94,8 +114,9 @@ public final class SliceReader {
     return log.mark(segment + 1).offset() - log.mark(segment).offset();
   }
 
+  /** The events of the key, and the changes to the tables that it reads. */
   public Segment ofKey(int segment, byte[] key) throws IOException {
-    return ofKeys(segment, Set.of(Bytes.of(key)));
+    return ofKeys(segment, withTables(Set.of(Bytes.of(key))));
   }
 
   public Segment ofKeys(int segment, Set<Bytes> keys) throws IOException {
@@ -198,7 +219,7 @@ public final class SliceReader {
 
     /** The key's state before its first event here, if production noted it. */
     public @Nullable Cell anchor() {
-      List<Event> events = events();
+      List<Event> events = events().stream().filter(it -> !tables.contains(it.key())).toList();
       return !events.isEmpty() && entries.getLast() instanceof LogEntry.Anchors anchors
           ? SegmentNotes.anchored(
               anchors, events.getFirst().number(), events.getFirst().key().toArray())

@@ -23,7 +23,9 @@ public record Plan(int keyGroups, List<Operator> operators) {
     PROCESS,
     WINDOW,
     SESSION,
-    JOIN
+    JOIN,
+    /** Keeps a table, and sends each change to every task of its consumers. */
+    BROADCAST
   }
 
   /**
@@ -101,6 +103,18 @@ public record Plan(int keyGroups, List<Operator> operators) {
             new IllegalArgumentException(
                 "no operator is called '%s'; the pipeline has %s"
                     .formatted(name, operators.stream().map(Operator::name).toList())));
+  }
+
+  /** The operators that send to this one. */
+  public List<Operator> feeding(String name) {
+    return operators.stream()
+        .filter(it -> it.ports.stream().anyMatch(port -> feeds(port, name)))
+        .toList();
+  }
+
+  /** The operators whose broadcast tables this one has a copy of. */
+  public List<Operator> tablesReadBy(String name) {
+    return feeding(name).stream().filter(it -> it.kind == Kind.BROADCAST).toList();
   }
 
   /** Why no pipeline can have this plan, or null. Its numbers decide what a reader allocates. */
