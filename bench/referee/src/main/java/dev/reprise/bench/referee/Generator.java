@@ -1,7 +1,7 @@
 package dev.reprise.bench.referee;
 
 import static dev.reprise.bench.referee.Folders.PARTITIONS;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -63,6 +63,7 @@ public final class Generator {
   private final int rate;
   private final double hotShare;
   private final double stallShare;
+  private final Spelling spelling;
   private final double[] depotOdds;
   private final double[] partitionOdds;
   private final LongStream.Builder[] calendar = new LongStream.Builder[CALENDAR_SECONDS];
@@ -77,6 +78,8 @@ public final class Generator {
     rate = options.get("scans-per-event-second", 10_000, Integer::parseInt);
     hotShare = options.get("hot-parcels", 0.01, Double::parseDouble);
     stallShare = options.get("stalled-parcels", 0.02, Double::parseDouble);
+    spelling = new Spelling(options.get("ids", Spelling.Ids.SHORT, name -> Spelling.Ids.valueOf(name.toUpperCase(Locale.ROOT))),
+        options.get("fields", Spelling.Fields.FIXED, name -> Spelling.Fields.valueOf(name.toUpperCase(Locale.ROOT))));
     Options.require(scans > 0 && depots > 0 && rate > 0, "counts must be positive");
     Options.require(
         hotShare >= 0 && hotShare <= 1 && stallShare >= 0 && stallShare <= 1, "shares are 0 to 1");
@@ -219,20 +222,11 @@ public final class Generator {
       // Every depot has one scanner on each partition.
       int partition = pick(partitionOdds, unit(Choice.SCANNER, id, 0));
 
-      StringBuilder text = texts[partition].append("{\"scan_id\":").append(id);
-      pad(text.append(",\"parcel\":\"HG"), label(parcel), 10).append("GB\",\"ts\":").append(ts);
-      pad(text.append(",\"depot\":\"D"), depot, 4);
-      pad(text.append("\",\"dest\":\"D"), dest, 4);
-      text.append("\",\"status\":\"")
-          .append(status(hop, hopsLeft))
-          .append("\",\"hops_left\":")
-          .append(hopsLeft);
-      text.append(",\"weight_g\":")
-          .append(50 + below(100 << below(8, Choice.WEIGHT, parcel, 0), Choice.WEIGHT, parcel, 1));
-      pad(text.append(",\"scanner\":\"D"), depot, 4);
-      pad(text.append("-S"), (partition + depot) % PARTITIONS, 2).append("\"}\n");
+      int weight = 50 + below(100 << below(8, Choice.WEIGHT, parcel, 0), Choice.WEIGHT, parcel, 1);
+      int scanner = (partition + depot) % PARTITIONS;
+      spelling.append(new Spelling.Scan(id, label(parcel), ts, depot, dest, status(hop, hopsLeft), hopsLeft, weight, scanner), texts[partition]);
     }
-    return Arrays.stream(texts).map(text -> text.toString().getBytes(ISO_8859_1)).toList();
+    return Arrays.stream(texts).map(text -> text.toString().getBytes(UTF_8)).toList();
   }
 
   private int length(long parcel) {
@@ -257,15 +251,6 @@ public final class Generator {
       right = mixed;
     }
     return left * half + right;
-  }
-
-  private static StringBuilder pad(StringBuilder text, long value, int width) {
-    for (long limit = 10; width > 1; width--, limit *= 10) {
-      if (value < limit) {
-        text.append('0');
-      }
-    }
-    return text.append(value);
   }
 
   private static double[] cumulative(DoubleStream weights) {
