@@ -66,6 +66,18 @@ public final class ByteWriter {
     size = Varints.put(value, reserve(Varints.MAX_BYTES), size);
   }
 
+  /** Puts a number in the byte that was left for it, moving what follows if it needs more. */
+  public void fillInVarint(int at, long value) {
+    if (value < 0x80) {
+      array[at] = (byte) value;
+      return;
+    }
+    byte[] rest = Arrays.copyOfRange(array, at + 1, size);
+    size = at;
+    writeVarint(value);
+    write(rest);
+  }
+
   /** Writes a signed number as Avro does. */
   public void writeZigzag(long value) {
     size = Varints.putZigzag(value, reserve(Varints.MAX_BYTES), size);

@@ -1,5 +1,8 @@
 package dev.reprise.engine.bytes;
 
+import static dev.reprise.engine.bytes.LittleEndian.HIGH_BITS;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 /**
  * Strings as UTF-8. A lone surrogate, which UTF-8 can't hold and the JDK would turn into '?', gets
  * the three bytes that its code point would have (as in WTF-8), so every string survives.
@@ -9,32 +12,51 @@ public final class Utf8 {
 
   /** Decodes what {@link #encode} wrote, or throws {@link Malformed}. */
   public static String decode(byte[] array, int from, int length) {
-    int to = from + length;
-    int at = from;
-    while (at <= to - 8 && (LittleEndian.getLong(array, at) & LittleEndian.HIGH_BITS) == 0) {
-      at += 8;
+    String text = decode(array, from, length, true);
+    if (text == null) {
+      throw new Malformed("a string is not UTF-8");
     }
-    while (at < to && array[at] >= 0) {
-      at++;
-    }
-    if (at == to) {
+    return text;
+  }
+
+  /** Returns null if the bytes are not UTF-8, or if they have a surrogate and may not. */
+  public static @Nullable String decode(byte[] array, int from, int length, boolean surrogates) {
+    int to = Objects.checkFromIndexSize(from, length, array.length) + length;
+    if (isAscii(array, from, to)) {
       return Ascii.string(array, from, length);
     }
     char[] chars = new char[length];
     int count = 0;
-    for (at = from; at < to; ) {
-      if (array[at] >= 0) {
-        chars[count++] = (char) array[at++];
-      } else {
-        int point = codePointAt(array, at, to);
-        if (point < 0) {
-          throw new Malformed("a string is not UTF-8");
-        }
-        count += Character.toChars(point, chars, count);
-        at += width(point);
+    for (int at = from; at < to; ) {
+      int point = Unchecked.getByte(array, at);
+      if (point >= 0) {
+        chars[count++] = (char) point;
+        at++;
+        continue;
       }
+      point = codePointAt(array, at, to);
+      if (point < 0 || (isSurrogate(point) && !surrogates)) {
+        return null;
+      }
+      if (Character.isBmpCodePoint(point)) {
+        chars[count++] = (char) point;
+      } else {
+        count += Character.toChars(point, chars, count);
+      }
+      at += width(point);
     }
     return new String(chars, 0, count);
+  }
+
+  private static boolean isAscii(byte[] array, int from, int to) {
+    if (to - from < 8) {
+      return (LittleEndian.getPartialLong(array, from, to - from) & HIGH_BITS) == 0;
+    }
+    long all = Unchecked.getLong(array, to - 8) | Unchecked.getLong(array, from);
+    for (int at = from + 8; at < to - 8 && (all & HIGH_BITS) == 0; at += 8) {
+      all |= Unchecked.getLong(array, at);
+    }
+    return (all & HIGH_BITS) == 0;
   }
 
   /** The code point of the multi-byte sequence at an offset, or -1 if there is no valid one. */
@@ -44,14 +66,19 @@ public final class Utf8 {
       return -1;
     }
     int point = array[offset] & (0x7F >>> width);
-    for (int i = 1; i < width; i++) {
-      int next = array[offset + i];
-      if ((next & 0xC0) != 0x80) {
-        return -1;
+    point = continued(point, array[offset + 1]);
+    if (width > 2) {
+      point = continued(point, array[offset + 2]);
+      if (width > 3) {
+        point = continued(point, array[offset + 3]);
       }
-      point = point << 6 | (next & 0x3F);
     }
-    return width(point) == width && point <= Character.MAX_CODE_POINT ? point : -1;
+    return point >= 0 && width(point) == width && point <= Character.MAX_CODE_POINT ? point : -1;
+  }
+
+  /** Adds a continuation byte's bits. Any other byte makes the point negative for good. */
+  private static int continued(int point, byte next) {
+    return next < (byte) 0xC0 ? point << 6 | (next & 0x3F) : -1 << 6;
   }
 
   /** How many bytes a code point takes. */
@@ -65,35 +92,53 @@ public final class Utf8 {
 
   /** How many bytes {@link #encode} writes. */
   public static long length(String text) {
-    long bytes = 0;
-    for (int i = 0; i < text.length(); ) {
-      int point = text.codePointAt(i);
-      bytes += width(point);
-      i += Character.charCount(point);
-    }
-    return bytes;
+    return text.codePoints().mapToLong(Utf8::width).sum();
   }
 
   public static void encode(String text, ByteWriter out) {
-    for (int i = 0; i < text.length(); ) {
-      int point = text.codePointAt(i);
-      encode(point, out);
-      i += Character.charCount(point);
-    }
+    encode(text, 0, out, false);
   }
 
-  public static void encode(int point, ByteWriter out) {
+  /**
+   * Appends a string from an index on.
+   *
+   * @param json whether to stop at a character that JSON escapes, or at a lone surrogate
+   * @return the index of the character that it stopped at, or the string's length
+   */
+  public static int encode(String text, int from, ByteWriter out, boolean json) {
+    byte[] to = out.reserve(Math.multiplyExact(text.length() - from + 1, 3));
+    int at = out.size();
+    int i = from;
+    while (i < text.length()) {
+      int point = text.charAt(i);
+      if (point < 0x80) {
+        if (json && (point < ' ' || point == '"' || point == '\\')) {
+          break;
+        }
+        Unchecked.putByte(to, at++, point);
+        i++;
+        continue;
+      }
+      point = text.codePointAt(i);
+      if (json && isSurrogate(point)) {
+        break;
+      }
+      Unchecked.putInt(to, at, sequence(point));
+      at += width(point);
+      i += Character.charCount(point);
+    }
+    out.size(at);
+    return i;
+  }
+
+  private static int sequence(int point) {
     int last = point & 0x3F;
     int middle = point >>> 6 & 0x3F;
-    if (point < 0x80) {
-      out.writeByte(point);
-    } else if (point < 0x800) {
-      out.writeLowBytes(0x80C0 | point >>> 6 | last << 8, 2);
-    } else if (point < 0x10000) {
-      out.writeLowBytes(0x8080E0 | point >>> 12 | middle << 8 | last << 16, 3);
-    } else {
-      out.writeFixedInt(
-          0x808080F0 | point >>> 18 | (point >>> 12 & 0x3F) << 8 | middle << 16 | last << 24);
+    if (point < 0x800) {
+      return 0x80C0 | point >>> 6 | last << 8;
     }
+    return point < 0x10000
+        ? 0x8080E0 | point >>> 12 | middle << 8 | last << 16
+        : 0x808080F0 | point >>> 18 | (point >>> 12 & 0x3F) << 8 | middle << 16 | last << 24;
   }
 }

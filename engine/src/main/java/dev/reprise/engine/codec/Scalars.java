@@ -163,9 +163,16 @@ public final class Scalars {
     if (Ascii.copy(value, to, at, false)) {
       out.size(at + length);
     } else {
-      writeIndex(Utf8.length(value), out);
-      Utf8.encode(value, out);
+      writeWide(value, out);
     }
+  }
+
+  /** The length in bytes is known only afterwards, and mostly takes one. */
+  private static void writeWide(String value, ByteWriter out) {
+    int start = out.size();
+    out.writeByte(0);
+    Utf8.encode(value, out);
+    out.fillInVarint(start, 2L * (out.size() - start - 1));
   }
 
   static String readString(ByteReader in) {

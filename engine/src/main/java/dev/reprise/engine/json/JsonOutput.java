@@ -121,14 +121,8 @@ final class JsonOutput {
       return;
     }
     out.writeByte('"');
-    for (int i = 0; i < value.length(); ) {
-      int point = value.codePointAt(i);
-      i += Character.charCount(point);
-      if (point < ' ' || point == '"' || point == '\\' || Utf8.isSurrogate(point)) {
-        writeEscape((char) point, out);
-      } else {
-        Utf8.encode(point, out);
-      }
+    for (int i = 0; (i = Utf8.encode(value, i, out, true)) < value.length(); i++) {
+      writeEscape(value.charAt(i), out);
     }
     out.writeByte('"');
   }

@@ -24,13 +24,36 @@ final class JsonStrings {
     }
     int end = plainEnd(array, start + length);
     if (getByte(array, end) != '"') {
-      return decode(in, start);
+      return readWide(in, start, end);
     }
     in.position(end + 1);
     length = end - start;
     return length <= 16
         ? Ascii.ofTwoWords(array, start, length)
         : Ascii.string(array, start, length);
+  }
+
+  /** Reads a string that is plain up to {@code from}. Without escapes, it is only UTF-8. */
+  private static String readWide(JsonInput in, int start, int from) {
+    byte[] array = in.array();
+    int end = from;
+    long special;
+    while ((special = specialInJson(wideAsPlain(getLong(array, end)))) == 0) {
+      end += 8;
+    }
+    end += Long.numberOfTrailingZeros(special) >>> 3;
+    String text = array[end] == '"' ? Utf8.decode(array, start, end - start, false) : null;
+    if (text == null) {
+      return decode(in, start);
+    }
+    in.position(end + 1);
+    return text;
+  }
+
+  /** Turns each byte that is not ASCII into one from 0x60 up, which JSON takes as it is. */
+  private static long wideAsPlain(long word) {
+    long wide = word & LittleEndian.HIGH_BITS;
+    return (word ^ wide) | wide >>> 1 | wide >>> 2;
   }
 
   /** Reads a string that must be one of the names, and returns its index. */

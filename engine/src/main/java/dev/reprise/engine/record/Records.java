@@ -144,18 +144,6 @@ public final class Records {
 
   /** Fills in the length of the value that was written since {@link #begin}. */
   public static void finish(ByteWriter out, int valueOffset) {
-    int length = out.size() - valueOffset;
-    if (length < 0x80) {
-      out.array()[valueOffset - 1] = (byte) length;
-    } else {
-      widenLength(out, valueOffset, length);
-    }
-  }
-
-  private static void widenLength(ByteWriter out, int valueOffset, int length) {
-    byte[] value = Arrays.copyOfRange(out.array(), valueOffset, out.size());
-    out.size(valueOffset - 1);
-    out.writeVarint(length);
-    out.write(value);
+    out.fillInVarint(valueOffset - 1, out.size() - valueOffset);
   }
 }
