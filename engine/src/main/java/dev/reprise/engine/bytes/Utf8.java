@@ -1,8 +1,10 @@
 package dev.reprise.engine.bytes;
 
 import static dev.reprise.engine.bytes.LittleEndian.HIGH_BITS;
-import org.jspecify.annotations.Nullable;
+
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Strings as UTF-8. A lone surrogate, which UTF-8 can't hold and the JDK would turn into '?', gets
  * the three bytes that its code point would have (as in WTF-8), so every string survives.

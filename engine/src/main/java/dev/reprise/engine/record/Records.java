@@ -5,7 +5,6 @@ import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.bytes.LittleEndian;
 import dev.reprise.engine.bytes.Unchecked;
 import dev.reprise.engine.bytes.Varints;
-import java.util.Arrays;
 import java.util.Objects;
 
 /**

@@ -74,7 +74,7 @@ final class LayerStack {
   }
 
   private CompletableFuture<Layer> write(Generation generation, LayerWriter.Order order) {
-    try {
+    try (var _ = engine.sorting.reserve(generation.sortBytes())) {
       var writer = new LayerWriter(engine, spec, open, generation.sorted(), order);
       while (writer.awaitNext()) {
         writer.writeRun();
@@ -127,13 +127,17 @@ final class LayerStack {
   }
 
   private void compact(List<Layer> inputs, boolean withRemovals, LayerWriter.Order order) {
+    var layers = new Layers(inputs);
+    long room = engine.runBytes / 2;
+    engine.memory.shared().charge(layers.bufferBytes(room));
     try {
-      install(inputs, merge(new Layers(inputs).cells(spec.range(), withRemovals), order));
+      install(inputs, merge(layers.cells(spec.range(), withRemovals, room), order));
     } catch (IOException | RuntimeException e) {
       if (!open.isClosed()) {
         LOG.warn("A compaction failed, and is tried again at the next barrier: {}", e.toString());
       }
     } finally {
+      engine.memory.shared().charge(-layers.bufferBytes(room));
       synchronized (this) {
         inputs.forEach(compacting::remove);
         notifyAll();

@@ -9,7 +9,6 @@ import dev.reprise.engine.state.run.PartKeys;
 import dev.reprise.engine.state.run.RunReader;
 import dev.reprise.engine.state.run.RunSource;
 import dev.reprise.engine.state.run.StoredCell;
-import dev.reprise.engine.state.run.Timer;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Run;
@@ -17,12 +16,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -81,27 +78,6 @@ public final class SnapshotReader implements Iterable<Cell> {
     List<Optional<Cell>> found =
         Parallel.map(THREADS, keys, key -> Optional.ofNullable(read(key, Runs.hash(key))));
     return found.stream().flatMap(Optional::stream).toList();
-  }
-
-  /** The cells that wake at or before {@code upTo}, in the order in which they would. */
-  public List<Cell> due(long upTo) throws IOException {
-    var keys = new TreeSet<Timer>();
-    for (List<Timer> timers : Parallel.map(THREADS, layers.runs(), run -> timers(run, upTo))) {
-      timers.forEach(timer -> keys.add(new Timer(0, timer.hash(), timer.key())));
-    }
-    return getAll(keys.stream().map(Timer::key).toList()).stream()
-        .filter(cell -> cell.wake() <= upTo && cell.wake() != KeyedState.NO_WAKE)
-        .sorted(Comparator.comparingLong(Cell::wake))
-        .toList();
-  }
-
-  private static List<Timer> timers(RunReader run, long upTo) throws IOException {
-    var timers = new ArrayList<Timer>();
-    var cursor = run.timers(Timer.before(Long.MIN_VALUE, 0));
-    while (cursor.head().time() <= upTo && cursor.next() && cursor.head().time() <= upTo) {
-      timers.add(cursor.head());
-    }
-    return timers;
   }
 
   /** Every cell, in {@link Runs#ORDER}. A failed read throws {@link UncheckedIOException}. */

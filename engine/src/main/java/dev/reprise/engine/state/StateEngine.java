@@ -19,10 +19,14 @@ public final class StateEngine implements AutoCloseable {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
   private static final int READ_THREADS = 64;
 
+  /** What a small node needs of its heap for the young generation and for all but state. */
+  private static final long OTHER_HEAP_BYTES = 56 << 20;
+
   final Store store;
   final InstantSource clock;
   final MemoryBudget memory;
   final IndexCache indexes;
+  final Sorting sorting;
   final DiskCache disk;
 
   /** The size at which a flush or compaction starts another object. */
@@ -52,10 +56,13 @@ public final class StateEngine implements AutoCloseable {
     this.store = store;
     this.clock = clock;
     memory = new MemoryBudget(memoryBytes);
-    long indexBytes = Math.min(memoryBytes / 2, Runtime.getRuntime().maxMemory() / 3);
+    long heap = Runtime.getRuntime().maxMemory();
+    sorting = new Sorting(heap / 8, memory.shared());
+    long spareHeap = Math.clamp((heap - OTHER_HEAP_BYTES) / 2, heap / 8, heap / 3);
+    long indexBytes = Math.min(memoryBytes / 2, spareHeap);
     indexes = new IndexCache(indexBytes, memory.shared()::charge);
     disk = new DiskCache(store, cacheDir, diskBytes, pool("state-download", 2));
-    long roomy = Math.min(memoryBytes, Runtime.getRuntime().maxMemory()) / 32;
+    long roomy = Math.min(memoryBytes, heap) / 32;
     runBytes = Math.clamp(roomy, 64 << 10, 32 << 20);
   }
 

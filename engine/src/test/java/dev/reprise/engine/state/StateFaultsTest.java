@@ -264,7 +264,7 @@ class StateFaultsTest {
       flipped[at] ^= (byte) (1 << (at % 8));
       for (byte[] bytes : List.of(flipped, Arrays.copyOf(sound, at))) {
         store.put("run", ByteBuffer.wrap(bytes));
-        assertThatThrownBy(() -> new SnapshotReader(store, KEY_GROUPS, List.of(run)).due(8))
+        assertThatThrownBy(() -> StoredTimers.due(store, KEY_GROUPS, List.of(run), 8))
             .isInstanceOf(Damaged.class);
       }
     }

@@ -352,7 +352,7 @@ class StateModelTest {
               .filter(cell -> cell.wake() <= upTo && cell.wake() != NO_WAKE)
               .sorted(WAKE_ORDER)
               .toList(),
-          reader.due(upTo));
+          StoredTimers.due(store, KEY_GROUPS, runs, upTo));
       for (int i = 0; i < 50; i++) {
         byte[] key = key();
         assertEquals(snapshot.cells.get(key), reader.get(key));

@@ -78,8 +78,16 @@ public final class Generator {
     rate = options.get("scans-per-event-second", 10_000, Integer::parseInt);
     hotShare = options.get("hot-parcels", 0.01, Double::parseDouble);
     stallShare = options.get("stalled-parcels", 0.02, Double::parseDouble);
-    spelling = new Spelling(options.get("ids", Spelling.Ids.SHORT, name -> Spelling.Ids.valueOf(name.toUpperCase(Locale.ROOT))),
-        options.get("fields", Spelling.Fields.FIXED, name -> Spelling.Fields.valueOf(name.toUpperCase(Locale.ROOT))));
+    spelling =
+        new Spelling(
+            options.get(
+                "ids",
+                Spelling.Ids.SHORT,
+                name -> Spelling.Ids.valueOf(name.toUpperCase(Locale.ROOT))),
+            options.get(
+                "fields",
+                Spelling.Fields.FIXED,
+                name -> Spelling.Fields.valueOf(name.toUpperCase(Locale.ROOT))));
     Options.require(scans > 0 && depots > 0 && rate > 0, "counts must be positive");
     Options.require(
         hotShare >= 0 && hotShare <= 1 && stallShare >= 0 && stallShare <= 1, "shares are 0 to 1");
@@ -224,7 +232,10 @@ public final class Generator {
 
       int weight = 50 + below(100 << below(8, Choice.WEIGHT, parcel, 0), Choice.WEIGHT, parcel, 1);
       int scanner = (partition + depot) % PARTITIONS;
-      spelling.append(new Spelling.Scan(id, label(parcel), ts, depot, dest, status(hop, hopsLeft), hopsLeft, weight, scanner), texts[partition]);
+      spelling.append(
+          new Spelling.Scan(
+              id, label(parcel), ts, depot, dest, status(hop, hopsLeft), hopsLeft, weight, scanner),
+          texts[partition]);
     }
     return Arrays.stream(texts).map(text -> text.toString().getBytes(UTF_8)).toList();
   }

@@ -61,7 +61,9 @@ record Spelling(Ids ids, Fields fields) {
       members.add("\"flags\": [" + (scan.hopsLeft > 4 ? "\"fragile\", null" : "") + "]");
       Collections.shuffle(members, new SplittableRandom(fields == Fields.SHUFFLED ? scan.id : 0));
     }
-    text.append('{').append(String.join(fields == Fields.FIXED ? "," : ", ", members)).append("}\n");
+    text.append('{')
+        .append(String.join(fields == Fields.FIXED ? "," : ", ", members))
+        .append("}\n");
   }
 
   private static String pad(long value, int width) {

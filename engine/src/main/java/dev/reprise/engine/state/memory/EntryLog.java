@@ -86,6 +86,7 @@ final class EntryLog {
       page = addPage(size, changed);
     }
     page.used += size;
+    page.entries++;
     return page.reference(page.used - size);
   }
 

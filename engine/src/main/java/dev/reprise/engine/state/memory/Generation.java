@@ -25,6 +25,17 @@ public final class Generation {
     return pages.stream().mapToLong(page -> (long) page.used - page.deadBytes).sum();
   }
 
+  /**
+   * The heap that {@link #sorted} takes: two arrays of a word an entry, each a quarter too long.
+   */
+  public long sortBytes() {
+    return 20 * entries();
+  }
+
+  private long entries() {
+    return pages.stream().mapToLong(page -> page.entries).sum();
+  }
+
   public CellCursor sorted() {
     return new Sorted();
   }
@@ -33,7 +44,7 @@ public final class Generation {
     private final long[] bases = pages.stream().mapToLong(page -> page.address).toArray();
 
     /** The high half of each entry's hash, over its place in {@link #bases}. */
-    private long[] order = new long[1024];
+    private long[] order = RadixSort.take(Math.toIntExact(entries()));
 
     private int count;
     private int next;
@@ -59,12 +70,6 @@ public final class Generation {
     }
 
     private void collect(int page, int used) {
-      if (order.length - count < used / 32) {
-        long expected = (count + used / 32L) * bases.length / (page + 1);
-        long[] larger = RadixSort.take((int) Math.min(expected, 8L * (count + used / 32)));
-        System.arraycopy(order, 0, larger, 0, count);
-        order = larger;
-      }
       for (int offset = 0; offset < used; ) {
         long entry = bases[page] + offset;
         long layout = Entry.layout(entry);

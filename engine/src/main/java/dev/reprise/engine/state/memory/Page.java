@@ -17,6 +17,7 @@ final class Page {
   final int size;
   Phase phase;
   int used;
+  int entries;
   int deadBytes;
   int emptyBytes;
 

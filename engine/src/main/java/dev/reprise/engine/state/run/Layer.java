@@ -86,7 +86,7 @@ public final class Layer {
     return false;
   }
 
-  CellCursor cells(HashRange range) {
+  CellCursor cells(HashRange range, int maxReadBytes) {
     Iterator<RunReader> rest = runs.stream().filter(run -> run.range().overlaps(range)).iterator();
     return new CellCursor() {
       private @Nullable CellCursor current;
@@ -98,7 +98,7 @@ public final class Layer {
           if (!rest.hasNext()) {
             return false;
           }
-          cells = rest.next().cells(range);
+          cells = rest.next().cells(range, maxReadBytes);
           current = cells;
         }
         pointAt(cells);

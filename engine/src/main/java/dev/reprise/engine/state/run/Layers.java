@@ -9,6 +9,8 @@ import java.util.function.Predicate;
 
 /** State as runs hold it: layers, newest first, of which the first to have a key decides. */
 public record Layers(List<Layer> list) {
+  private static final int MAX_READ_BYTES = 512 * 1024;
+
   public Layers {
     list = List.copyOf(list);
   }
@@ -65,6 +67,21 @@ public record Layers(List<Layer> list) {
 
   /** Each key's newest cell. Removals are needed only if older layers lie under these. */
   public CellCursor cells(HashRange range, boolean withRemovals) {
-    return new MergeCursor(list.stream().map(layer -> layer.cells(range)).toList(), withRemovals);
+    return cells(range, withRemovals, Runtime.getRuntime().maxMemory() / 64);
+  }
+
+  /** Likewise, sharing {@code room} bytes of the heap among the layers' buffers. */
+  public CellCursor cells(HashRange range, boolean withRemovals, long room) {
+    return new MergeCursor(
+        list.stream().map(layer -> layer.cells(range, readBytes(room))).toList(), withRemovals);
+  }
+
+  /** About how much such a cursor holds, which is at least a partition of each layer. */
+  public long bufferBytes(long room) {
+    return list.stream().mapToLong(layer -> Math.min(layer.bytes(), readBytes(room))).sum();
+  }
+
+  private int readBytes(long room) {
+    return Math.clamp(room / list.size(), RunWriter.PARTITION_BYTES, MAX_READ_BYTES);
   }
 }

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of one run that a snapshot uses, read lazily and by ranges. Thread-safe. */
 public final class RunReader {
-  private static final int MAX_READ_AHEAD_BYTES = 512 * 1024;
 
   private final Run run;
   private final int keyGroups;
@@ -92,8 +91,8 @@ public final class RunReader {
   }
 
   /** The cells in a range, removals included. */
-  CellCursor cells(HashRange wanted) throws IOException {
-    return new Cells(open(), range.intersect(wanted));
+  CellCursor cells(HashRange wanted, int maxReadBytes) throws IOException {
+    return new Cells(open(), range.intersect(wanted), maxReadBytes);
   }
 
   private final class Cells extends CellCursor {
@@ -101,6 +100,7 @@ public final class RunReader {
     private final HashRange wanted;
     private final BlockCursor block = new BlockCursor();
     private final int lastPartition;
+    private final int maxReadBytes;
     private int nextPartition;
     private int readAhead;
 
@@ -110,7 +110,8 @@ public final class RunReader {
     private List<int[]> blocks = List.of();
     private int nextBlock;
 
-    Cells(OpenRun run, HashRange wanted) throws IOException {
+    Cells(OpenRun run, HashRange wanted, int maxReadBytes) throws IOException {
+      this.maxReadBytes = maxReadBytes;
       this.directory = run.directory;
       this.wanted = wanted;
       nextPartition = Math.max(0, directory.partitionOf(wanted.first()));
@@ -142,7 +143,7 @@ public final class RunReader {
         nextPartition++;
       } while (nextPartition <= lastPartition && directory.end(nextPartition) - start <= readAhead);
       int length = (int) (directory.end(nextPartition - 1) - start);
-      readAhead = (int) Math.min(MAX_READ_AHEAD_BYTES, 4L * length);
+      readAhead = (int) Math.min(maxReadBytes, 4L * length);
       nextBlock = 0;
       blocks =
           source.read(

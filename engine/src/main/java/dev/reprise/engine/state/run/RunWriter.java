@@ -13,7 +13,7 @@ import java.util.Arrays;
 /** Writes one run, in {@link RunFormat}, from cells in order. It holds only their timers. */
 public final class RunWriter {
   private static final int BLOCK_BYTES = 1536;
-  private static final int PARTITION_BYTES = 64 * 1024;
+  static final int PARTITION_BYTES = 64 * 1024;
   private static final int TIMER_BLOCK_BYTES = 8 * 1024;
   private static final Spares<ByteWriter> TIMER_BUFFERS = new Spares<>();
 

@@ -8,6 +8,7 @@ import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.state.Cell;
 import dev.reprise.engine.state.CellsAsRun;
 import dev.reprise.engine.state.SnapshotReader;
+import dev.reprise.engine.state.StoredTimers;
 import dev.reprise.fixtures.Fuzz;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Damaged;
@@ -58,7 +59,7 @@ class RunFuzzTest {
       Cell cell = reader.get(key);
       assertThat(cell == null || Arrays.equals(cell.key(), key)).isTrue();
       reader.forEach(_ -> {});
-      reader.due(Long.MAX_VALUE);
+      StoredTimers.due(store, KEY_GROUPS, List.of(whole), Long.MAX_VALUE);
     } catch (Damaged | Malformed refusal) {
       assertThat(refusal.getMessage()).isNotBlank();
     } catch (UncheckedIOException refusal) {
