@@ -48,6 +48,7 @@ final class Attempt {
   record Outcome(String why, boolean failed, @Nullable Crash crash) {}
 
   private static final int LONGEST_TEXT = 4_000;
+  private static final long STUCK_MILLIS = 5_000;
   private static final String STOPPED = "it was stopped";
 
   /** How long a stop waits for a last epoch to commit, before it settles for the one before. */
@@ -163,8 +164,14 @@ final class Attempt {
     }
   }
 
-  /** Says who is holding up a barrier for longer than an epoch. */
+  /** Says which operator is stuck, or who is holding up a barrier for longer than an epoch. */
   @Nullable String delay() {
+    for (Gauge gauge : phase == Phase.RUNNING ? gauges() : List.<Gauge>of()) {
+      if (gauge.stuckMillis() > STUCK_MILLIS) {
+        return "%s has been on one batch for %d s: its code may loop or block, or wait for the store"
+            .formatted(gauge.operator(), gauge.stuckMillis() / 1_000);
+      }
+    }
     List<Member> late =
         nodes.entrySet().stream()
             .filter(node -> node.getValue().checkpoint == null)

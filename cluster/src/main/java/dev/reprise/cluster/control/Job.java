@@ -10,12 +10,14 @@ import org.slf4j.LoggerFactory;
  */
 final class Job {
   private static final Logger LOG = LoggerFactory.getLogger(Job.class);
+  private static final long SLOW_MILLIS = 5_000;
 
   private final Context context;
   private final String purpose;
   private final Runnable wake;
   private boolean running;
   private boolean resting;
+  private long begunAt;
   private int failures;
   private @Nullable Exception failure;
 
@@ -43,8 +45,17 @@ final class Job {
     return failure == null ? null : "can't " + purpose + ": " + failure;
   }
 
+  /** Says so if a piece has been under way for long, which no failure may ever show. */
+  @Nullable String delay() {
+    long millis = context.now() - begunAt;
+    return running && millis > SLOW_MILLIS
+        ? "has been trying to %s for %d s".formatted(purpose, millis / 1_000)
+        : null;
+  }
+
   <T> void run(Environment.Work<T> work, Consumer<T> done) {
     running = true;
+    begunAt = context.now();
     context.env.io(
         work,
         result -> {

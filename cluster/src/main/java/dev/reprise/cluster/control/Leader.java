@@ -31,7 +31,10 @@ import org.slf4j.LoggerFactory;
 final class Leader {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
 
-  /** {@link Entry.Published} waits this long for another entry to share a write with. */
+  /**
+   * {@link Entry.Published} waits this long for another entry to share a write with, and in a
+   * crowded cluster an epoch longer.
+   */
   private static final long PUBLISHED_LINGER_MILLIS = 1_000;
 
   private final Context context;
@@ -180,7 +183,9 @@ final class Leader {
   private boolean settled(History now) {
     return !tasksRun()
         && pending.isEmpty()
-        && (now.published() == now.lastEpoch() || publisher.problem() != null);
+        && (now.published() == now.lastEpoch()
+            || publisher.problem() != null
+            || publisher.delay() != null);
   }
 
   /** A controller that has been replaced, and does not know it yet, appoints nobody. */
@@ -376,13 +381,16 @@ final class Leader {
             && next.drained()
             && publisher.published() == next.lastEpoch()
             && next.pending().isEmpty();
+    long linger =
+        PUBLISHED_LINGER_MILLIS
+            + (context.placement.crowded() ? next.version().submission().epochMillis() : 0);
     if (publisher.published() > next.published()
         && (writing
             || finishing
             || next.ended()
             || next.stopped()
             || spread.leaderLeaves()
-            || context.now() - wroteAt >= PUBLISHED_LINGER_MILLIS)) {
+            || context.now() - wroteAt >= linger)) {
       draft.add(new Entry.Published(publisher.published()));
     }
     if (finishing) {
@@ -414,6 +422,8 @@ final class Leader {
         Stream.of(
                 writer.problem(),
                 publisher.problem(),
+                writer.delay(),
+                publisher.delay(),
                 now.ended() || !context.storeFull() ? null : "the store is full",
                 now.ended() || outcome == null || !outcome.failed() ? null : outcome.why(),
                 attempt == null ? null : attempt.delay(),

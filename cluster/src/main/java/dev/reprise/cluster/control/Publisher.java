@@ -75,6 +75,10 @@ final class Publisher {
     return job.problem();
   }
 
+  @Nullable String delay() {
+    return job.delay();
+  }
+
   void step(History history) {
     published = Math.max(published, history.published());
     if (published == history.lastEpoch()) {

@@ -23,6 +23,7 @@ final class Sweeper {
   private static final long SHORTEST_GAP_MILLIS = 2_000;
   private static final long LONGEST_GAP_MILLIS = 3_600_000;
   private static final int SWEEPS_A_RETENTION = 32;
+  private static final int LEAST_EPOCHS_IN_A_CROWD = 16;
   private static final int SUMMARIES_A_RETENTION = 128;
   private static final int LEAST_CHANGES_A_SUMMARY = 16;
 
@@ -112,7 +113,12 @@ final class Sweeper {
     }
     long epochMillis = history.version().submission().epochMillis();
     long kept = history.epochs().stream().filter(epoch -> epoch.commitChange() != 0).count();
-    return since >= Math.min(LONGEST_GAP_MILLIS, kept / SWEEPS_A_RETENTION * epochMillis)
+    long gap = kept / SWEEPS_A_RETENTION * epochMillis;
+    if (context.placement.crowded() && !history.ended()) {
+      long retention = history.version().submission().retention().millis();
+      gap = Math.max(gap, Math.min(retention / 2, LEAST_EPOCHS_IN_A_CROWD * epochMillis));
+    }
+    return since >= Math.min(LONGEST_GAP_MILLIS, gap)
         && (history.change() != sweptChange
             || trimDue()
             || Collector.released(history, context.env.wallMillis()).size()

@@ -1,0 +1,174 @@
+package dev.reprise.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.api.connect.Connector;
+import dev.reprise.cli.unruly.Unruly;
+import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.cluster.client.Job;
+import dev.reprise.cluster.control.Member;
+import dev.reprise.cluster.control.PipelineStatus;
+import dev.reprise.engine.run.Gauge;
+import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two nodes of one core and a small heap, and a well-behaved pipeline that runs on both. */
+class IsolationIT {
+  @TempDir Path dir;
+  private Shell shell;
+  private Store store;
+  private ClusterClient client;
+  private List<Member> nodes;
+
+  @BeforeEach
+  void start() throws Exception {
+    shell = new Shell(dir).with(Map.of("REPRISE_JAVA_OPTS", "-Xmx256m -XX:ActiveProcessorCount=1"));
+    shell.ok("cluster", "up", "--dir", "cluster", "--nodes", 2);
+    store = Stores.open(dir.resolve("cluster/store").toString());
+    client = ClusterClient.connect(store);
+    nodes = client.nodes();
+    List<String> words =
+        IntStream.range(0, 100_000).mapToObj(i -> "{\"word\":\"w" + i % 50 + "\"}").toList();
+    Files.write(Files.createDirectory(dir.resolve("in")).resolve("words.jsonl"), words);
+    pack();
+    submit("none", 2, 100, "out");
+    await("none", status -> status.published() > 0);
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    client.close();
+    store.close();
+    shell.run("cluster", "down", "--dir", "cluster");
+  }
+
+  @Test
+  void neighboursGoOnAndStatusNamesEachOffender() throws Exception {
+    submit("loop", 4, 100, "out");
+    submit("flood", 2, 100, "out");
+    submit("throw", 2, 100, "out");
+    submit("blocked", 1, 100, "blocked://sink");
+
+    awaitProblem("loop", "count has been on one batch");
+    awaitProblem("throw", "ArithmeticException: no estimate");
+    awaitProblem("blocked", "has been trying to publish its output for");
+    await("flood", status -> status.operators().stream().anyMatch(Gauge::behind));
+    assertThat(goesOn().attempt()).isOne();
+
+    client.cancel("loop");
+    client.cancel("flood");
+    // A node says so if a task outlasts its attempt by a few seconds.
+    for (int i = 0; i < 5; i++) {
+      goesOn();
+    }
+    assertThat(logs()).doesNotContain("still running");
+    assertThat(client.nodes()).isEqualTo(nodes);
+  }
+
+  @Test
+  void aPipelineThatFillsTheHeapTakesNoNodeDown() throws Exception {
+    submit("giant", 2, 100, "out");
+    awaitProblem("giant", "OutOfMemoryError");
+    client.cancel("giant");
+    for (String bug : List.of("hoard", "leak")) {
+      submit(bug, 2, 2_000, "out");
+      awaitProblem(bug, "filled its node's heap");
+      client.cancel(bug);
+      goesOn();
+    }
+    assertThat(client.nodes()).isEqualTo(nodes);
+  }
+
+  @Test
+  void aRollingRestartLosesNoCaptureAndRepeatsNoOutput() throws Exception {
+    shell.ok("drain", nodes.getFirst().address());
+    assertThat(goesOn().nodes()).containsExactly(nodes.getLast().address());
+    assertThat(shell.run("drain", nodes.getLast().address()).err()).contains("no other node");
+    shell.ok("drain", "--undo", nodes.getFirst().address());
+    shell.ok("cluster", "restart", "--dir", "cluster");
+
+    assertThat(client.nodes()).hasSize(2).doesNotContainAnyElementsOf(nodes);
+    assertThat(goesOn().gaps()).isZero();
+    assertThat(logs()).doesNotContain("failed");
+    long records = client.cancel("none").sourceRecords();
+    List<String> lines = new ArrayList<>();
+    try (var files = Files.list(dir.resolve("out/none"))) {
+      for (Path file : files.filter(file -> file.toString().endsWith(".jsonl")).toList()) {
+        lines.addAll(Files.readAllLines(file));
+      }
+    }
+    assertThat(lines).hasSize((int) records).doesNotHaveDuplicates();
+  }
+
+  private PipelineStatus goesOn() throws Exception {
+    long published = client.status("none").published();
+    return await("none", status -> status.published() > published + 1);
+  }
+
+  private void awaitProblem(String name, String text) throws Exception {
+    await(name, status -> status.problem() != null && status.problem().contains(text));
+  }
+
+  private PipelineStatus await(String name, Predicate<PipelineStatus> condition) throws Exception {
+    Instant deadline = Instant.now().plusSeconds(120);
+    while (true) {
+      PipelineStatus status = client.status(name);
+      if (condition.test(status)) {
+        return status;
+      }
+      assertThat(Instant.now()).as("%s%n%s", status, logs()).isBefore(deadline);
+      Thread.sleep(100);
+    }
+  }
+
+  private String logs() throws IOException {
+    return Files.readString(dir.resolve("cluster/node-0/log"))
+        + Files.readString(dir.resolve("cluster/node-1/log"));
+  }
+
+  private void submit(String bug, int parallelism, int rate, String out) throws IOException {
+    client.submit(
+        new Job(
+            bug,
+            dir.resolve("unruly.jar"),
+            Map.of("bug", bug),
+            Map.of("words", dir.resolve("in") + "?rate=" + rate),
+            Map.of("counts", out.contains(":") ? out : dir.resolve(out).resolve(bug).toString()),
+            parallelism,
+            Duration.ofMillis(500),
+            bug.equals("flood") ? List.of() : null));
+  }
+
+  private void pack() throws IOException {
+    Path classes = Path.of("target/test-classes");
+    try (var jar = new JarOutputStream(Files.newOutputStream(dir.resolve("unruly.jar")));
+        var files = Files.list(classes.resolve(Unruly.class.getPackageName().replace('.', '/')))) {
+      for (Class<?> service : List.of(PipelineDefinition.class, Connector.class)) {
+        jar.putNextEntry(new JarEntry("META-INF/services/" + service.getName()));
+        jar.write(Unruly.class.getName().getBytes(UTF_8));
+      }
+      for (Path file : files.toList()) {
+        jar.putNextEntry(new JarEntry(classes.relativize(file).toString()));
+        Files.copy(file, jar);
+      }
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package dev.reprise.cli.unruly;
+
+import dev.reprise.api.Pipeline;
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.api.connect.Address;
+import dev.reprise.api.connect.Connector;
+import dev.reprise.api.connect.Sink;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+
+/** Counts words, with the bug that {@code --set bug=} names. As a connector, it never answers. */
+public final class Unruly implements PipelineDefinition, Connector {
+  private static final List<long[]> HOARD = new ArrayList<>();
+
+  record Word(String word) {}
+
+  record Count(String word, long n) {}
+
+  @Override
+  public void define(Pipeline pipeline) {
+    String bug = pipeline.parameter("bug");
+    pipeline
+        .read("words", Word.class)
+        .untimed()
+        .<Word>flatMap(
+            Word.class,
+            (word, out) -> {
+              for (long i = bug.equals("flood") ? Long.MAX_VALUE : 1; i > 0; i--) {
+                out.emit(word);
+              }
+            })
+        .keyBy(Word::word)
+        .process(
+            "count",
+            Long.class,
+            Count.class,
+            (word, state, out) -> {
+              long n = state.set(state.orElse(0L) + 1);
+              misbehave(bug, n);
+              if (!bug.equals("flood")) {
+                out.emit(new Count(word.word, n));
+              }
+            })
+        .writeTo("counts");
+  }
+
+  private static void misbehave(String bug, long n) {
+    switch (bug) {
+      case "loop" -> {
+        while (n != 0) {
+          n = n * 3 | 1;
+        }
+      }
+      case "throw" -> throw new ArithmeticException("no estimate");
+      case "hoard" -> {
+        while (HOARD.add(new long[1_000])) {}
+      }
+      case "leak" -> HOARD.add(new long[100_000]);
+      case "giant" -> HOARD.add(new long[1 << 30]);
+      default -> {}
+    }
+  }
+
+  @Override
+  public String scheme() {
+    return "blocked";
+  }
+
+  @Override
+  public Sink sink(Address address) {
+    return _ -> {
+      while (!Thread.currentThread().isInterrupted()) {
+        LockSupport.park();
+      }
+    };
+  }
+}
