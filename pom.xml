@@ -36,6 +36,7 @@
     <module>bench/traffic</module>
     <module>bench/runner</module>
     <module>faults</module>
+    <module>faults/kafka</module>
   </modules>
 
   <properties>

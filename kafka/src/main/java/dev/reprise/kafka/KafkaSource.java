@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
@@ -67,6 +69,7 @@ final class KafkaSource implements Source {
 
   @Override
   public List<Partition> plan() throws IOException {
+    new Fetcher(settings).close(); // Refuses a bad setting now, rather than in every attempt.
     String isolation = settings.setting("isolation.level", "read_committed");
     Collection<TopicPartition> all = topicIds.keySet();
     Map<TopicPartition, Long> ends =
@@ -184,7 +187,9 @@ final class KafkaSource implements Source {
       var _ =
           toldGroup.whenComplete((_, failure) -> {
             if (failure != null && !warned) {
-              LOG.warn("A consumer group will show too much lag: {}", failure.getClass());
+              LOG.warn(
+                  "Offsets were not committed to the consumer group, so it shows too much lag: {}",
+                  Objects.requireNonNullElse(failure.getCause(), failure).getClass());
             }
           });
     }
@@ -196,14 +201,11 @@ final class KafkaSource implements Source {
       if (fetcher != null) {
         fetcher.close();
       }
-      var _ =
-          toldGroup
-              .toCompletionStage()
-              .toCompletableFuture()
-              .copy()
-              .exceptionally(_ -> null)
-              .completeOnTimeout(null, 1, TimeUnit.SECONDS)
-              .join();
+      toldGroup.get(1, TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      LOG.debug("The last offsets did not reach the consumer group");
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 }

@@ -12,6 +12,7 @@ import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +82,7 @@ final class Lane implements AutoCloseable {
     }
   }
 
-  private void fenceAndReadMarker() {
+  private void fenceAndReadMarker() throws IOException {
     producer.initTransactions();
     try (var consumer = settings.consumer(Map.of("group.id", id))) {
       // This waits for any offsets of a transaction that is still being ended.
@@ -91,6 +92,11 @@ final class Lane implements AutoCloseable {
         markedRecords = Long.parseLong(marker.metadata());
       }
       group = consumer.groupMetadata();
+    } catch (TimeoutException e) {
+      throw new IOException(
+          "the offset of group %s can't be read. If the brokers are up, a transaction may be hanging: see kafka-transactions.sh find-hanging"
+              .formatted(id),
+          e);
     }
   }
 

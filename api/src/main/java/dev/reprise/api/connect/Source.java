@@ -80,7 +80,9 @@ public interface Source extends Closeable {
    * times a second, and opens its share of the new ones at {@link Cursor#START}. The first call
    * must be up to date; later ones may answer from a cache that is a second or two old.
    */
-  List<String> discover() throws IOException;
+  default List<String> discover() throws IOException {
+    return List.of();
+  }
 
   /**
    * Opens a partition where it was left.

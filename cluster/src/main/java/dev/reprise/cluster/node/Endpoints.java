@@ -11,6 +11,7 @@ import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Submission;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -76,16 +77,13 @@ final class Endpoints {
     };
   }
 
-  /** Answers surveys, and leaves any other query to {@code others}. */
-  Node.Service before(Node.Service others) {
-    return (store, request, reply) -> {
-      Survey survey = Survey.in(request);
-      if (survey == null) {
-        others.serve(store, request, reply);
-      } else {
-        reply.write(Json.bytes(answer(survey)));
-      }
-    };
+  /** Answers a query if it is a survey, and returns whether it was. */
+  boolean answer(byte[] query, OutputStream reply) throws IOException {
+    Survey survey = Survey.in(query);
+    if (survey != null) {
+      reply.write(Json.bytes(answer(survey)));
+    }
+    return survey != null;
   }
 
   private Survey.Answer answer(Survey survey) {

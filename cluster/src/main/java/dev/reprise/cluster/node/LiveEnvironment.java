@@ -74,7 +74,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
     this.sampling = sampling;
     this.worker = worker;
     this.endpoints = new Endpoints(jars);
-    this.service = endpoints.before(service);
+    this.service = service;
     this.control = new ControlThread(onCrash);
     int cores = Runtime.getRuntime().availableProcessors();
     this.transport = new Transport(secret, Math.ceilDiv(cores, CORES_A_NETWORK_THREAD), this);
@@ -141,6 +141,9 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   }
 
   private void serve(byte[] request, OutputStream reply) throws Exception {
+    if (endpoints.answer(request, reply)) {
+      return;
+    }
     if (!queries.tryAcquire(QUERY_WAIT_SECONDS, TimeUnit.SECONDS)) {
       throw new IOException("the node is busy with " + QUERIES_AT_ONCE + " other queries");
     }

@@ -161,7 +161,7 @@ public final class Intake {
   /** Opens the task's new partitions, which hold the watermark until they are read. */
   public void discover() throws IOException {
     List<String> names = source.discover();
-    everyones = names.size();
+    everyones = names.isEmpty() ? everyones : names.size();
     for (String name : names) {
       if (!own.contains(name) && owns(name)) {
         wakeIfAllIdle();

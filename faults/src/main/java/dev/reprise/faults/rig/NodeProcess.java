@@ -7,6 +7,8 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,11 @@ public final class NodeProcess {
   public boolean diedByItself() {
     Process current = process;
     return current != null && !current.isAlive();
+  }
+
+  /** The processor time that the running node has used. */
+  public Duration cpu() {
+    return Objects.requireNonNull(process).info().totalCpuDuration().orElseThrow();
   }
 
   /** SIGKILL. A tracer around the node is left to write out its traces and end. */

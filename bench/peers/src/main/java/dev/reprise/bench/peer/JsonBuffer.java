@@ -66,6 +66,13 @@ public final class JsonBuffer {
     bytes.clear();
   }
 
+  /** As {@link #takeLine}, in UTF-8. */
+  public byte[] takeBytes() {
+    byte[] line = Arrays.copyOf(bytes.array(), bytes.position() - 1);
+    bytes.clear();
+    return line;
+  }
+
   /** Removes the only line held, and returns it without its newline. */
   public String takeLine() {
     String line = new String(bytes.array(), 0, bytes.position() - 1, StandardCharsets.UTF_8);

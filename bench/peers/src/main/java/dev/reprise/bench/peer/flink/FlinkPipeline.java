@@ -44,27 +44,45 @@ final class FlinkPipeline {
 
   private FlinkPipeline() {}
 
-  static void define(StreamExecutionEnvironment env, Path in, Path out, boolean plain) {
-    DataStream<Scan> scans =
-        env.fromSource(
-            new InterleavedSource<>(PartitionMerger.start(in), ScanJson.DECODER),
-            WatermarkStrategy.noWatermarks(),
-            "scans",
-            Codec.SCAN.info());
+  /** Where scans come from, and where results go. */
+  interface Ends {
+    DataStream<Scan> scans(StreamExecutionEnvironment env);
+
+    <T> void write(DataStream<T> stream, String output, Printer<T> printer);
+  }
+
+  record Folders(Path in, Path out) implements Ends {
+    @Override
+    public DataStream<Scan> scans(StreamExecutionEnvironment env) {
+      return env.fromSource(
+          new InterleavedSource<>(PartitionMerger.start(in), ScanJson.DECODER),
+          WatermarkStrategy.noWatermarks(),
+          "scans",
+          Codec.SCAN.info());
+    }
+
+    @Override
+    public <T> void write(DataStream<T> stream, String output, Printer<T> printer) {
+      FlinkPipeline.write(stream, out.resolve(output), printer);
+    }
+  }
+
+  static void define(StreamExecutionEnvironment env, Ends ends, boolean plain) {
+    DataStream<Scan> scans = ends.scans(env);
 
     var progress =
         scans
             .keyBy(Scan::parcel, Codec.TEXT.info())
             .process(new TrackFunction(plain), Codec.PROGRESS.info())
             .name("track");
-    write(progress.getSideOutput(STALLED), out.resolve("stalled"), JsonBuffer::stalled);
+    ends.write(progress.getSideOutput(STALLED), "stalled", JsonBuffer::stalled);
 
     var estimates =
         progress
             .keyBy(Progress::depot, Codec.TEXT.info())
             .process(new EstimateFunction(), Codec.ESTIMATE.info())
             .name("estimate");
-    write(estimates, out.resolve("estimates"), JsonBuffer::estimate);
+    ends.write(estimates, "estimates", JsonBuffer::estimate);
 
     DataStream<LaneWindow> parts =
         plain
@@ -90,7 +108,7 @@ final class FlinkPipeline {
                 label,
                 Codec.LANE_WINDOW.info())
             .name("lanes");
-    write(lanes, out.resolve("lanes"), JsonBuffer::lane);
+    ends.write(lanes, "lanes", JsonBuffer::lane);
   }
 
   private static final class TrackFunction extends KeyedProcessFunction<Text, Scan, Progress> {

@@ -33,6 +33,7 @@ public final class FlinkRun {
     Duration epoch = options.duration("epoch", Duration.ofSeconds(10));
     Duration restartAfter = options.duration("restart-after", Duration.ZERO);
     int nexmark = options.get("nexmark", 0, Integer::parseInt);
+    String kafka = options.get("kafka", "", String::valueOf);
     boolean plain = options.flag("plain");
     List<String> overrides = options.get("set", List.of(), text -> List.of(text.split(",")));
     Path out = options.emptyFolder("out");
@@ -54,7 +55,8 @@ public final class FlinkRun {
     Configuration config = Configuration.fromMap(settings);
     var env = new StreamExecutionEnvironment(config);
     if (nexmark == 0) {
-      FlinkPipeline.define(env, in, out, plain);
+      FlinkPipeline.define(
+          env, kafka.isEmpty() ? new FlinkPipeline.Folders(in, out) : new KafkaEnds(kafka), plain);
     } else {
       NexmarkJobs.define(env, nexmark, in, out);
     }

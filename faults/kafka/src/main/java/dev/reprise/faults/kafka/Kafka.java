@@ -1,0 +1,112 @@
+package dev.reprise.faults.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListTransactionsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** The broker as an outsider sees it, through stock clients and none of Reprise's code. */
+public final class Kafka implements AutoCloseable {
+  private final Map<String, Object> settings;
+  private final Admin admin;
+
+  public Kafka(Broker broker) {
+    settings = Map.of("bootstrap.servers", broker.address(), "enable.metrics.push", false);
+    admin = Admin.create(settings);
+  }
+
+  public Admin admin() {
+    return admin;
+  }
+
+  public void create(String topic, int partitions) throws ExecutionException, InterruptedException {
+    admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 1))).all().get();
+    // A batch sent before its partition has a leader can be overtaken by the next, and is then
+    // lost.
+    Map<TopicPartition, OffsetSpec> ends = new HashMap<>();
+    for (int partition = 0; partition < partitions; partition++) {
+      ends.put(new TopicPartition(topic, partition), OffsetSpec.latest());
+    }
+    while (admin
+        .listOffsets(ends)
+        .all()
+        .toCompletionStage()
+        .handle((_, e) -> e != null)
+        .toCompletableFuture()
+        .get()) {
+      Thread.sleep(20);
+    }
+  }
+
+  public Producer<String, String> producer(Map<String, Object> more) {
+    return new KafkaProducer<>(with(more), new StringSerializer(), new StringSerializer());
+  }
+
+  private Map<String, Object> with(Map<String, Object> more) {
+    Map<String, Object> all = new HashMap<>(settings);
+    all.putAll(more);
+    return all;
+  }
+
+  /** Reads all that is in a topic, or only what is committed. */
+  public void read(String topic, boolean committed, Consumer<ConsumerRecord<byte[], byte[]>> each) {
+    Map<String, Object> more =
+        Map.of(
+            "isolation.level",
+            committed ? "read_committed" : "read_uncommitted",
+            "auto.offset.reset",
+            "earliest",
+            "fetch.max.wait.ms",
+            10);
+    var bytes = new ByteArrayDeserializer();
+    try (var consumer = new KafkaConsumer<>(with(more), bytes, bytes)) {
+      var partitions =
+          consumer.partitionsFor(topic).stream()
+              .map(partition -> new TopicPartition(topic, partition.partition()))
+              .toList();
+      consumer.assign(partitions);
+      var ends = consumer.endOffsets(partitions).entrySet();
+      while (ends.stream().anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
+        consumer.poll(Duration.ofMillis(100)).forEach(each);
+      }
+    }
+  }
+
+  /** A topic's committed records. */
+  public List<ConsumerRecord<byte[], byte[]>> records(String topic) {
+    List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+    read(topic, true, records::add);
+    return records;
+  }
+
+  public static String id(ConsumerRecord<?, ?> record) {
+    return new String(record.headers().lastHeader("reprise-id").value(), UTF_8);
+  }
+
+  public boolean hasOpenTransaction() throws ExecutionException, InterruptedException {
+    var open = new ListTransactionsOptions().filterStates(List.of(TransactionState.ONGOING));
+    return !admin.listTransactions(open).all().get().isEmpty();
+  }
+
+  @Override
+  public void close() {
+    admin.close(Duration.ZERO);
+  }
+}

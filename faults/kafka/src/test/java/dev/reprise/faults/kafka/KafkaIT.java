@@ -1,0 +1,379 @@
+package dev.reprise.faults.kafka;
+
+import static dev.reprise.faults.kafka.Rig.eventually;
+import static dev.reprise.faults.kafka.Rig.items;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.reprise.api.Message;
+import dev.reprise.api.connect.Address;
+import dev.reprise.api.connect.Sink;
+import dev.reprise.faults.rig.Machine;
+import dev.reprise.kafka.KafkaConnector;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.ScramCredentialInfo;
+import org.apache.kafka.clients.admin.ScramMechanism;
+import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceAccessMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
+
+/** The connectors, through a node and a broker that are real processes. */
+@Timeout(300)
+@Execution(ExecutionMode.CONCURRENT)
+class KafkaIT {
+  private static final String UP = "processes";
+  private static final Duration SHORT = Duration.ofMillis(200);
+
+  @TempDir static Path dir;
+  private static Rig rig;
+
+  @BeforeAll
+  static void start() throws Exception {
+    rig = new Rig(dir);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    rig.close();
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void keysHeadersAndTombstonesPassThroughAndAnIdReplaysWithoutTheTopics() throws Exception {
+    rig.topics("whole", 1);
+    for (String value : new String[] {"{\n\"n\":1}", null}) {
+      var record = new ProducerRecord<>("whole-in", 0, 1234L, "k\té", value);
+      record.headers().add("trace", "t\n1".getBytes(UTF_8));
+      rig.producer.send(record).get();
+    }
+    rig.submit("whole", "messages", "?follow=false", "");
+    rig.client.await("whole");
+
+    var out = rig.kafka.records("whole-out");
+    assertThat(out)
+        .hasSize(2)
+        .allSatisfy(record -> {
+          assertThat(record.key()).asString(UTF_8).isEqualTo("k\té");
+          assertThat(record.headers().lastHeader("trace").value()).asString().isEqualTo("t\n1");
+          assertThat(record.timestamp()).isEqualTo(1234);
+        });
+    assertThat(out.get(0).value()).asString(UTF_8).endsWith("\"item\":{\"n\":1}}");
+    assertThat(out.get(1).value()).isNull();
+
+    rig.kafka.admin().deleteTopics(List.of("whole-in", "whole-out")).all().get();
+    var cli = rig.cluster.cli();
+    Path bundle = dir.resolve("whole.bundle");
+    cli.run("fetch", "whole", "--output", Kafka.id(out.get(0)), "-o", bundle).orThrow();
+    assertThat(cli.run("replay", bundle, "--print").orThrow().out()).contains("{\"n\":1}}");
+    cli.run("audit", "whole").orThrow();
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void onlyCommittedRecordsAreReadAndTheGroupShowsNoLag() throws Exception {
+    rig.topics("txn", 1);
+    rig.submit("txn", "copy", "", "");
+    try (var writer = rig.kafka.producer(Map.of("transactional.id", "txn-test"))) {
+      writer.initTransactions();
+      for (int n = 0; n < 4; n++) {
+        writer.beginTransaction();
+        writer.send(new ProducerRecord<>("txn-in", items(n, n + 1).getFirst())).get();
+        if (n % 2 == 0) {
+          writer.commitTransaction();
+        } else {
+          writer.abortTransaction();
+        }
+      }
+    }
+    // Each transaction takes an offset for its record, and one for its marker.
+    eventually(() -> offsetOf("reprise-txn-in", "txn-in") == 8);
+    assertThat(rig.awaitOutput("txn", 2)).containsExactly("{\"n\":0}", "{\"n\":2}");
+    rig.client.cancel("txn");
+  }
+
+  private static long offsetOf(String group, String topic) {
+    var offsets = rig.kafka.admin().listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata();
+    var at = offsets.toCompletionStage().toCompletableFuture().join().get(partition(topic));
+    return at == null ? -1 : at.offset();
+  }
+
+  private static TopicPartition partition(String topic) {
+    return new TopicPartition(topic, 0);
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void aPipelineStartsAtATimeOrWhereAGroupIs() throws Exception {
+    rig.kafka.create("start", 2);
+    long now = System.currentTimeMillis();
+    for (int n = 0; n < 10; n++) {
+      var record = new ProducerRecord<>("start", 0, now + n, "", items(n, n + 1).getFirst());
+      rig.producer.send(record).get();
+    }
+    var seven = Map.of(partition("start"), new OffsetAndMetadata(7));
+    rig.kafka.admin().alterConsumerGroupOffsets("old", seven).all().get();
+
+    var starts = Map.of(4, "" + Instant.ofEpochMilli(now + 4), 7, "group&group=old");
+    for (var start : starts.entrySet()) {
+      String name = "start" + start.getKey();
+      rig.kafka.create(name, 1);
+      String in = rig.broker.url("start") + "?follow=false&start=" + start.getValue();
+      rig.submit(name, "copy", in, rig.broker.url(name), SHORT);
+      rig.client.await(name);
+      assertThat(rig.values(name)).isEqualTo(items(start.getKey(), 10));
+    }
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void newPartitionsAreReadAndEmptyOnesHoldNoWindowBack() throws Exception {
+    rig.topics("grow", 3);
+    rig.send("grow", 0, 0, 15);
+    rig.submit("grow", "count", "?idle=200ms", "");
+    assertThat(rig.awaitOutput("grow", 1)).containsExactly("{\"end\":10,\"items\":10}");
+
+    rig.kafka.admin().createPartitions(Map.of("grow-in", NewPartitions.increaseTo(4))).all().get();
+    try (var writer = rig.kafka.producer(Map.of("linger.ms", 100))) {
+      eventually(() -> writer.partitionsFor("grow-in").size() == 4);
+      for (String item : items(15, 25)) {
+        var _ = writer.send(new ProducerRecord<>("grow-in", 3, null, item));
+      }
+    }
+    assertThat(rig.awaitOutput("grow", 2)).last().isEqualTo("{\"end\":20,\"items\":10}");
+    rig.client.cancel("grow");
+    rig.cluster.cli().run("audit", "grow").orThrow();
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void recordsThatKafkaDropsUnreadStopThePipeline() throws Exception {
+    rig.topics("lost", 1);
+    rig.send("lost", 0, 0, 5);
+    rig.submit("lost", "copy", "?rate=1&max.partition.fetch.bytes=1", "");
+    rig.kafka.admin().deleteTopics(List.of("lost-in")).all().get();
+    rig.awaitProblem("lost", "has no topic lost-in");
+    rig.kafka.create("lost-in", 1);
+    rig.awaitProblem("lost", "deleted and made again");
+    rig.client.cancel("lost");
+
+    rig.topics("cut", 1);
+    rig.producer.send(new ProducerRecord<>("cut-in", "not JSON")).get();
+    rig.submit("cut", "copy", "", "");
+    rig.awaitProblem("cut", "expected an object");
+    var first = Map.of(partition("cut-in"), RecordsToDelete.beforeOffset(1));
+    rig.kafka.admin().deleteRecords(first).all().get();
+    rig.awaitProblem("cut", "no longer has the records at {cut-in-0=0}");
+    rig.client.cancel("cut");
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void aBadUrlIsRefusedAtSubmit() throws Exception {
+    rig.topics("bad", 1);
+    Map.of(
+            "?start=soon", "start takes earliest",
+            "?start=group", "has no offsets",
+            "?security.protocl=SSL", "security.protocl, which Kafka's clients don't know",
+            "?enable.auto.commit=true", "Reprise sets itself",
+            "?fetch.max.bytes=lots", "fetch.max.bytes",
+            "?client.rack=${secret:absent}", "no secret called 'absent'",
+            "x", "has no topic bad-inx")
+        .forEach((options, refusal) ->
+            assertThatThrownBy(() -> rig.submit("bad", "copy", options, ""))
+                .hasMessageContainingAll("input 'in'", refusal));
+    assertThatThrownBy(() -> rig.submit("bad", "copy", "", "x"))
+        .hasMessageContainingAll("output 'out'", "has no topic bad-outx");
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void aJarsOwnConnectorReadsAndWrites() throws Exception {
+    Path out = Files.createDirectory(dir.resolve("own"));
+    rig.submit("own", "copy", "own://50?rate=100", "own://" + out, SHORT);
+    rig.client.await("own");
+
+    List<String> lines = new ArrayList<>();
+    for (Path file : Machine.tree(out).reversed()) {
+      lines.addAll(file.equals(out) ? List.of() : Files.readAllLines(file));
+    }
+    assertThat(lines).isEqualTo(items(0, 50));
+    rig.cluster.cli().run("audit", "own").orThrow();
+  }
+
+  @Test
+  @ResourceLock(UP)
+  void atLeastOnceShowsOutputBeforeItsCommitAndLatestIsFixedAtSubmit() throws Exception {
+    rig.topics("eager", 1);
+    rig.send("eager", 0, 0, 3);
+    String out = rig.broker.url("eager-out") + "?delivery=at-least-once";
+    rig.submit("eager", "copy", rig.broker.url("eager-in?start=latest"), out, Duration.ofHours(1));
+    rig.send("eager", 0, 3, 4);
+    assertThat(rig.awaitOutput("eager", 1)).isEqualTo(items(3, 4));
+
+    rig.restartNode();
+    assertThat(rig.awaitOutput("eager", 2)).containsExactly("{\"n\":3}", "{\"n\":3}");
+    String id = Kafka.id(rig.kafka.records("eager-out").getFirst());
+    var fetch = rig.cluster.cli().run("fetch", "eager", "--output", id, "-o", dir.resolve("none"));
+    assertThat(fetch.exit()).isNotZero();
+    assertThat(fetch.err()).contains("rolled back");
+    rig.client.cancel("eager");
+  }
+
+  @Test
+  @ResourceLock(UP)
+  void aSecretRotatesThroughAnOutageAndIsKeptNowhere() throws Exception {
+    List<String> passwords = List.of("planted-1 \"&=%\\", "planted-2", "planted-wrong");
+    String options =
+        "?sasl.mechanism=SCRAM-SHA-256&sasl.username=me&sasl.password=${secret:pw}"
+            + "&ssl.truststore.type=PEM&ssl.truststore.location="
+            + rig.broker.certificate();
+    String secure = "kafka://" + rig.broker.secureAddress() + "/safe-";
+    String in = secure + "in" + options;
+    String out = secure + "out" + options;
+    rig.topics("safe", 1);
+    setPassword(passwords.get(0));
+    Files.writeString(rig.secrets.resolve("pw"), passwords.get(2));
+    List<Throwable> refusals = new ArrayList<>();
+    for (String url : List.of(in, in + "&request.timeout.ms=${secret:pw}")) {
+      assertThatThrownBy(() -> rig.submit("safe", "messages", url, out, SHORT))
+          .satisfies(refusals::add);
+    }
+    assertThat(refusals.get(0)).hasMessageContaining("Authentication failed");
+    assertThat(refusals.get(1)).hasMessageContaining("Invalid value [secret]");
+
+    Files.writeString(rig.secrets.resolve("pw"), passwords.get(0) + "\n");
+    rig.submit("safe", "copy", in, out, SHORT);
+    rig.send("safe", 0, 0, 5);
+    rig.awaitOutput("safe", 5);
+    setPassword(passwords.get(1));
+    Files.writeString(rig.secrets.resolve("pw"), passwords.get(1));
+    rig.broker.kill();
+    rig.broker.start();
+    rig.send("safe", 0, 5, 10);
+    assertThat(rig.awaitOutput("safe", 10)).isEqualTo(items(0, 10));
+
+    rig.client.cancel("safe");
+    var cli = rig.cluster.cli();
+    String epochs = "" + rig.client.status("safe").epoch();
+    Path bundle = rig.cluster.data().resolve("safe.bundle");
+    cli.run("fetch", "safe", "--operator", "in", "--epoch", epochs, "--task", 0, "-o", bundle)
+        .orThrow();
+    assertThat(refusals + cli.run("status", "safe", "--json").out()).doesNotContain("planted");
+    for (Path file : Machine.tree(rig.cluster.data().getParent())) {
+      if (Files.isRegularFile(file) && !file.toString().endsWith(".jar")) {
+        assertThat(Unpacked.text(file)).as("" + file).doesNotContain("planted");
+      }
+    }
+  }
+
+  private static void setPassword(String password) throws Exception {
+    var how = new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_256, 4096);
+    var change = new UserScramCredentialUpsertion("me", how, password);
+    rig.kafka.admin().alterUserScramCredentials(List.of(change)).all().get();
+  }
+
+  /** Items 0 to 999 of an epoch, with something done before one of them. */
+  private record Part(long epoch, int at, Callable<?> action) implements Sink.Part {
+    Sink.Output output() {
+      return new Sink.Output("test", epoch, List.of(this));
+    }
+
+    @Override
+    public String name() {
+      return "part";
+    }
+
+    @Override
+    public int task() {
+      return 0;
+    }
+
+    @Override
+    public long records() {
+      return 1000;
+    }
+
+    @Override
+    public void readInto(Sink.Receiver receiver) throws IOException {
+      List<String> items = items((int) epoch * 1000, (int) epoch * 1000 + 1000);
+      for (int i = 0; i < items.size(); i++) {
+        try {
+          var _ = i == at ? action.call() : null;
+        } catch (Exception e) {
+          throw new IOException(e);
+        }
+        receiver.accept("id", Message.of(items.get(i).getBytes(ISO_8859_1)));
+      }
+    }
+  }
+
+  private static Sink sink(String topic) {
+    var options = Map.of("transaction.timeout.ms", "2000");
+    return new KafkaConnector()
+        .sink(new Address(rig.broker.address() + "/" + topic, options, "test", topic));
+  }
+
+  private static boolean publish(String topic, long epoch) throws IOException {
+    try (Sink sink = sink(topic)) {
+      sink.publish(new Part(epoch, -1, null).output());
+    }
+    return true;
+  }
+
+  private static boolean pause(long millis) throws InterruptedException {
+    Thread.sleep(millis);
+    return true;
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void theSinkNeitherLosesNorDoublesWhenOvertakenRepeatedOrTimedOut() throws Exception {
+    rig.kafka.create("sunk", 1);
+    try (Sink stale = sink("sunk")) {
+      var overtaken = new Part(1, 500, () -> publish("sunk", 1) && publish("sunk", 2));
+      assertThatThrownBy(() -> stale.publish(overtaken.output())).isInstanceOf(IOException.class);
+    }
+    publish("sunk", 1);
+    publish("sunk", 2);
+    try (Sink slow = sink("sunk")) {
+      // The pause ends one transaction early; the failure leaves the next one open.
+      Sink.Part first = new Part(3, 100, () -> pause(300));
+      Sink.Part second = new Part(4, 700, () -> Files.size(dir.resolve("absent")));
+      var output = new Sink.Output("test", 3, List.of(first, second));
+      assertThatThrownBy(() -> slow.publish(output)).isInstanceOf(IOException.class);
+    }
+    eventually(() -> rig.values("sunk").size() > 2000);
+    var whole = new Sink.Output("test", 3, List.of(new Part(3, -1, null), new Part(4, -1, null)));
+    try (Sink next = sink("sunk")) {
+      next.publish(whole);
+      var timedOut = new Part(5, 990, () -> pause(4000));
+      assertThatThrownBy(() -> next.publish(timedOut.output())).isInstanceOf(IOException.class);
+    }
+    publish("sunk", 5);
+
+    eventually(() -> rig.values("sunk").size() >= 5000);
+    assertThat(rig.values("sunk")).isEqualTo(items(1000, 6000));
+  }
+}

@@ -1,0 +1,105 @@
+package dev.reprise.faults.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.cluster.client.Job;
+import dev.reprise.faults.ledger.LedgerJar;
+import dev.reprise.faults.rig.Cluster;
+import dev.reprise.faults.rig.Wait;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+
+/**
+ * A broker and a node, each a process, for tests that each have pipelines and topics of their own.
+ */
+final class Rig implements AutoCloseable {
+  final Path secrets;
+  final Cluster cluster;
+  final Broker broker;
+  final Kafka kafka;
+  final ClusterClient client;
+  final Producer<String, String> producer;
+  private final Path jar;
+
+  Rig(Path dir) throws Exception {
+    secrets = Files.createDirectories(dir.resolve("secrets"));
+    List<String> wrapper = List.of("env", "REPRISE_SECRETS=" + secrets);
+    cluster = new Cluster(new Cluster.Shape(1, null, false, wrapper, List.of()), dir.resolve("c"));
+    cluster.startNodes();
+    broker = new Broker(dir.resolve("broker"));
+    kafka = new Kafka(broker);
+    producer = kafka.producer(Map.of());
+    jar = LedgerJar.write(dir.resolve("pipelines.jar"), Pipelines.class);
+    eventually(() -> cluster.cli().run("status").exit() == 0);
+    client = ClusterClient.connect(cluster.store());
+  }
+
+  static void eventually(Wait.Condition condition) throws IOException, InterruptedException {
+    assertThat(Wait.until(Duration.ofMinutes(2), condition)).as("it came to hold").isTrue();
+  }
+
+  static List<String> items(int from, int to) {
+    return IntStream.range(from, to).mapToObj("{\"n\":%d}"::formatted).toList();
+  }
+
+  /** Makes the topics NAME-in and NAME-out. */
+  void topics(String name, int partitions) throws Exception {
+    kafka.create(name + "-in", partitions);
+    kafka.create(name + "-out", 1);
+  }
+
+  void send(String name, int partition, int from, int to) throws Exception {
+    for (String item : items(from, to)) {
+      producer.send(new ProducerRecord<>(name + "-in", partition, null, item)).get();
+    }
+  }
+
+  void submit(String name, String kind, String inputOptions, String outputOptions)
+      throws IOException {
+    String in = broker.url(name + "-in") + inputOptions;
+    submit(name, kind, in, broker.url(name + "-out") + outputOptions, Duration.ofMillis(200));
+  }
+
+  void submit(String name, String kind, String in, String out, Duration epoch) throws IOException {
+    client.submit(
+        new Job(
+            name, jar, Map.of("kind", kind), Map.of("in", in), Map.of("out", out), 2, epoch, null));
+  }
+
+  List<String> values(String topic) {
+    return kafka.records(topic).stream().map(each -> new String(each.value(), UTF_8)).toList();
+  }
+
+  List<String> awaitOutput(String name, int count) throws Exception {
+    eventually(() -> kafka.records(name + "-out").size() >= count);
+    return values(name + "-out");
+  }
+
+  void awaitProblem(String name, String text) throws Exception {
+    eventually(() -> String.valueOf(client.status(name).problem()).contains(text));
+  }
+
+  void restartNode() throws IOException {
+    cluster.killNodes();
+    cluster.startNodes();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (cluster;
+        broker;
+        kafka;
+        client) {
+      producer.close(Duration.ZERO);
+    }
+  }
+}
