@@ -27,6 +27,7 @@ final class Balancer {
   private static final int CROWD = 8;
 
   private static final long MOVE_MILLIS = 60_000;
+  private static final long BOOKING_MILLIS = 5_000;
   private static final long REST_MILLIS = 300_000;
   private static final int NODES_A_MOVE = 20;
   private static final int MOST_BUSY = 16;
@@ -41,10 +42,13 @@ final class Balancer {
 
   private record Ordered(Move move, long at) {}
 
+  private record Booking(List<String> nodes, long at) {}
+
   private record Share(String pipeline, double load) {}
 
   private final Map<String, Demand> demands = new TreeMap<>();
   private final Map<String, Ordered> moves = new TreeMap<>();
+  private final Map<String, Booking> bookings = new HashMap<>();
   private final Map<String, Long> movedAt = new HashMap<>();
 
   /** In cores, by address. */
@@ -54,6 +58,34 @@ final class Balancer {
 
   /** {@code demand} is null for a pipeline that has ended. */
   void reported(String pipeline, @Nullable Demand demand) {
+    // A new leader reports only its own node until it has placed the tasks.
+    if (demand != null && demand.loads().size() > 1) {
+      bookings.remove(pipeline);
+    }
+    if (!bookings.containsKey(pipeline)) {
+      weigh(pipeline, demand);
+    }
+  }
+
+  /** Books the least loaded nodes for a new pipeline, so that the next one gets others. */
+  void book(String pipeline, int width, Member leader, List<Member> nodes, long now) {
+    Map<String, Double> shares = new TreeMap<>();
+    nodes.stream()
+        .sorted(
+            Comparator.comparing((Member node) -> !node.equals(leader))
+                .thenComparingDouble(this::load))
+        .limit(width)
+        .forEach(node -> shares.put(node.address(), Spread.LEAST_LOAD));
+    weigh(pipeline, new Demand(shares, false));
+    bookings.put(pipeline, new Booking(List.copyOf(shares.keySet()), now));
+  }
+
+  @Nullable List<String> booked(String pipeline) {
+    Booking booking = bookings.get(pipeline);
+    return booking == null ? null : booking.nodes;
+  }
+
+  private void weigh(String pipeline, @Nullable Demand demand) {
     Demand before = demand == null ? demands.remove(pipeline) : demands.put(pipeline, demand);
     if (before != null) {
       before.loads().forEach((node, load) -> loads.merge(node, -load, Double::sum));
@@ -74,7 +106,7 @@ final class Balancer {
     Double inherited = before == null ? null : shares.remove(before.address());
     shares.merge(leader.address(), inherited == null ? Spread.LEAST_LOAD : inherited, Double::sum);
     Ordered ordered = moves.get(pipeline);
-    reported(pipeline, new Demand(shares, false));
+    weigh(pipeline, new Demand(shares, false));
     if (ordered != null) {
       moves.put(pipeline, ordered); // The new leader must still leave the old one's node out.
     }
@@ -102,6 +134,7 @@ final class Balancer {
   /** Orders the next few moves among {@code nodes}. */
   void balance(Collection<Member> nodes, long now) {
     moves.values().removeIf(ordered -> now - ordered.at > MOVE_MILLIS);
+    bookings.values().removeIf(booking -> now - booking.at > BOOKING_MILLIS);
     movedAt.values().removeIf(at -> now - at > REST_MILLIS);
     loads.clear();
     Map<String, List<Share>> movable = new HashMap<>();

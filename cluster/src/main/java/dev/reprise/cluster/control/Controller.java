@@ -73,6 +73,10 @@ final class Controller {
   private final Runnable progressed;
   private final Map<Member, Node> nodes = new LinkedHashMap<>();
   private final Map<String, Appointment> pipelines = new TreeMap<>();
+
+  /** Of the submitted pipelines that have yet to get a leader. */
+  private final Map<String, Integer> widths = new TreeMap<>();
+
   private final Set<String> vacant = new LinkedHashSet<>();
   private final Deque<Long> departedAt = new ArrayDeque<>();
   private final Set<Member> awaited;
@@ -139,7 +143,10 @@ final class Controller {
 
   /** Where a request belongs, or null if that is not known yet. */
   @Nullable Reply route(Request.OfPipeline request, long askedAt) {
-    if (request instanceof Request.Submit) {
+    if (request instanceof Request.Submit submit) {
+      if (!pipelines.containsKey(submit.pipeline()) || vacant.contains(submit.pipeline())) {
+        widths.put(submit.pipeline(), submit.plan().operators().getFirst().parallelism());
+      }
       add(request.pipeline());
       step();
     }
@@ -298,6 +305,11 @@ final class Controller {
                   .thenComparingInt(node -> node.appointed.size()));
       balancer.appointed(
           pipeline, leader.member, Objects.requireNonNull(pipelines.get(pipeline)).last);
+      Integer width = widths.remove(pipeline);
+      if (width != null && width > 1) {
+        List<Member> members = takingWork().stream().map(node -> node.member).toList();
+        balancer.book(pipeline, width, leader.member, members, context.now());
+      }
       appoint(pipeline, leader, new Fence(term, ++sequence));
       toTell.add(leader);
     }
@@ -343,17 +355,15 @@ final class Controller {
   /** Orders that only ask for a heartbeat. */
   private Orders summons() {
     return new Orders(
-        term, null, Map.of(), Map.of(), advice(Map.of()), context.now() < storeFullUntil);
+        term, null, Map.of(), Map.of(), advice(Set.of()), context.now() < storeFullUntil);
   }
 
   private Orders orders(Member member, Heartbeat beat) {
     Map<String, Fence> lead = new TreeMap<>();
-    Map<String, Move> moves = new TreeMap<>();
     Node node = nodes.get(member);
     long has = node == null ? beat.roster() : node.roster;
     if (node != null) {
       node.roster = ready() ? rosters.newest().version() : has;
-      node.appointed.keySet().forEach(name -> moves.compute(name, (_, _) -> balancer.move(name)));
       lead.putAll(node.appointed);
       lead.entrySet().removeAll(beat.leading().entrySet());
     }
@@ -365,11 +375,18 @@ final class Controller {
           }
         });
     Roster.Change news = ready() && rosters.newest().version() != has ? rosters.since(has) : null;
-    return new Orders(term, news, lead, drop, advice(moves), context.now() < storeFullUntil);
+    Advice advice = advice(node == null ? Set.of() : node.appointed.keySet());
+    return new Orders(term, news, lead, drop, advice, context.now() < storeFullUntil);
   }
 
-  private Advice advice(Map<String, Move> moves) {
-    return new Advice(balancer.crowded(), balancer.busy(), moves);
+  private Advice advice(Set<String> led) {
+    Map<String, Move> moves = new TreeMap<>();
+    Map<String, List<String>> roomy = new TreeMap<>();
+    for (String pipeline : led) {
+      moves.compute(pipeline, (_, _) -> balancer.move(pipeline));
+      roomy.compute(pipeline, (_, _) -> balancer.booked(pipeline));
+    }
+    return new Advice(balancer.crowded(), balancer.busy(), moves, roomy);
   }
 
   /** Finds the pipelines that nobody leads, such as all of them after the cluster was down. */

@@ -71,9 +71,14 @@ public sealed interface Message {
    * @param crowded whether many pipelines are running
    * @param busy the addresses of nodes to choose last
    * @param moves by pipeline
+   * @param roomy for each new pipeline, the addresses of the nodes to choose first
    */
-  record Advice(boolean crowded, List<String> busy, Map<String, Move> moves) {
-    static final Advice NONE = new Advice(false, List.of(), Map.of());
+  record Advice(
+      boolean crowded,
+      List<String> busy,
+      Map<String, Move> moves,
+      Map<String, List<String>> roomy) {
+    static final Advice NONE = new Advice(false, List.of(), Map.of(), Map.of());
   }
 
   /** A pipeline's share is to leave the node at the address {@code from}. */

@@ -82,12 +82,14 @@ final class Placement {
   List<Member> choose(String pipeline, int width, List<String> before, long now) {
     List<Member> chosen = new ArrayList<>(List.of(self));
     Set<String> had = new HashSet<>(before);
+    Set<String> roomy = new HashSet<>(advice.roomy().getOrDefault(pipeline, List.of()));
     Move move = advice.moves().get(pipeline);
     others(now)
         .filter(member -> reasonToLeave(pipeline, member, now) == null)
         .sorted(
             Comparator.comparing((Member member) -> !had.contains(member.address()))
                 .thenComparing(member -> move == null || !member.equals(move.to()))
+                .thenComparing(member -> !roomy.contains(member.address()))
                 .thenComparing(member -> advice.busy().contains(member.address()))
                 .thenComparingLong(member -> draw(pipeline, member)))
         .limit(width - 1L)

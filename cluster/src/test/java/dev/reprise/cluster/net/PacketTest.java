@@ -120,7 +120,10 @@ class PacketTest {
                 Map.of("p", new Fence(1, 1)),
                 Map.of(),
                 new Message.Advice(
-                    true, List.of("h:5"), Map.of("p", new Message.Move("h:6", members.getFirst()))),
+                    true,
+                    List.of("h:5"),
+                    Map.of("p", new Message.Move("h:6", members.getFirst())),
+                    Map.of("q", List.of("h:5"))),
                 false),
             new Message.Steer("p", 1, true, new Barrier(7, Set.of("s")), 6),
             new Message.Abandoned("p", 1, "why", members.getFirst()));

@@ -98,6 +98,14 @@ class PlacementTest {
   }
 
   @Test
+  void pipelinesThatAreSubmittedTogetherGetDifferentNodes() {
+    rig = new Rig(1, 40);
+    submit(10, 4, 0.3);
+    rig.time.run(5_000);
+    assertThat(names).flatMap(name -> history(name).nodes()).hasSize(40).doesNotHaveDuplicates();
+  }
+
+  @Test
   void newNodesTakeUpWorkAndThenNothingMoves() {
     rig = new Rig(1, 3);
     submit(6, 1, 0.3);

@@ -23,6 +23,9 @@ import picocli.CommandLine.Option;
 /** What the manifests say of a stretch of a run. Times are those of the leaders' clocks. */
 @Command(name = "report", description = "Give throughput, lag, commit times, gaps and recoveries.")
 final class Report extends FleetBench.Step {
+  /** Three operators handle each scan. That counts an epoch whose positions have been collected. */
+  private static final int EVENTS_A_SCAN = 3;
+
   /** A restart this long after a fault is not put down to it. */
   private static final long LONGEST_RECOVERY_MILLIS = 60_000;
 
@@ -30,7 +33,8 @@ final class Report extends FleetBench.Step {
    * One committed epoch.
    *
    * @param barrier when it ended; for an attempt's last epoch, when it committed
-   * @param lagMillis how far its slowest partition was behind its input then, in event time
+   * @param lagMillis how far its slowest partition was behind its input then, in event time, or -1
+   *     if its snapshots are gone
    * @param committedBefore when the epoch before it committed, if that was in another attempt
    */
   private record Row(
@@ -87,6 +91,9 @@ final class Report extends FleetBench.Step {
 
   private List<Row> rows(Manifest manifest, Pace pace) throws IOException {
     History history = manifest.read();
+    if (history.state() == History.State.ABSENT) {
+      return List.of();
+    }
     var submission = history.version().submission();
     Traffic traffic = Generated.traffic(Objects.requireNonNull(submission.inputs().get("scans")));
     List<Row> rows = new ArrayList<>();
@@ -112,8 +119,10 @@ final class Report extends FleetBench.Step {
           new Row(
               epoch,
               barrier,
-              read.isEmpty() || (before == 0 && epoch.number() > 1) ? 0 : records - before,
-              Math.max(0, pace.arrived(barrier) - unread),
+              read.isEmpty() || (before == 0 && epoch.number() > 1)
+                  ? epoch.sizes().events() / EVENTS_A_SCAN
+                  : records - before,
+              read.isEmpty() ? -1 : Math.max(0, pace.arrived(barrier) - unread),
               epoch.status() == Epoch.Status.LISTED && epoch.gaps().isEmpty(),
               history
                   .epoch(epoch.number() - 1)
@@ -142,15 +151,16 @@ final class Report extends FleetBench.Step {
     }
     List<Row> rows = ending(all, start, end);
     System.out.printf(
-        "%-6s records_s=%.0f epochs=%d listed=%d pending=%d restarts=%d lag_ms=%s commit_ms=%s"
-            + " log_mb_s=%.1f%n",
+        "%-6s records_s=%.0f epochs=%d listed=%d pending=%d expired=%d restarts=%d lag_ms=%s"
+            + " commit_ms=%s log_mb_s=%.1f%n",
         label,
         records * 1e3 / (end - start),
         rows.size(),
         rows.stream().filter(Row::whole).count(),
         rows.stream().filter(row -> row.epoch.status() == Epoch.Status.PENDING).count(),
+        rows.stream().filter(row -> row.epoch.status() == Epoch.Status.EXPIRED).count(),
         rows.stream().filter(row -> row.committedBefore > 0).count(),
-        spread(rows.stream().mapToLong(Row::lagMillis)),
+        spread(rows.stream().mapToLong(Row::lagMillis).filter(ms -> ms >= 0)),
         spread(
             rows.stream()
                 .mapToLong(row -> row.epoch.commitMillis() - row.barrier)
@@ -178,7 +188,7 @@ final class Report extends FleetBench.Step {
           (fault - from) / 1_000,
           resumed.size(),
           spread(resumed.stream().mapToLong(row -> row.epoch.startMillis() - fault)),
-          spread(resumed.stream().mapToLong(Row::lagMillis)));
+          spread(resumed.stream().mapToLong(Row::lagMillis).filter(ms -> ms >= 0)));
     }
     if (!faults.isEmpty()) {
       System.out.printf(
