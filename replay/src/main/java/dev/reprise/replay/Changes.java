@@ -1,6 +1,7 @@
 package dev.reprise.replay;
 
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.engine.effects.Unanswered;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.engine.task.EventFailed;
 import dev.reprise.replay.bundle.Bundle;
@@ -105,7 +106,16 @@ public final class Changes {
         progress.counted("comparing events", events, parts.events());
       }
       EventFailed failure = after.failure();
-      return new Ran(events, failure == null ? null : failure.thrown() + " on " + failure.event());
+      return new Ran(
+          events,
+          failure == null
+              ? null
+              : failure.thrown()
+                  + " on "
+                  + failure.event()
+                  + (failure.thrown() instanceof Unanswered
+                      ? ". Give the answer with --answers FILE"
+                      : ""));
     }
   }
 }

@@ -75,8 +75,8 @@ record Disguise(Pseudonyms pseudonyms, Scratch scratch) {
         if (part.anyFrame(pseudonyms::leaks)) {
           throw new CannotVerify(
               "a value of those fields is also where it can't be replaced: in a list or map of the"
-                  + " state, a parameter, a schema or the code. Name fewer fields, or"
-                  + " review the data and keep it as it is");
+                  + " state, a broadcast table, a parameter, a schema or the code. Name fewer"
+                  + " fields, or review the data and keep it as it is");
         }
       }
     }
@@ -95,7 +95,11 @@ record Disguise(Pseudonyms pseudonyms, Scratch scratch) {
         frames.add(opening);
         while (tape.next() instanceof Step step) {
           for (Step one : step.singly(task.routes())) {
-            frames.add(one.inputs().length() == 0 ? one : rewrite(one, task));
+            frames.add(
+                one.inputs().length() == 0
+                        || (one.kind() == Event.Kind.RECORD && one.has(task.tables()))
+                    ? one
+                    : rewrite(one, task));
           }
         }
         frames.add(Frame.Closing.EARLY);
@@ -122,6 +126,9 @@ record Disguise(Pseudonyms pseudonyms, Scratch scratch) {
   }
 
   private Cell rewrite(Cell cell, Describer task) {
+    if (task.tables().contains(Bytes.of(cell.key()))) {
+      return cell;
+    }
     byte[] value = cell.value();
     return new Cell(
         rewrite(
@@ -142,7 +149,9 @@ record Disguise(Pseudonyms pseudonyms, Scratch scratch) {
     List<LogEntry.Output> outputs = new ArrayList<>();
     for (LogEntry.Output output : was.outputs()) {
       Plan.Task consumer = task.routes().get(output.route()).consumer();
-      if (consumer != null) {
+      if (task.operator().kind() == Plan.Kind.BROADCAST) {
+        outputs.add(output);
+      } else if (consumer != null) {
         outputs.add(
             new LogEntry.Output(
                 output.route(), rewrite(output.records(), consumer.operator(), task, true)));

@@ -16,6 +16,7 @@ import dev.reprise.replay.bundle.Tape;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -35,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Excerpt(Contents whole, Scratch scratch) {
   /**
-   * One event, or a bare rise of the watermarks that lets a timer of the fix fire.
+   * One event, or a {@link Stop}.
    *
    * @param step without any watermark
    * @param before its key's state
@@ -71,11 +73,29 @@ record Excerpt(Contents whole, Scratch scratch) {
     final Set<Bytes> keys = new HashSet<>();
     final Set<Place> events = new HashSet<>();
 
-    /** The time of each timer that only the fix fires, by the event that it comes before. */
-    final Map<Place, Long> timers = new HashMap<>();
+    /** In order. */
+    final Queue<Stop> stops = new ArrayDeque<>();
   }
 
   record Place(long epoch, long number) {}
+
+  /**
+   * Where the fix has an event that production lacks. The bundle must reach that place, with the
+   * key's state, and with a watermark that lets a timer fire or a record be on time.
+   */
+  record Stop(Place before, Bytes key, boolean timer, long time) {
+    private boolean isDue(long epoch, Frame next) {
+      return before.epoch == epoch
+          && (next instanceof Frame.Closing
+              || (next instanceof Step step
+                  && step.events() > 0
+                  && step.number(step.events() - 1) >= before.number));
+    }
+
+    private long watermark(long current) {
+      return timer ? time : current < time ? current : Math.max(time, Long.MIN_VALUE + 1) - 1;
+    }
+  }
 
   /** Reads a part's wanted events, in order. States come from running production's code. */
   List<Piece> read(int index, Bundle part, Wanted wanted, Supplier<PipelineDefinition> production)
@@ -84,28 +104,36 @@ record Excerpt(Contents whole, Scratch scratch) {
     var trail = new TableTrail();
     try (Parts slice = Parts.open(List.of(slice(part, wanted, trail)));
         var rerun = new Rerun(slice, production, scratch, Rerun.ALL_STATES)) {
+      Map<Bytes, Cell> states = new HashMap<>();
+      slice.all().getFirst().forEachCell(cell -> states.put(Bytes.of(cell.key()), cell));
       Frame.Opening opening = null;
       long input = 0;
       long emitted = 0;
       for (Rerun.Round round; (round = rerun.next()) != null; ) {
-        if (round.frames().getFirst() instanceof Frame.Opening next) {
+        Frame frame = round.frames().getFirst();
+        while (opening != null
+            && !wanted.stops.isEmpty()
+            && wanted.stops.element().isDue(opening.header().epoch(), frame)) {
+          Stop stop = wanted.stops.remove();
+          Step none = Step.watermarks(stop.before.number, Long.MIN_VALUE, Long.MIN_VALUE);
+          pieces.add(
+              new Piece(
+                  index,
+                  opening,
+                  none,
+                  states.getOrDefault(stop.key, Cell.empty(stop.key.toArray())),
+                  trail.end(),
+                  stop.watermark(input),
+                  stop.watermark(emitted)));
+        }
+        round.played().stream()
+            .filter(it -> it.after() != null)
+            .forEach(it -> states.put(it.event().key(), it.after()));
+        if (frame instanceof Frame.Opening next) {
           opening = next;
           input = next.header().watermark();
           emitted = next.header().emittedWatermark();
-          wanted.timers.forEach((place, time) -> {
-            if (place.epoch == next.header().epoch()) {
-              pieces.add(
-                  new Piece(
-                      index,
-                      next,
-                      Step.watermarks(place.number, Long.MIN_VALUE, Long.MIN_VALUE),
-                      null,
-                      trail.end(),
-                      time,
-                      time));
-            }
-          });
-        } else if (round.frames().getFirst() instanceof Step step && opening != null) {
+        } else if (frame instanceof Step step && opening != null) {
           for (Pairing.Pair pair : Pairing.of(round.recorded(), round.played())) {
             Event event = pair.either().event();
             if (pair.was() != null && trail.has(event.key())) {

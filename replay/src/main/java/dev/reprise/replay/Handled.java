@@ -34,17 +34,6 @@ record Handled(
     @Nullable Cell after,
     List<Readings.Asked> lookups) {
 
-  Handled(
-      LogHeader log,
-      Describer reads,
-      Describer writes,
-      Event event,
-      boolean added,
-      @Nullable Cell before,
-      @Nullable Cell after) {
-    this(log, reads, writes, event, added, before, after, List.of());
-  }
-
   /** Production's events in a step. In a crash's, the one event never ended. */
   static List<Handled> recorded(LogHeader log, Describer task, Step step, boolean crash) {
     var asked =
@@ -67,7 +56,14 @@ record Handled(
 
   static Handled played(Player player, Event event, boolean added) {
     return new Handled(
-        player.opening.header(), player.production, player.replay, event, added, null, null);
+        player.opening.header(),
+        player.production,
+        player.replay,
+        event,
+        added,
+        null,
+        null,
+        List.of());
   }
 
   Handled between(@Nullable Cell was, @Nullable Cell is) {
@@ -88,6 +84,11 @@ record Handled(
         log.epoch(),
         numbered ? event.number() : -1,
         numbered ? Bytes.EMPTY : event.input());
+  }
+
+  /** Whether it has a key with a state, as a source's line and a change to a table have not. */
+  boolean hasState() {
+    return event.kind() != Event.Kind.LINE && !reads.tables().contains(event.key());
   }
 
   EventId id() {

@@ -235,7 +235,10 @@ public final class Keeper {
           .formatted(Counts.of(events, "whole line"), task.operator().name(), fields);
     }
     List<String> keys = new ArrayList<>();
-    part.forEachCell(cell -> keys.add("key " + task.key(Bytes.of(cell.key()))));
+    part.forEachCell(cell ->
+        keys.add(
+            (task.tables().contains(Bytes.of(cell.key())) ? "all of " : "key ")
+                + task.key(Bytes.of(cell.key()))));
     return "%s of %s in %s, with %s; and the state before, with %s"
         .formatted(
             Counts.of(events, "event"),

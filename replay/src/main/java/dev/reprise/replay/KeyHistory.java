@@ -124,10 +124,18 @@ public record KeyHistory(String pipeline, String key, List<Moment> events, List<
     int room = limit - events.size();
     try (Parts parts = Parts.open(List.of(file));
         var rerun =
-            new Rerun(parts, jars.of(capture), scratch, Math.max(0, contents.events() - room))) {
-      rerun.narrate().reversed().stream().limit(room).forEach(it -> events.addFirst(it.moment()));
+            new Rerun(
+                parts,
+                jars.of(capture),
+                scratch,
+                Math.max(
+                    0, contents.events() - Math.max(room, SliceFetch.EVENTS_BEFORE_AN_OUTPUT)))) {
+      List<Handled> own = rerun.narrate().stream().filter(Handled::hasState).toList();
+      own.reversed().stream().limit(room).forEach(it -> events.addFirst(it.moment()));
+      return own.size() <= room
+          && contents.cut() == Contents.Cut.WHOLE_EPOCHS
+          && contents.events() <= SliceFetch.EVENTS_BEFORE_AN_OUTPUT;
     }
-    return contents.events() <= room && contents.cut() == Contents.Cut.WHOLE_EPOCHS;
   }
 
   @Override

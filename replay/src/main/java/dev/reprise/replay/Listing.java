@@ -87,7 +87,18 @@ public final class Listing {
 
   private void show(String when, Describer task, Cell cell) {
     JsonNode own = Trees.of(task.key(Bytes.of(cell.key())));
-    if (isWanted(own)) {
+    if (task.tables().contains(Bytes.of(cell.key()))) {
+      ArrayNode entries = ((ObjectNode) own).putArray(when);
+      cell.parts()
+          .forEach(it ->
+              entries.add(
+                  Trees.of(
+                          task.input(
+                              Event.Kind.RECORD, Event.record(Bytes.of(cell.key()), 0, it.bytes())))
+                      .<ObjectNode>deepCopy()
+                      .without("time")));
+      out.accept(own);
+    } else if (isWanted(own)) {
       out.accept(object().<ObjectNode>set("key", own).set(when, Trees.of(task.cell(cell))));
     }
   }

@@ -173,7 +173,7 @@ final class Rerun implements AutoCloseable {
       unwatched = ALL_STATES;
       for (Step one : step.singly(task.routes())) {
         Player player = verifier().player();
-        if (one.events() > 0 && one.kind() != Event.Kind.LINE) {
+        if (one.events() > 0 && one.kind() != Event.Kind.LINE && !one.has(task.tables())) {
           states.computeIfAbsent(
               Event.key(Event.first(one.inputs())), key -> player.cell(key.toArray()));
         }
@@ -203,9 +203,10 @@ final class Rerun implements AutoCloseable {
     List<Plan.Route> routes = player.replay.routes();
     List<Event> events = step.only(step.split(routes)).split(routes); // Copies their bytes.
     for (Event event : events) {
+      Handled handled = Handled.played(player, event, added);
       Cell before = null;
       Cell after = null;
-      if (unwatched == ALL_STATES && event.kind() != Event.Kind.LINE) {
+      if (unwatched == ALL_STATES && handled.hasState()) {
         before = states.remove(event.key());
         // Of a key's timers that fired together, only the last one's state can be seen.
         if (events.reversed().stream()
@@ -217,7 +218,7 @@ final class Rerun implements AutoCloseable {
           states.put(event.key(), after);
         }
       }
-      played.add(Handled.played(player, event, added).between(before, after));
+      played.add(handled.between(before, after));
     }
   }
 

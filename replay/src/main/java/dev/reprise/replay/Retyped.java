@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.reprise.engine.codec.Codecs;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.Records;
+import dev.reprise.engine.task.Tables;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.store.Json;
@@ -46,7 +47,9 @@ final class Retyped {
   }
 
   Bytes convert(Bytes record) {
-    if (upgrade == null) {
+    if (upgrade == null
+        || Tables.keys(opening.plan(), opening.header().operator())
+            .contains(Event.key(Event.first(record)))) {
       return record;
     }
     Records old = Event.first(record);

@@ -43,7 +43,8 @@ final class Splice {
   /** A frame to play; {@code added} if its record is one that production never sent. */
   record Fed(Frame frame, boolean added) {}
 
-  private record Key(String operator, Bytes key) {}
+  /** {@code task} is -1 for an ordinary key, which any part may hold; each task has each table. */
+  private record Key(String operator, int task, Bytes key) {}
 
   private record Lane(int part, Bytes key, int channel) {}
 
@@ -74,8 +75,10 @@ final class Splice {
       } else {
         parts
             .get(part)
-            .forEachCell(
-                cell -> partOf.put(new Key(contents.operator(), Bytes.of(cell.key())), part));
+            .forEachCell(cell -> {
+              partOf.put(new Key(contents.operator(), -1, Bytes.of(cell.key())), part);
+              partOf.put(new Key(contents.operator(), contents.task(), Bytes.of(cell.key())), part);
+            });
       }
     }
   }
@@ -114,7 +117,13 @@ final class Splice {
     for (LogEntry.Output output : event.event().outputs()) {
       Plan.Route route = event.route(output);
       if (route.consumer() != null) {
-        var key = new Key(route.target(), Event.key(Event.first(output.records())));
+        var key =
+            new Key(
+                route.target(),
+                event.writes().operator().kind() == Plan.Kind.BROADCAST
+                    ? route.consumer().index()
+                    : -1,
+                Event.key(Event.first(output.records())));
         Integer part =
             partOf.getOrDefault(
                 key, wholeTasks.get(List.of(route.target(), route.consumer().index())));

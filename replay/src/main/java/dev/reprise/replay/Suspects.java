@@ -25,8 +25,8 @@ final class Suspects implements Changes.Listener {
     STATE
   }
 
-  /** {@code timer} is the time of a timer that only the fix fires. */
-  private record Suspect(int part, Excerpt.Place place, Bytes key, @Nullable Long timer) {}
+  /** {@code stop} is for an event that only the fix has. */
+  private record Suspect(int part, Excerpt.Place place, Bytes key, Excerpt.@Nullable Stop stop) {}
 
   private final @Nullable EventId focus;
   private final List<Suspect> all = new ArrayList<>();
@@ -40,12 +40,8 @@ final class Suspects implements Changes.Listener {
   public void changed(int part, Pairing.Pair pair, Change change) {
     Handled event = pair.either();
     boolean outputs = change.items().stream().anyMatch(Change.Item::isOutput);
-    Long timer =
-        pair.was() == null && event.event().kind() == Event.Kind.TIMER
-            ? Event.first(event.event().input()).time()
-            : null;
-    if (pair.was() == null && timer == null) {
-      return; // A record that the fix adds is there whenever its sender is.
+    if (event.event().kind() != Event.Kind.LINE && !event.hasState()) {
+      return; // Every change to a table is kept.
     }
     first.putIfAbsent(Evidence.STATE, all.size());
     if (outputs) {
@@ -60,12 +56,20 @@ final class Suspects implements Changes.Listener {
         first.put(Evidence.FOCUS, all.size());
       }
     }
+    var place = new Excerpt.Place(event.log().epoch(), event.event().number());
+    Bytes key = Bytes.of(event.event().key().toArray());
     all.add(
         new Suspect(
             part,
-            new Excerpt.Place(event.log().epoch(), event.event().number()),
-            Bytes.of(event.event().key().toArray()),
-            timer));
+            place,
+            key,
+            pair.was() != null
+                ? null
+                : new Excerpt.Stop(
+                    place,
+                    key,
+                    event.event().kind() == Event.Kind.TIMER,
+                    Event.first(event.event().input()).time())));
   }
 
   /** The kinds that the fix gives, best first. */
@@ -86,10 +90,10 @@ final class Suspects implements Changes.Listener {
           : suspect.part == target.part && suspect.key.equals(target.key)) {
         Excerpt.Wanted here = wanted.computeIfAbsent(suspect.part, _ -> new Excerpt.Wanted());
         here.keys.add(suspect.key);
-        if (suspect.timer == null) {
+        if (suspect.stop == null) {
           here.events.add(suspect.place);
         } else {
-          here.timers.merge(suspect.place, suspect.timer, Math::max);
+          here.stops.add(suspect.stop);
         }
       }
     }

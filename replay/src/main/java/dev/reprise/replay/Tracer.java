@@ -37,8 +37,7 @@ record Tracer(List<Handled> events, Contents contents) {
     if (EventId.parse(focus.id()) != null) {
       addConsequences(start, consequences);
     }
-    if (events.stream()
-        .anyMatch(it -> it.after() == null && it.event().kind() != Event.Kind.LINE)) {
+    if (events.stream().anyMatch(it -> it.after() == null && it.hasState())) {
       notes.add(Moment.STATES_UNKNOWN);
     }
     notes.addAll(Objects.requireNonNull(contents.chain()).limits());

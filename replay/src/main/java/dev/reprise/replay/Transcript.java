@@ -135,10 +135,7 @@ public record Transcript(
       if (event.kind() != Event.Kind.LINE && !player.production.tables().contains(event.key())) {
         keys.add(Bytes.of(event.key().toArray()));
       }
-      add(
-          new Handled(player.opening.header(), player.production, task, event, false, null, null),
-          null,
-          outputs);
+      add(Handled.played(player, event, false), null, outputs);
     }
   }
 

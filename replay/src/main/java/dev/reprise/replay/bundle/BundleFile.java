@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BundleFile implements AutoCloseable {
   static final byte[] MAGIC = "REPRISE\n".getBytes(StandardCharsets.US_ASCII);
-  static final int VERSION = 1;
+
+  /** Version 1 has no chains, and only the log entries of a log's version 1. */
+  static final int VERSION = 2;
+
   static final int HEAD_BYTES = MAGIC.length + Integer.BYTES;
   static final int TABLE_BYTES = Section.values().length * 2 * Long.BYTES;
   static final int MAX_FRAME_BYTES = 1 << 28;
@@ -48,9 +51,9 @@ public final class BundleFile implements AutoCloseable {
       throw damaged("its checksum is wrong, so it was changed or cut short");
     }
     int version = read(MAGIC.length, Integer.BYTES).getInt();
-    if (version != VERSION) {
+    if (version < 1 || version > VERSION) {
       throw new IOException(
-          "%s is a bundle of version %d, but this release reads version %d; use the release that fetched it"
+          "%s is a bundle of version %d, but this release reads up to version %d; use the release that fetched it"
               .formatted(path, version, VERSION));
     }
     table = read(checked - TABLE_BYTES, TABLE_BYTES);

@@ -35,6 +35,18 @@ public class EveryOperator extends Bank {
     return limit;
   }
 
+  /** Doubles each rise of a limit. */
+  public static final class Generous extends EveryOperator {
+    @Override
+    int rise(Payment payment) {
+      return 2 * payment.amount();
+    }
+  }
+
+  int rise(Payment payment) {
+    return payment.amount();
+  }
+
   @Override
   public void define(Pipeline pipeline) {
     var payments = pipeline.read("in", Payment.class).eventTime(Payment::ts, ofMillis(5));
@@ -109,7 +121,7 @@ public class EveryOperator extends Bank {
                 "limits",
                 Long.class,
                 (it, old) ->
-                    it.amount() == 0 ? null : Objects.requireNonNullElse(old, 0L) + it.amount());
+                    it.amount() == 0 ? null : Objects.requireNonNullElse(old, 0L) + rise(it));
     payments
         .keyBy(Payment::account)
         .reading(limits)

@@ -1,0 +1,76 @@
+package dev.reprise.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.replay.sample.Bank;
+import dev.reprise.replay.sample.Fixes;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** No record leads back to a line that a source dropped, yet the fix must show downstream. */
+class DroppedInputTest {
+  @TempDir static Path dir;
+  @TempDir Path project;
+  private static Recording run;
+  private static Path fixed;
+
+  @BeforeAll
+  static void record() throws Exception {
+    run = new Recording(dir, 1, Fixes.Picky.class).start(2, Recording.ALL);
+    run.feed(
+            List.of(
+                new Bank.Payment(1, "alice", "north", 1, Fixes.FEE),
+                new Bank.Payment(2, "bob", "west", 2, Fixes.FEE)))
+        .commit();
+    run.feed(
+            List.of(
+                new Bank.Payment(3, "alice", "south", 3, 5),
+                new Bank.Payment(4, "carol", "west", 4, 1)))
+        .commit()
+        .stop();
+    fixed = Recording.jar(dir, Bank.class);
+  }
+
+  @AfterAll
+  static void close() throws Exception {
+    run.close();
+  }
+
+  private static Path chain(int payment, Selection.Chain.Width width) throws Exception {
+    return run.fetch(
+        new Selection.Chain(
+            run.find("{\"id\":" + payment + ",\"branch\"").getLast().id(), null, width));
+  }
+
+  private static Change focus(Path chain) throws CannotVerify {
+    assertThat(Replay.run(chain, null, null).exitCode()).isZero();
+    return Changes.list(chain, fixed, new Answers(), _ -> {}, Progress.NONE).focus();
+  }
+
+  @Test
+  void aChainHasTheDroppedLinesThatNameItsKeys() throws Exception {
+    Path chain = chain(3, Selection.Chain.Width.CHEAP);
+
+    assertThat(focus(chain).toString()).contains("total 5 -> 1559");
+    Keeper.Kept kept = Keeper.keep(chain, fixed, project, null);
+    assertThat(kept.scope()).contains("in, ledger, branches");
+    assertThat(Files.readAllLines(Path.of(kept.files().get(2))).getLast())
+        .endsWith("\"total\":1559}}");
+  }
+
+  @Test
+  void aWideChainHasKeysThatProductionNeverHeardFrom() throws Exception {
+    assertThat(focus(chain(4, Selection.Chain.Width.CHEAP))).isNull();
+
+    Path wide = chain(4, Selection.Chain.Width.ALL);
+    assertThat(focus(wide).toString()).contains("total 1 -> 778");
+    Keeper.Kept kept = Keeper.keep(wide, fixed, project, null);
+    assertThat(Files.readAllLines(Path.of(kept.files().get(2))).getLast())
+        .endsWith("\"total\":778}}");
+  }
+}
