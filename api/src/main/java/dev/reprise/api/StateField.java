@@ -23,10 +23,19 @@ public sealed interface StateField<V> {
   }
 
   static <I> StateField<TimerState<I>> timers(String name, Class<I> idType) {
-    return new OfTimers<>(name, idType);
+    return new OfTimers<>(name, idType, false);
   }
 
-  record OfTimers<I>(String name, Class<I> idType) implements StateField<TimerState<I>> {}
+  /**
+   * Processing-time timers, whose times are those of {@code System.currentTimeMillis()}. What they
+   * emit has the event time just after the watermark. At the end of input each that is set fires at
+   * once, and any that is then set is dropped.
+   */
+  static <I> StateField<TimerState<I>> clockTimers(String name, Class<I> idType) {
+    return new OfTimers<>(name, idType, true);
+  }
+
+  record OfTimers<I>(String name, Class<I> idType, boolean onClock) implements StateField<TimerState<I>> {}
 
   record OfList<E>(String name, Class<E> elementType) implements StateField<ListState<E>> {}
 

@@ -1,5 +1,6 @@
 package dev.reprise.replay;
 
+import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.Records;
 import dev.reprise.engine.task.KeyedTask;
@@ -34,7 +35,7 @@ final class EventNumbers implements LongSupplier {
 
   @Override
   public long getAsLong() {
-    return recorded.kind() == Event.Kind.TIMER && task instanceof KeyedTask keyed
+    return recorded.cause() instanceof LogEntry.Timers && task instanceof KeyedTask keyed
         ? ofLast(keyed.fired())
         : recorded.number((int) (task.outbox().events() - before));
   }

@@ -133,6 +133,15 @@ public final class Scout {
     return survey;
   }
 
+  public Survey survey(LogEntry.Alarms alarms) {
+    var survey = new Survey();
+    Bytes keys = alarms.keys();
+    for (var all = new Records().reset(keys.array(), keys.from(), keys.to()); all.next(); ) {
+      add(survey, new Lane(null), new LogEntry.Alarms(new Bytes(all.array(), all.start(), all.end())));
+    }
+    return survey;
+  }
+
   /**
    * The state shows only its first timer, so each is cleared to see the next, and then set again.
    */

@@ -17,6 +17,7 @@ import dev.reprise.store.Json;
  *           name's length, name, context (the rest)
  * Input     channel, channel's watermark: i64, watermark: i64   records
  * Timers    time: i64, key (the rest)                           fired timers
+ * Alarms                                                        keys
  * Effects   watermark: i64, readings (the rest)                 trace
  * Aligned   channel
  * Output    route                                               records
@@ -42,6 +43,7 @@ public final class LogEncoder {
   static final int OUTPUT = 7;
   static final int TRAILER = 8;
   static final int ANCHORS = 9;
+  static final int ALARMS = 10;
 
   private final ByteWriter fields = new ByteWriter();
   private final ByteWriter head = new ByteWriter();
@@ -90,6 +92,7 @@ public final class LogEncoder {
         fields.writeVarint(output.route());
         write(OUTPUT, output.records());
       }
+      case LogEntry.Alarms alarms -> write(ALARMS, alarms.keys());
       case LogEntry.Anchors anchors -> write(ANCHORS, anchors.anchors());
       case LogEntry.Header header -> {
         fields.writeVarint(VERSION);

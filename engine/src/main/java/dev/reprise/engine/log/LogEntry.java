@@ -68,6 +68,13 @@ public sealed interface LogEntry {
   record Timers(long time, Bytes key, Bytes fired) implements Cause {}
 
   /**
+   * Visits keys whose processing-time timers were due. The clock decides which of them fire.
+   *
+   * @param keys as records without values
+   */
+  record Alarms(Bytes keys) implements Cause {}
+
+  /**
    * What the cause before it did.
    *
    * @param watermark the task's emitted watermark afterwards

@@ -45,6 +45,7 @@ public final class LogReader {
           new LogEntry.Effects(fields.readFixedLong(), payload, rest(fields));
       case LogEncoder.ALIGNED -> new LogEntry.Aligned((int) fields.readVarint());
       case LogEncoder.OUTPUT -> new LogEntry.Output((int) fields.readVarint(), payload);
+      case LogEncoder.ALARMS -> new LogEntry.Alarms(payload);
       case LogEncoder.ANCHORS -> new LogEntry.Anchors(payload);
       case LogEncoder.TRAILER ->
           new LogEntry.Trailer(fields.readVarint(), fields.readVarint(), fields.readFixedLong());

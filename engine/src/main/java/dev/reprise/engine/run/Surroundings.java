@@ -81,6 +81,13 @@ final class Surroundings {
     }
   }
 
+  void prepare(LogEntry.Alarms alarms) {
+    Scout active = scout(timersTried);
+    if (active != null) {
+      timersTried += finish(active, active.survey(alarms), null);
+    }
+  }
+
   void prepareTimers(int limit) {
     Scout active = scout(timersTried);
     if (active != null) {

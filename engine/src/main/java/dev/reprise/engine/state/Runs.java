@@ -55,8 +55,20 @@ public final class Runs {
   /** The runs that a task starts from, whatever parallelism wrote them. Nothing is rewritten. */
   public static List<Run> forTask(
       List<TaskSnapshot> ofOneOperator, int firstKeyGroup, int lastKeyGroup) {
+    return within(ofOneOperator, false, firstKeyGroup, lastKeyGroup);
+  }
+
+  /** As {@link #forTask}, for the index of its processing-time timers. */
+  public static List<Run> ofAlarms(
+      List<TaskSnapshot> ofOneOperator, int firstKeyGroup, int lastKeyGroup) {
+    return within(ofOneOperator, true, firstKeyGroup, lastKeyGroup);
+  }
+
+  private static List<Run> within(
+      List<TaskSnapshot> ofOneOperator, boolean alarms, int firstKeyGroup, int lastKeyGroup) {
     return ofOneOperator.stream()
         .flatMap(task -> task.runs().stream())
+        .filter(run -> run.alarms() == alarms)
         .filter(run -> run.firstKeyGroup() <= lastKeyGroup && run.lastKeyGroup() >= firstKeyGroup)
         .map(run -> run.within(firstKeyGroup, lastKeyGroup))
         .toList();

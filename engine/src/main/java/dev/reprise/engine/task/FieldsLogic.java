@@ -51,6 +51,7 @@ final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   private final List<TimerSet<?>> timerSets = new ArrayList<>();
   private final List<Object> views = new ArrayList<>();
   private final @Nullable Waiting<T> waiting;
+  private final @Nullable ClockTimers clockTimers;
   private final Runnable callOnTimer = this::callOnTimer;
 
   private @Nullable S value;
@@ -79,15 +80,17 @@ final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
     this.parts = slot.parts();
     this.outbox = chain.outbox;
     this.out = out;
+    List<TimerSet<?>> onClock = new ArrayList<>();
     for (StateField<?> field : process.fields()) {
       trees.add(new PartTree(parts));
       views.add(Views.of(field, trees.getLast(), outbox::time));
       if (views.getLast() instanceof TimerSet<?> timers) {
-        timerSets.add(timers);
+        (field instanceof StateField.OfTimers<?> it && it.onClock() ? onClock : timerSets).add(timers);
       } else if (process.lifetimeMillis() > 0) {
         expiring.add(trees.getLast());
       }
     }
+    clockTimers = onClock.isEmpty() ? null : new ClockTimers(onClock, slot, outbox, callOnTimer);
     if (process.outOfOrder() == null) {
       waiting = null;
     } else {
@@ -100,7 +103,7 @@ final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
 
   @Override
   public void onRecord(ByteReader record) {
-    load();
+    load(false);
     if (waiting == null) {
       process.onRecord().handle(inputCodec.read(record), this, out);
     } else {
@@ -111,7 +114,7 @@ final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
 
   @Override
   public void onTimer() {
-    load();
+    load(false);
     long now = outbox.time();
     if (waiting != null) {
       waiting.release(now, record -> process.onRecord().handle(record, this, out));
@@ -126,6 +129,9 @@ final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
         timers.fireFirst(callOnTimer);
       }
     }
+    if (now == END && clockTimers != null && firstDue() == NO_WAKE) {
+      clockTimers.end();
+    }
     if (now == END && process.onEnd() != null && firstDue() == NO_WAKE && holdsState()) {
       process.onEnd().handle(keyCodec.read(slot.key()), this, out);
       remove();
@@ -133,6 +139,17 @@ final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
       trees.forEach(PartTree::clear);
     }
     save();
+  }
+
+  @Override
+  public void onAlarm() {
+    load(true);
+    save();
+  }
+
+  @Override
+  public @Nullable ClockTimers clockTimers() {
+    return clockTimers;
   }
 
   private void callOnTimer() {
@@ -156,7 +173,7 @@ final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
     return holds;
   }
 
-  private void load() {
+  private void load(boolean alarm) {
     ByteReader in = slot.hadValue() ? slot.stored() : null;
     parts.nextId = in == null ? 0 : in.readZigzag();
     wake = in != null && in.readZigzag() == PRESENT ? in.readZigzag() : NO_WAKE;
@@ -171,6 +188,9 @@ final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
     changed = false;
     treeChanges = treeChanges();
     expire();
+    if (clockTimers != null) {
+      clockTimers.begin(alarm);
+    }
   }
 
   private long treeChanges() {
@@ -203,6 +223,9 @@ final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   private void save() {
     boolean holds = holdsState();
     slot.wake = holds ? Math.min(firstDue(), ownWake()) : wake;
+    if (clockTimers != null) {
+      clockTimers.finish();
+    }
     if (!holds && wake == NO_WAKE) {
       slot.remove();
     } else if (changed || treeChanges() != treeChanges) {
@@ -213,7 +236,7 @@ final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   /** When a key that holds state must be visited, though it has asked for nothing. */
   private long ownWake() {
     if (process.lifetimeMillis() == 0) {
-      return process.onEnd() == null ? NO_WAKE : END;
+      return process.onEnd() != null || (clockTimers != null && clockTimers.any()) ? END : NO_WAKE;
     }
     long earliest = value != null ? valueTime : Long.MAX_VALUE;
     for (PartTree tree : expiring) {

@@ -1,5 +1,6 @@
 package dev.reprise.engine.task;
 
+import org.jspecify.annotations.Nullable;
 import dev.reprise.engine.bytes.ByteReader;
 
 /** Handles the events of a keyed operator, reading and changing its task's {@link Slot}. */
@@ -8,4 +9,12 @@ interface KeyedLogic {
 
   /** The slot's timer has been cleared. */
   void onTimer();
+
+  /** Visits a key whose processing-time timers may be due. */
+  default void onAlarm() {}
+
+  /** Null unless the operator has such timers. */
+  default @Nullable ClockTimers clockTimers() {
+    return null;
+  }
 }

@@ -36,6 +36,7 @@ public final class KeyedTask implements Task {
   private final Outbox outbox;
   private final KeyedLogic logic;
   private final Tables tables;
+  private final ByteWriter movedAlarms;
   private final Schema inputSchema;
   private final Schema keySchema;
   private long emittedWatermark;
@@ -69,6 +70,8 @@ public final class KeyedTask implements Task {
     this.inputSchema = new Schema.Parser().parse(plan.operator(start.operator()).inputSchema());
     this.keySchema = Codecs.of(keyed.keyType()).schema();
     this.logic = link(chain, keyed, keyed.input().reading(inputSchema));
+    ClockTimers clockTimers = logic.clockTimers();
+    this.movedAlarms = clockTimers == null ? new ByteWriter() : clockTimers.moved;
     this.tables =
         new Tables(plan, plan.tasks(start.operator()).get(start.task()), chain.stage, outbox);
     this.slot.watermark = start.watermark();
@@ -111,6 +114,7 @@ public final class KeyedTask implements Task {
   @Override
   public void apply(LogEntry.Cause cause) {
     outbox.enter();
+    movedAlarms.clear();
     switch (cause) {
       case LogEntry.Input input -> {
         if (!tables.apply(input)) {
@@ -123,6 +127,7 @@ public final class KeyedTask implements Task {
         cursor.moveTo(timers.time(), timers.key());
         fire(0);
       }
+      case LogEntry.Alarms alarms -> visit(alarms.keys());
       case LogEntry.Lines _ -> throw new Malformed("a keyed operator's log has a source's lines");
     }
   }
@@ -195,6 +200,7 @@ public final class KeyedTask implements Task {
   /** Fires about {@code limit} due timers, and returns the cause that fires the same ones. */
   public LogEntry.Timers fireSlice(int limit) {
     outbox.enter();
+    movedAlarms.clear();
     cursor.moveTo(Long.MIN_VALUE, Bytes.EMPTY);
     fire(limit);
     return new LogEntry.Timers(cursor.time(), cursor.key(), fired());
@@ -238,6 +244,35 @@ public final class KeyedTask implements Task {
       throw timerFailed(time, e);
     }
     endEvent();
+  }
+
+  private void visit(Bytes keys) {
+    for (var all = new Records().reset(keys.array(), keys.from(), keys.to()); all.next(); ) {
+      hashes[0] = all.keyHash();
+      noteKeys(1);
+      slot.open(all.array(), all.keyOffset(), all.keyLength(), hashes[0]);
+      try {
+        logic.onAlarm();
+        slot.checkSize();
+      } catch (Throwable e) {
+        throw new EventFailed(
+            "the clock timer of " + SchemaJson.print(keySchema, slot.key()) + " at " + all.time(),
+            new LogEntry.Alarms(new Bytes(all.array(), all.start(), all.end())),
+            slot.before(),
+            e);
+      }
+      endEvent();
+    }
+    advance(state.firstDue(slot.watermark, dueKey));
+  }
+
+  /** Whether the operator has processing-time timers, and so needs an {@link AlarmIndex}. */
+  public boolean hasAlarms() {
+    return logic.clockTimers() != null;
+  }
+
+  Bytes movedAlarms() {
+    return Bytes.of(movedAlarms);
   }
 
   private void advance(long firstDue) {

@@ -79,6 +79,7 @@ public record Step(
       case LogEntry.Lines lines -> lines.lines();
       case LogEntry.Input input -> input.records();
       case LogEntry.Timers timers -> timers.fired();
+      case LogEntry.Alarms alarms -> alarms.keys();
     };
   }
 
@@ -91,7 +92,7 @@ public record Step(
     return switch (cause) {
       case LogEntry.Lines _ -> Event.Kind.LINE;
       case LogEntry.Input _ -> Event.Kind.RECORD;
-      case LogEntry.Timers _ -> Event.Kind.TIMER;
+      case LogEntry.Timers _, LogEntry.Alarms _ -> Event.Kind.TIMER;
     };
   }
 
@@ -199,6 +200,7 @@ public record Step(
       case LogEntry.Input input ->
           new LogEntry.Input(input.channel(), input.channelWatermark(), input.watermark(), inputs);
       case LogEntry.Timers timers -> new LogEntry.Timers(timers.time(), timers.key(), inputs);
+      case LogEntry.Alarms _ -> new LogEntry.Alarms(inputs);
       case LogEntry.Lines lines ->
           lines.part(first.input().from(), lines.firstLine() + first.number() - firstEvent, inputs);
     };

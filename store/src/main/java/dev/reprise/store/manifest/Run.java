@@ -1,5 +1,6 @@
 package dev.reprise.store.manifest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.reprise.store.StoredObject;
 
 /**
@@ -9,6 +10,7 @@ import dev.reprise.store.StoredObject;
  * @param lastHash nor a higher one
  * @param wakesFrom the object's timers before this time have fired or moved
  * @param writtenMillis when its content was settled, which decides when it is next compacted
+ * @param alarms whether it is of the index of processing-time timers, and not of the keys' state
  */
 public record Run(
     StoredObject object,
@@ -17,7 +19,13 @@ public record Run(
     long firstHash,
     long lastHash,
     long wakesFrom,
-    long writtenMillis) {
+    long writtenMillis,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean alarms) {
+
+  /** A run of the keys' own state. */
+  public Run(StoredObject object, int firstKeyGroup, int lastKeyGroup, long firstHash, long lastHash, long wakesFrom, long writtenMillis) {
+    this(object, firstKeyGroup, lastKeyGroup, firstHash, lastHash, wakesFrom, writtenMillis, false);
+  }
 
   /** A run of which nothing more is known. */
   public Run(StoredObject object, int firstKeyGroup, int lastKeyGroup) {
@@ -27,7 +35,11 @@ public record Run(
   /** This run, in a copy of its object. */
   public Run in(StoredObject copy) {
     return new Run(
-        copy, firstKeyGroup, lastKeyGroup, firstHash, lastHash, wakesFrom, writtenMillis);
+        copy, firstKeyGroup, lastKeyGroup, firstHash, lastHash, wakesFrom, writtenMillis, alarms);
+  }
+
+  public Run ofAlarms() {
+    return new Run(object, firstKeyGroup, lastKeyGroup, firstHash, lastHash, wakesFrom, writtenMillis, true);
   }
 
   /** The part of this run that lies in the given key groups, which must overlap its own. */
@@ -39,7 +51,8 @@ public record Run(
         firstHash,
         lastHash,
         wakesFrom,
-        writtenMillis);
+        writtenMillis,
+ alarms);
   }
 
   /** This run, given that no key wakes before {@code time}. */
@@ -51,6 +64,7 @@ public record Run(
         firstHash,
         lastHash,
         Math.max(time, wakesFrom),
-        writtenMillis);
+        writtenMillis,
+ alarms);
   }
 }
