@@ -35,7 +35,8 @@ public sealed interface StateField<V> {
     return new OfTimers<>(name, idType, true);
   }
 
-  record OfTimers<I>(String name, Class<I> idType, boolean onClock) implements StateField<TimerState<I>> {}
+  record OfTimers<I>(String name, Class<I> idType, boolean onClock)
+      implements StateField<TimerState<I>> {}
 
   record OfList<E>(String name, Class<E> elementType) implements StateField<ListState<E>> {}
 

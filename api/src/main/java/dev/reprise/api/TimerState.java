@@ -3,12 +3,15 @@ package dev.reprise.api;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Any number of timers of one key, each with an id. They call the operator's timer
- * function in order of time, and of their ids' encoded bytes within one time. It is valid only
- * during the call that it was got in.
+ * Any number of timers of one key, each with an id. They call the operator's timer function in
+ * order of time, and of their ids' encoded bytes within one time. It is valid only during the call
+ * that it was got in.
  */
 public interface TimerState<I> {
-  /** Sets or moves a timer, which fires once the watermark, or the clock, has reached {@code timeMillis}. */
+  /**
+   * Sets or moves a timer, which fires once the watermark, or the clock, has reached {@code
+   * timeMillis}.
+   */
   void set(I id, long timeMillis);
 
   /** Returns whether the timer was set. */

@@ -131,7 +131,10 @@ public final class TreeSchemas {
               Codecs.of(map.keyType()).schema(),
               schemas(Stream.of(map.valueType())));
       case StateField.OfTimers<?> timers ->
-          optionalTree((timers.onClock() ? "clock_timers_" : "timers_") + field.name(), Codecs.of(timers.idType()).schema(), List.of());
+          optionalTree(
+              (timers.onClock() ? "clock_timers_" : "timers_") + field.name(),
+              Codecs.of(timers.idType()).schema(),
+              List.of());
       case StateField.OfTotal<?, ?> total ->
           optionalTree("total_" + field.name(), null, schemas(Stream.of(total.aggregate().type())));
     };

@@ -137,7 +137,10 @@ public final class Scout {
     var survey = new Survey();
     Bytes keys = alarms.keys();
     for (var all = new Records().reset(keys.array(), keys.from(), keys.to()); all.next(); ) {
-      add(survey, new Lane(null), new LogEntry.Alarms(new Bytes(all.array(), all.start(), all.end())));
+      add(
+          survey,
+          new Lane(null),
+          new LogEntry.Alarms(new Bytes(all.array(), all.start(), all.end())));
     }
     return survey;
   }

@@ -12,8 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * When each key's first processing-time timer is due. It is a second state whose keys have only wake
- * times, so it spills, restores lazily and rescales as the task's own does.
+ * When each key's first processing-time timer is due. It is a second state whose keys have only
+ * wake times, so it spills, restores lazily and rescales as the task's own does.
  */
 public final class AlarmIndex implements AutoCloseable {
   /** Looking further ahead would sort timers that are likely to move. */

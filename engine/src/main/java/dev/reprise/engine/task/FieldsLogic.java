@@ -85,7 +85,8 @@ final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
       trees.add(new PartTree(parts));
       views.add(Views.of(field, trees.getLast(), outbox::time));
       if (views.getLast() instanceof TimerSet<?> timers) {
-        (field instanceof StateField.OfTimers<?> it && it.onClock() ? onClock : timerSets).add(timers);
+        (field instanceof StateField.OfTimers<?> it && it.onClock() ? onClock : timerSets)
+            .add(timers);
       } else if (process.lifetimeMillis() > 0) {
         expiring.add(trees.getLast());
       }

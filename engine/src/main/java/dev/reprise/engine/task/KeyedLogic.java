@@ -1,7 +1,7 @@
 package dev.reprise.engine.task;
 
-import org.jspecify.annotations.Nullable;
 import dev.reprise.engine.bytes.ByteReader;
+import org.jspecify.annotations.Nullable;
 
 /** Handles the events of a keyed operator, reading and changing its task's {@link Slot}. */
 interface KeyedLogic {

@@ -23,7 +23,14 @@ public record Run(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean alarms) {
 
   /** A run of the keys' own state. */
-  public Run(StoredObject object, int firstKeyGroup, int lastKeyGroup, long firstHash, long lastHash, long wakesFrom, long writtenMillis) {
+  public Run(
+      StoredObject object,
+      int firstKeyGroup,
+      int lastKeyGroup,
+      long firstHash,
+      long lastHash,
+      long wakesFrom,
+      long writtenMillis) {
     this(object, firstKeyGroup, lastKeyGroup, firstHash, lastHash, wakesFrom, writtenMillis, false);
   }
 
@@ -39,7 +46,8 @@ public record Run(
   }
 
   public Run ofAlarms() {
-    return new Run(object, firstKeyGroup, lastKeyGroup, firstHash, lastHash, wakesFrom, writtenMillis, true);
+    return new Run(
+        object, firstKeyGroup, lastKeyGroup, firstHash, lastHash, wakesFrom, writtenMillis, true);
   }
 
   /** The part of this run that lies in the given key groups, which must overlap its own. */
@@ -52,7 +60,7 @@ public record Run(
         lastHash,
         wakesFrom,
         writtenMillis,
- alarms);
+        alarms);
   }
 
   /** This run, given that no key wakes before {@code time}. */
@@ -65,6 +73,6 @@ public record Run(
         lastHash,
         Math.max(time, wakesFrom),
         writtenMillis,
- alarms);
+        alarms);
   }
 }
