@@ -214,6 +214,7 @@ public final class Fetcher {
       if (cell != null) {
         out.add(cell);
       }
+      out.addAll(Objects.requireNonNullElse(crash.tables(), List.of()));
       var contents =
           new Contents(
               archive.pipeline(),

@@ -3,6 +3,7 @@ package dev.reprise.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.replay.Verdict.Outcome;
+import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.sample.Bank.Payment;
 import dev.reprise.replay.sample.EveryOperator;
 import java.nio.file.Files;
@@ -120,6 +121,10 @@ class OperatorsReplayTest {
                   .filter(it -> it.operator().equals("judge")))
           .hasSize(20)
           .allMatch(it -> it.line().endsWith("\"all_limits\":23}"));
+
+      busy.feed(payments(500_000, 1, "a", 3)).pause();
+      busy.feed(payments(500_001, 1, "a", Bank.POISON)).awaitCrash();
+      assertThat(identical(busy.fetch(new Selection.Crash())).detail()).contains("add up to 2");
     }
   }
 

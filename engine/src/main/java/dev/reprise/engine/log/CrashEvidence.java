@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param cause one encoded {@link LogEntry.Cause}
  * @param key null for a source
  * @param value null if the key had none
+ * @param tables the broadcast tables that the task held; null in evidence from 0.1.0
  * @param exception the name of its class
  * @param event its number in the epoch
  * @param readings what it was told; see {@link Readings}
@@ -27,6 +28,7 @@ public record CrashEvidence(
     byte @Nullable [] value,
     long wake,
     List<Cell.Part> parts,
+    @Nullable List<Cell> tables,
     String exception,
     @Nullable String message,
     long event,

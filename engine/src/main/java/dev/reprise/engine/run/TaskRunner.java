@@ -14,6 +14,7 @@ import dev.reprise.engine.recorder.LogWriter;
 import dev.reprise.engine.state.Cell;
 import dev.reprise.engine.state.KeyedState;
 import dev.reprise.engine.task.EventFailed;
+import dev.reprise.engine.task.KeyedTask;
 import dev.reprise.engine.task.Outbox;
 import dev.reprise.engine.task.Task;
 import dev.reprise.engine.upload.Uploads;
@@ -347,6 +348,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
             before == null ? null : before.value(),
             before == null ? KeyedState.NO_WAKE : before.wake(),
             before == null ? List.of() : before.parts(),
+            task instanceof KeyedTask keyed ? keyed.tables().cells() : List.of(),
             thrown.getClass().getName(),
             thrown.getMessage(),
             event,
