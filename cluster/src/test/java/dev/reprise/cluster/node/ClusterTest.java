@@ -10,7 +10,6 @@ import dev.reprise.cluster.client.Job;
 import dev.reprise.cluster.control.PipelineStatus;
 import dev.reprise.cluster.control.PipelineStatus.State;
 import dev.reprise.cluster.pipelines.Counting;
-import dev.reprise.cluster.pipelines.Versions;
 import dev.reprise.cluster.pipelines.Watched;
 import dev.reprise.engine.connect.FolderUrl;
 import java.lang.ref.WeakReference;
@@ -101,18 +100,6 @@ class ClusterTest {
 
     client.await("words");
     assertThat(cluster.output("words")).isEqualTo(counts(30_000));
-  }
-
-  @Test
-  void aPipelineSeesItsOwnJacksonAndNetty() throws Exception {
-    Path jar = cluster.jar(Versions.class, Path.of("target/other-versions"));
-    client.submit(cluster.job("versions", jar, 3, 4, 1_000));
-
-    client.await("versions");
-
-    assertThat(cluster.output("versions"))
-        .hasSize(4)
-        .containsOnly("{\"jackson\":\"2.15.4\",\"netty\":\"4.1.118.Final\"}");
   }
 
   @Test

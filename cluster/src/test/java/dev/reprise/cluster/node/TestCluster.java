@@ -1,6 +1,5 @@
 package dev.reprise.cluster.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.fail;
 
 import dev.reprise.api.PipelineDefinition;
@@ -8,6 +7,7 @@ import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.Job;
 import dev.reprise.cluster.client.NoCluster;
 import dev.reprise.cluster.pipelines.Counting;
+import dev.reprise.fixtures.PipelineJar;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import java.io.IOException;
@@ -18,8 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -107,26 +105,8 @@ final class TestCluster implements AutoCloseable {
     return lines.stream().sorted().toList();
   }
 
-  /** A jar of the test pipelines, which names {@code definition}, with any unpacked libraries. */
-  Path jar(Class<? extends PipelineDefinition> definition, Path... libraries) throws Exception {
-    Path classes = Path.of(definition.getProtectionDomain().getCodeSource().getLocation().toURI());
-    Path jar = Files.createTempFile(dir, definition.getSimpleName(), ".jar");
-    try (var out = new JarOutputStream(Files.newOutputStream(jar))) {
-      out.putNextEntry(new JarEntry("META-INF/services/" + PipelineDefinition.class.getName()));
-      out.write(definition.getName().getBytes(UTF_8));
-      pack(classes, classes.resolve(definition.getPackageName().replace('.', '/')), out);
-      for (Path library : libraries) {
-        pack(library, library, out);
-      }
-    }
-    return jar;
-  }
-
-  private static void pack(Path root, Path folder, JarOutputStream out) throws IOException {
-    for (Path file : filesUnder(folder)) {
-      out.putNextEntry(new JarEntry(root.relativize(file).toString()));
-      Files.copy(file, out);
-    }
+  Path jar(Class<? extends PipelineDefinition> definition) throws Exception {
+    return PipelineJar.of(dir, definition);
   }
 
   static List<Path> filesUnder(Path folder) throws IOException {

@@ -30,6 +30,7 @@ public final class Needs {
       for (Entry entry : change.entries()) {
         switch (entry) {
           case Entry.Submitted submitted -> objects.add(submitted.submission().code());
+          case Entry.Upgraded upgraded -> objects.add(upgraded.submission().code());
           case Entry.CaptureListed listed -> objects.addAll(listed.objects());
           case Entry.EpochCommitted committed -> {
             Commit commit = requireNonNull(manifest.commits().get(committed.epoch()));

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.faults.ledger.Traffic;
 import dev.reprise.faults.rig.Cli;
+import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
@@ -123,7 +124,10 @@ public final class ReplayCheck {
 
       List<Epoch> span =
           Stream.concat(
-                  listed.stream().filter(e -> e.number() == epoch.number() - 1), Stream.of(epoch))
+                  listed.stream()
+                      .filter(e ->
+                          e.number() == epoch.number() - 1 && !upgradedBetween(manifest, e, epoch)),
+                  Stream.of(epoch))
               .toList();
       int branch = random.nextInt(Traffic.BRANCHES);
       List<String> ofBranch = new ArrayList<>();
@@ -135,6 +139,13 @@ public final class ReplayCheck {
         fetch(manifest, span, "--key", branch, ofBranch);
       }
     }
+  }
+
+  /** A bundle holds one version of the code. */
+  private static boolean upgradedBetween(ManifestWatch manifest, Epoch earlier, Epoch later) {
+    return manifest.changes().subMap(earlier.commitChange(), later.commitChange()).values().stream()
+        .flatMap(change -> change.entries().stream())
+        .anyMatch(Entry.Upgraded.class::isInstance);
   }
 
   private void fetch(

@@ -3,10 +3,16 @@ package dev.reprise.faults.inject;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.faults.check.Promise;
+import dev.reprise.faults.ledger.Ledger;
+import dev.reprise.faults.ledger.LedgerJar;
 import dev.reprise.faults.load.PoisonJob;
+import dev.reprise.faults.rig.Cli;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Manifest;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -18,6 +24,10 @@ final class Operations {
   static List<Fault> all() {
     return List.of(
         Fault.of("rescale", Operations::rescale),
+        Fault.of("upgrade", Operations::upgrade).costing(0),
+        Fault.of("upgrade, and kill the leader", Operations::upgradeAndKill),
+        Fault.of("stop and resume", stage -> stopAndResume(stage, false)).costing(0),
+        Fault.of("stop, kill the leader, upgrade and resume", stage -> stopAndResume(stage, true)),
         Fault.of("hold", Operations::hold, Fault.Need.RETENTION).costing(0),
         Fault.of("purge", Operations::purge).costing(0),
         Fault.of("poison record", Operations::poison).costing(0));
@@ -26,6 +36,41 @@ final class Operations {
   private static void rescale(Stage stage) throws IOException, InterruptedException {
     stage.strike(List.of());
     stage.rescale();
+  }
+
+  /** Goes to the other version of the ledger, whose state has other fields, in a new jar. */
+  private static void upgrade(Stage stage) throws IOException, InterruptedException {
+    stage.strike(List.of());
+    String was = stage.ledger.history().version().submission().parameters().get(Ledger.VERSION);
+    Cli cli = stage.cluster.cli();
+    Path jar = LedgerJar.write(cli.scratch().resolve("upgrade.jar"));
+    String version = Ledger.VERSION + "=" + ("2".equals(was) ? 1 : 2);
+    cli.run("upgrade", stage.ledger.name(), jar, "--set", version, "--drop", Ledger.ADDED)
+        .orThrow();
+  }
+
+  private static void upgradeAndKill(Stage stage) throws IOException, InterruptedException {
+    upgrade(stage);
+    stage.strike(stage.pick(Stage.Role.LEADER)).kill();
+  }
+
+  private static void stopAndResume(Stage stage, boolean eventful)
+      throws IOException, InterruptedException {
+    stage.strike(List.of());
+    String name = stage.ledger.name();
+    stage.cluster.cli().run("stop", name).orThrow();
+    var manifest = new Manifest(stage.cluster.store(), name);
+    History stopped = manifest.read();
+    if (eventful) {
+      stage.strike(stage.pick(Stage.Role.LEADER)).kill();
+      upgrade(stage);
+    }
+    stage.sleep(500, 3_000);
+    History later = manifest.read();
+    if (later.lastEpoch() != stopped.lastEpoch() || later.attempt() != stopped.attempt()) {
+      stage.findings.broke(Promise.RECOVERS, name + " ran while it was stopped");
+    }
+    stage.cluster.cli().run("resume", name).orThrow();
   }
 
   /** The watch then sees to it that no held epoch expires. */

@@ -7,6 +7,7 @@ import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.Windows;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 
 /**
  * A pipeline whose output gives away any lost, repeated or changed record, and any state that was
@@ -31,6 +32,12 @@ public final class Ledger implements PipelineDefinition {
    */
   public static final String FIRST_RECORD = "ledger-first-record";
 
+  /** The parameter that chooses between two versions, which have the same output. */
+  public static final String VERSION = "version";
+
+  /** The operator that only the second version has. */
+  public static final String ADDED = "last-move";
+
   static final long WINDOW_MILLIS = 5_000;
   static final long LAG_MILLIS = 20_000;
 
@@ -54,6 +61,9 @@ public final class Ledger implements PipelineDefinition {
     }
   }
 
+  /** A link as the second version keeps it. Read as the other, its bytes would break the chain. */
+  public record NotedLink(String note, long digest, long k) {}
+
   public record Entry(
       long id, String account, int branch, long n, long balance, long k, long digest) {}
 
@@ -68,7 +78,22 @@ public final class Ledger implements PipelineDefinition {
             .filter(move -> !move.account().isEmpty());
     Flow<Booked> booked = post(moves);
     booked.only(Closed.class).writeTo("closed");
-    chain(booked.only(Posted.class), pipeline.parameter("announce", "")).writeTo("entries");
+    Flow<Posted> posted = booked.only(Posted.class);
+    String announce = pipeline.parameter("announce", "");
+    if (pipeline.parameter(VERSION, "1").equals("1")) {
+      chain(posted, announce, Link.class, link -> link, link -> link).writeTo("entries");
+    } else {
+      chain(
+              posted,
+              announce,
+              NotedLink.class,
+              link -> new NotedLink("noted", link.digest(), link.k()),
+              noted -> new Link(noted.k(), noted.digest()))
+          .writeTo("entries");
+      posted
+          .keyBy(Posted::account)
+          .process(ADDED, Long.class, Long.class, (post, state, _) -> state.set(post.id()));
+    }
     moves
         .keyBy(Integer.class, Move::branch)
         .window(Windows.tumbling(Duration.ofMillis(WINDOW_MILLIS)))
@@ -105,20 +130,26 @@ public final class Ledger implements PipelineDefinition {
             });
   }
 
-  private static Flow<Entry> chain(Flow<Posted> posted, String announce) {
+  private static <S> Flow<Entry> chain(
+      Flow<Posted> posted,
+      String announce,
+      Class<S> stored,
+      Function<Link, S> store,
+      Function<S, Link> load) {
     AtomicBoolean announced = new AtomicBoolean(announce.isEmpty());
     return posted
         .keyBy(Integer.class, Posted::branch)
         .process(
             "chain",
-            Link.class,
+            stored,
             Entry.class,
             (post, state, out) -> {
               if (!announced.getAndSet(true)) {
                 System.err.println(
                     FIRST_RECORD + " " + announce + " " + System.currentTimeMillis());
               }
-              Link link = state.set(state.orElse(Link.FIRST).next(post.id()));
+              Link link = load.apply(state.orElse(store.apply(Link.FIRST))).next(post.id());
+              state.set(store.apply(link));
               out.emit(
                   new Entry(
                       post.id(),
