@@ -2,6 +2,7 @@ package dev.reprise.junit;
 
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.state.KeyedState;
 import dev.reprise.engine.state.StateEngine;
 import dev.reprise.engine.state.StateSpec;
@@ -59,8 +60,7 @@ final class Stepper implements AutoCloseable {
       if (operator.kind() == Plan.Kind.SOURCE) {
         int count = partitions.getOrDefault(name, 1);
         inputs.put(
-            name,
-            new TestInput(name, dataflow.stage(name).logic().input().classes().getFirst(), count));
+            name, new TestInput(name, (Logic.Source<?>) dataflow.stage(name).logic(), count));
         files.put(
             name,
             IntStream.range(0, count)

@@ -1,11 +1,22 @@
 package dev.reprise.junit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.api.Format;
+import dev.reprise.api.Message;
+import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.code.Reloaded;
-import dev.reprise.engine.json.JsonLines;
+import dev.reprise.engine.codec.Codecs;
+import dev.reprise.engine.format.Formats;
+import dev.reprise.engine.format.Framing;
+import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.record.MessageLines;
+import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.Position;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -13,35 +24,90 @@ import java.util.stream.Stream;
 
 /** What a test has sent to one input, and its source has yet to read. */
 final class TestInput {
+  /** A record's line, with what its decoder needs. */
+  private record Line(Bytes context, Bytes bytes) {}
+
   private final String name;
-  private final Class<?> type;
-  private final List<Queue<byte[]>> partitions;
+  private final List<Queue<Line>> partitions;
+  private Logic.Source<?> source;
   private long watermark = Long.MIN_VALUE;
   private boolean ended;
 
-  TestInput(String name, Class<?> type, int partitions) {
+  TestInput(String name, Logic.Source<?> source, int partitions) {
     this.name = name;
-    this.type = type;
-    this.partitions = Stream.<Queue<byte[]>>generate(ArrayDeque::new).limit(partitions).toList();
+    this.source = source;
+    this.partitions = Stream.<Queue<Line>>generate(ArrayDeque::new).limit(partitions).toList();
   }
 
-  byte[] encode(Object record) {
-    Class<?> own = Reloaded.asSeenBy(record.getClass(), type);
-    if (!own.isInstance(record)) {
+  /** Encodes what is sent from now on for another version of the source. */
+  void readBy(Logic.Source<?> upgraded) {
+    source = upgraded;
+  }
+
+  void addRecord(int partition, Object record) {
+    var line = new ByteWriter();
+    Bytes context = Bytes.EMPTY;
+    if (record instanceof Message message) {
+      MessageLines.write(MessageLines.NO_OFFSET, message, line);
+    } else if (source.format() instanceof Format.Messages<?, ?> messages) {
+      context = encode(record, messages.value(), messages.valueType(), line);
+    } else {
+      context = encode(record, source.format(), source.inputType(), line);
+    }
+    add(partition, new Line(context, Bytes.of(line)));
+  }
+
+  /** Returns the line's context. */
+  @SuppressWarnings("unchecked") // The format was given with the type.
+  private <T> Bytes encode(Object record, Format<?> format, Class<T> type, ByteWriter line) {
+    var value = new ByteWriter();
+    boolean registry = format instanceof Format.RegistryAvro;
+    value.write(new byte[registry ? 5 : 0]); // A zero, and the id 0.
+    encode(record, Reloaded.asSeenBy(record.getClass(), type), value);
+    if (registry || format instanceof Format.Avro) {
+      MessageLines.writeValue(value.array(), 0, value.size(), line);
+    } else {
+      T own = Codecs.of(type).read(new ByteReader(value.toArray()));
+      Formats.writer((Format<T>) format, type).write(own, line);
+    }
+    return registry ? Bytes.of(("0 " + Codecs.of(type).schema()).getBytes(UTF_8)) : Bytes.EMPTY;
+  }
+
+  private <T> void encode(Object record, Class<T> type, ByteWriter out) {
+    if (!type.isInstance(record)) {
       throw new IllegalArgumentException(
           "%s reads %s, but was sent %s".formatted(name, type.getSimpleName(), record));
     }
-    return encode(own, record);
+    Codecs.of(type).write(type.cast(record), out);
   }
 
-  private static <T> byte[] encode(Class<T> type, Object record) {
-    var out = new ByteWriter();
-    JsonLines.writer(type).write(type.cast(record), out);
-    out.size(out.size() - 1);
-    return out.toArray();
+  /** Cuts a whole file into records, as a folder's reader does. */
+  void addFile(byte[] file) throws IOException {
+    Encoding encoding = Formats.describe(source.format(), source.inputType(), name);
+    var lines = new ByteWriter();
+    Bytes context = Bytes.EMPTY;
+    if (encoding == null) {
+      lines.write(file);
+    } else {
+      Framing framing = Framing.of(encoding);
+      framing.readHeader(Bytes.of(file), true);
+      context = Bytes.of(framing.context());
+      for (int at = 0; at < file.length; ) {
+        at += framing.cut(new Bytes(file, at, file.length), at, true, Integer.MAX_VALUE, lines);
+      }
+    }
+    if (lines.size() > 0 && lines.array()[lines.size() - 1] != '\n') {
+      lines.writeByte('\n');
+    }
+    for (int from = 0, at = 0; at < lines.size(); at++) {
+      if (lines.array()[at] == '\n') {
+        add(0, new Line(context, new Bytes(lines.array(), from, at + 1)));
+        from = at + 1;
+      }
+    }
   }
 
-  void add(int partition, byte[] record) {
+  private void add(int partition, Line record) {
     if (ended) {
       throw new IllegalStateException(name + " has ended");
     }
@@ -76,17 +142,16 @@ final class TestInput {
   }
 
   LogEntry.Cause read(Position from, int maxRecords) {
-    Queue<byte[]> queue = partitions.get(from.partition());
+    Queue<Line> queue = partitions.get(from.partition());
+    Bytes context = queue.isEmpty() ? Bytes.EMPTY : queue.element().context;
     var lines = new ByteWriter();
-    for (int i = 0; i < maxRecords && !queue.isEmpty(); i++) {
-      lines.write(queue.remove());
-      lines.writeByte('\n');
+    for (int i = 0;
+        i < maxRecords && !queue.isEmpty() && queue.element().context.equals(context);
+        i++) {
+      lines.write(queue.remove().bytes.toArray());
     }
+    var then = ended && queue.isEmpty() ? LogEntry.Lines.Then.ENDED : LogEntry.Lines.Then.MORE;
     return new LogEntry.Lines(
-        from.partition(),
-        from.offset(),
-        from.lines() + 1,
-        ended && queue.isEmpty(),
-        Bytes.of(lines));
+        from.partition(), "", from.offset(), from.lines() + 1, then, context, Bytes.of(lines));
   }
 }

@@ -2,12 +2,18 @@ package dev.reprise.junit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.api.Format;
+import dev.reprise.api.Message;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.json.JsonLines;
+import dev.reprise.engine.format.Decoder;
+import dev.reprise.engine.format.Formats;
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.record.MessageLines;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** What the pipeline has written to one output. */
 final class TestOutput {
@@ -17,16 +23,26 @@ final class TestOutput {
     written.write(records.array(), 0, records.size());
   }
 
-  <T> List<T> records(Class<T> type) {
-    var reader = JsonLines.reader(type);
-    List<T> records = new ArrayList<>();
+  List<Message> messages() {
+    List<Message> messages = new ArrayList<>();
+    var line = new MessageLines.Reader();
     for (var in = new ByteReader(written.toArray()); in.remaining() > 0; ) {
-      records.add(Objects.requireNonNull(reader.read(in)));
+      messages.add(line.read(in).message());
     }
-    return List.copyOf(records);
+    return List.copyOf(messages);
+  }
+
+  <T> List<T> records(Class<T> type, Format<? super T> format) {
+    Decoder<T> decoder =
+        Formats.decoder(Formats.isStagedAsJson(format) ? Format.json() : format, type);
+    return values().map(value -> Objects.requireNonNull(decoder.decode(Bytes.of(value)))).toList();
   }
 
   List<String> lines() {
-    return new String(written.array(), 0, written.size(), UTF_8).lines().toList();
+    return values().map(value -> new String(value, UTF_8)).toList();
+  }
+
+  private Stream<byte[]> values() {
+    return messages().stream().flatMap(message -> Stream.ofNullable(message.value()));
   }
 }

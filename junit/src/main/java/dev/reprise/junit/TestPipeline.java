@@ -2,8 +2,12 @@ package dev.reprise.junit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.api.Format;
+import dev.reprise.api.Message;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.code.Reloaded;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -80,17 +84,28 @@ public final class TestPipeline implements AutoCloseable {
     return send(input, 0, List.of(records));
   }
 
-  /** Queues records on a partition. They are encoded, and the source decodes them again. */
+  /**
+   * Queues records on a partition. They are encoded in the input's format, and the source decodes
+   * them again. A {@link Message} is passed on as it is.
+   */
   public TestPipeline send(String input, int partition, Iterable<?> records) {
     TestInput target = stepper().input(input);
-    records.forEach(record -> target.add(partition, target.encode(record)));
+    records.forEach(record -> target.addRecord(partition, record));
     return this;
   }
 
-  /** Queues each line of the text on an input's first partition, as it stands. */
+  /** Queues the records of a file that has this text, on an input's first partition. */
   public TestPipeline sendLines(String input, String text) {
-    TestInput target = stepper().input(input);
-    text.lines().forEach(line -> target.add(0, line.getBytes(UTF_8)));
+    return sendFile(input, text.getBytes(UTF_8));
+  }
+
+  /** Queues the records of a file that has these bytes, on an input's first partition. */
+  public TestPipeline sendFile(String input, byte[] content) {
+    try {
+      stepper().input(input).addFile(content);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     return this;
   }
 
@@ -138,7 +153,17 @@ public final class TestPipeline implements AutoCloseable {
    * are in order; those of different keys are in any.
    */
   public <T> List<T> output(String name, Class<T> type) {
-    return run().stepper().output(name).records(type);
+    return output(name, type, Format.json());
+  }
+
+  /** The same, for an output in CSV, text or a format of your own. Tombstones are left out. */
+  public <T> List<T> output(String name, Class<T> type, Format<? super T> format) {
+    return run().stepper().output(name).records(type, format);
+  }
+
+  /** As {@link #output}, with keys, headers and tombstones. An Avro value is still JSON here. */
+  public List<Message> messages(String name) {
+    return run().stepper().output(name).messages();
   }
 
   /** As {@link #output}, but the text that the sink wrote for each record. */

@@ -121,16 +121,16 @@ final class AvroFraming implements Framing {
   }
 
   private void writeRecords(Schema type, Bytes block, ByteWriter lines) throws IOException {
-    // The library takes a block that is cut short for the end of the file.
+    // The library takes a block that is cut short, or has a count of 0, for the end of the file.
     var in = new ByteReader().reset(block.array(), block.from(), block.to());
     long count = in.readZigzag();
+    var counted = new ByteWriter(block.length() + 16);
+    counted.writeZigzag(1);
+    counted.write(in.array(), in.position(), in.remaining());
     if (count < 0 || in.readZigzag() != in.remaining() - SYNC_SIZE) {
       throw new Malformed("it does not have the length that it states");
     }
-    if (count == 0) {
-      return;
-    }
-    try (var file = open(new ByteArrayInputStream(block.array(), block.from(), block.length()))) {
+    try (var file = open(new ByteArrayInputStream(counted.array(), 0, counted.size()))) {
       ByteBuffer data = file.nextBlock();
       int from = data.arrayOffset() + data.position();
       in.reset(data.array(), from, from + data.remaining());

@@ -75,7 +75,8 @@ final class Shipper {
                 route.target(),
                 number,
                 () -> runner.objectName(Layout.Kind.OUTPUT));
-        sinks.add(new Sink(number, stager, courier(route.target())));
+        sinks.add(
+            new Sink(number, stager, courier(runner.self.operator().ports().get(route.port()))));
         exits.add(sinks.getLast());
       } else {
         int count = channels.computeIfAbsent(route.target(), _ -> plan.channels(consumer).size());
@@ -89,13 +90,14 @@ final class Shipper {
     outbox.whenFull(Math.clamp(OUTBOX_BYTES / (exits.size() + 1), 2 << 10, 32 << 10), this::empty);
   }
 
-  private @Nullable Courier courier(String output) throws IOException {
+  private @Nullable Courier courier(Plan.Port port) throws IOException {
+    String output = port.target();
     String url = runner.owner.assignment.submission().outputs().get(output);
     if (url == null || !OutputUrl.parse(url).atOnce()) {
       return null;
     }
     try {
-      return new Courier(runner.owner.connectors().sink(output, url));
+      return new Courier(runner.owner.connectors().sink(output, url), port.encoding());
     } catch (IOException | RuntimeException e) {
       discard();
       throw e;

@@ -2,10 +2,13 @@ package dev.reprise.engine.sink;
 
 import dev.reprise.api.connect.Sink;
 import dev.reprise.engine.bytes.ByteReader;
+import dev.reprise.engine.format.Outgoing;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.MessageLines;
+import dev.reprise.store.manifest.Encoding;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -15,13 +18,15 @@ import org.slf4j.LoggerFactory;
 public final class Courier {
   private final Sink sink;
   private final Sink.Writer writer;
+  private final Sink.Receiver finishing;
   private long sent;
 
   /** It closes the sink. */
-  public Courier(Sink sink) throws IOException {
+  public Courier(Sink sink, @Nullable Encoding encoding) throws IOException {
     this.sink = sink;
     try {
       this.writer = sink.writer();
+      this.finishing = Outgoing.before(writer, encoding);
     } catch (IOException | RuntimeException e) {
       sink.close();
       throw e;
@@ -41,7 +46,7 @@ public final class Courier {
 
   public void send(Bytes lines, String ids) {
     try {
-      sent = pass(lines, ids, sent, writer);
+      sent = pass(lines, ids, sent, finishing);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
