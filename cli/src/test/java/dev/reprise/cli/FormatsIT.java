@@ -103,9 +103,10 @@ class FormatsIT {
         .anySatisfy(line ->
             assertThat(line).contains("\"position\":4", "field parcel_id", "\"text\":\"x,,\""))
         .anySatisfy(line ->
-            assertThat(line).contains("no Avro schema with the id 8", "\"bytes\":\"AAAAAAg"));
+            assertThat(line)
+                .contains("no Avro schema with the id 8", "\"bytes\":\"AAAAAAjwLgJEBg=="));
 
-    assertThat(shell.ok("audit", "formats").err()).contains("identical");
+    assertThat(shell.ok("audit", "formats").out()).contains("identical");
     assertThat(shell.ok("find", "formats", "--match", "3,1970-01-01T00:00:03Z,").out())
         .contains("all.0.");
   }
@@ -135,7 +136,7 @@ class FormatsIT {
         "fetch", "fat", "--operator", "count", "--epoch", 1, "--key", "hi", "-o", "fat.bundle");
     assertThat(shell.ok("replay", "fat.bundle", "--print").out().lines())
         .containsExactlyElementsOf(expected);
-    assertThat(shell.ok("audit", "fat").err()).contains("identical");
+    assertThat(shell.ok("audit", "fat").out()).contains("identical");
   }
 
   private static void writeInputs() throws IOException {
@@ -185,7 +186,7 @@ class FormatsIT {
       registered.put(path, Json.MAPPER.readTree(call.getRequestBody()).get("schema").asText());
       reply = Map.of("id", 41);
     } else if (path.equals("/schemas/ids/7")) {
-      reply = Map.of("schema", THEIRS.toString(true));
+      reply = Map.of("schema", THEIRS.toString());
     } else {
       status = 404;
       reply = Map.of("error_code", 40403);

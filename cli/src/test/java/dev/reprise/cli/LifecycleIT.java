@@ -62,7 +62,7 @@ class LifecycleIT {
     runsAgainFrom(fixedAt);
 
     shell.ok("cancel", "tills");
-    assertThat(shell.ok("audit", "tills").err()).contains("identical");
+    assertThat(shell.ok("audit", "tills").out()).contains("identical");
   }
 
   private void setsAsideOneBadLine() throws Exception {

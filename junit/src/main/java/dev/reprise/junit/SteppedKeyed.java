@@ -10,8 +10,9 @@ import dev.reprise.engine.state.KeyedState;
 import dev.reprise.engine.task.KeyedTask;
 import dev.reprise.engine.task.Tables;
 import dev.reprise.engine.task.Task;
+import dev.reprise.engine.upgrade.StartingState;
 import dev.reprise.store.manifest.Plan;
-import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -35,21 +36,24 @@ final class SteppedKeyed extends SteppedTask {
   private KeyedState state;
   private KeyedTask task;
 
-  SteppedKeyed(Stepper stepper, Plan.Task self) {
+  SteppedKeyed(Stepper stepper, Plan.Task self, Plan written, List<TaskSnapshot> snapshots) {
     super(stepper, self);
-    this.inbox = new Inbox(stepper.plan.channels(self), _ -> NOBODY, Long.MIN_VALUE);
-    open(List.of());
+    long watermark = own(snapshots).map(TaskSnapshot::watermark).orElse(Long.MIN_VALUE);
+    this.inbox = new Inbox(stepper.plan.channels(self), _ -> NOBODY, watermark);
+    open(written, snapshots);
+    Tables.read(stepper.store, written, snapshots, stepper.plan, self.operator().name())
+        .forEach(task.tables()::load);
     Tables.timeless(stepper.define(), stepper.plan, self).forEach(inbox::ignoreTimeOf);
   }
 
-  private void open(List<Run> runs) {
+  private void open(Plan written, List<TaskSnapshot> snapshots) {
     int groups = stepper.plan.keyGroups();
     int tasks = self.operator().parallelism();
+    int first = Keys.firstGroup(self.index(), groups, tasks);
+    int last = Keys.firstGroup(self.index() + 1, groups, tasks) - 1;
     state =
-        stepper.state(
-            Keys.firstGroup(self.index(), groups, tasks),
-            Keys.firstGroup(self.index() + 1, groups, tasks) - 1,
-            runs);
+        StartingState.of(written, snapshots, self.operator(), first, last)
+            .open(stepper.store, runs -> stepper.state(first, last, runs));
     task =
         new KeyedTask(stepper.define(), stepper.plan, header(inbox.watermark(), List.of()), state);
   }
@@ -87,11 +91,16 @@ final class SteppedKeyed extends SteppedTask {
   }
 
   @Override
+  TaskSnapshot snapshot() {
+    return snapshot(List.of(), state.snapshot(epoch).join());
+  }
+
+  @Override
   void restore() {
-    List<Run> runs = state.snapshot(epoch).join();
+    TaskSnapshot snapshot = snapshot();
     state.close();
     List<Cell> tables = task.tables().cells();
-    open(runs);
+    open(stepper.plan, List.of(snapshot));
     tables.forEach(task.tables()::load);
   }
 

@@ -4,6 +4,7 @@ import dev.reprise.engine.task.SourceTask;
 import dev.reprise.engine.task.Task;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
+import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -12,15 +13,15 @@ final class SteppedSource extends SteppedTask {
   private final TestInput input;
   private SourceTask task;
 
-  SteppedSource(Stepper stepper, Plan.Task self) {
+  SteppedSource(Stepper stepper, Plan.Task self, List<TaskSnapshot> snapshots) {
     super(stepper, self);
     this.input = stepper.input(self.operator().name());
-    this.task =
-        open(
-            IntStream.range(0, input.partitions())
-                .filter(partition -> partition % self.operator().parallelism() == self.index())
-                .mapToObj(partition -> new Position(partition, 0, 0, Long.MIN_VALUE))
-                .toList());
+    List<Position> fresh =
+        IntStream.range(0, input.partitions())
+            .filter(partition -> partition % self.operator().parallelism() == self.index())
+            .mapToObj(partition -> new Position(partition, 0, 0, Long.MIN_VALUE))
+            .toList();
+    this.task = open(own(snapshots).map(TaskSnapshot::positions).orElse(fresh));
   }
 
   private SourceTask open(List<Position> positions) {
@@ -56,6 +57,11 @@ final class SteppedSource extends SteppedTask {
   @Override
   long watermark() {
     return Math.max(task.emittedWatermark(), input.watermark());
+  }
+
+  @Override
+  TaskSnapshot snapshot() {
+    return snapshot(task.positions(), List.of());
   }
 
   @Override

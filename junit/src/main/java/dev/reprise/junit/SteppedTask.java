@@ -8,8 +8,11 @@ import dev.reprise.engine.task.Task;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
+import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** Drives one {@link Task} for a test, in the place of production's runner and shipper. */
@@ -37,6 +40,28 @@ abstract sealed class SteppedTask permits SteppedSource, SteppedKeyed {
 
   /** Takes a snapshot, and goes on from it with a new task and new functions. */
   abstract void restore();
+
+  abstract TaskSnapshot snapshot();
+
+  final TaskSnapshot snapshot(List<Position> positions, List<Run> runs) {
+    return new TaskSnapshot(
+        self.operator().name(),
+        self.index(),
+        task().watermark(),
+        positions,
+        runs,
+        List.of(),
+        0,
+        0,
+        false);
+  }
+
+  /** This task's, unless it is new. */
+  final Optional<TaskSnapshot> own(List<TaskSnapshot> snapshots) {
+    return snapshots.stream()
+        .filter(it -> it.operator().equals(self.operator().name()) && it.index() == self.index())
+        .findAny();
+  }
 
   long watermark() {
     return task().emittedWatermark();

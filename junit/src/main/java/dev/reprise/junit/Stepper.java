@@ -3,15 +3,18 @@ package dev.reprise.junit;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Logic;
+import dev.reprise.engine.graph.Stage;
 import dev.reprise.engine.state.KeyedState;
 import dev.reprise.engine.state.StateEngine;
 import dev.reprise.engine.state.StateSpec;
 import dev.reprise.engine.task.EventFailed;
+import dev.reprise.engine.upgrade.Succession;
 import dev.reprise.engine.upload.UploadQueue;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,15 +29,17 @@ import org.jspecify.annotations.Nullable;
 final class Stepper implements AutoCloseable {
   final Map<String, String> parameters;
   final Random random;
-  final Plan plan;
   final TestOutside outside;
+  final Store store = new MemoryStore();
+  Plan plan;
 
-  private final Supplier<PipelineDefinition> code;
+  private final Map<String, Integer> partitions;
+  private final int parallelism;
+  private Supplier<PipelineDefinition> code;
   private final long seed;
   private final Map<String, TestInput> inputs = new TreeMap<>();
   private final Map<String, TestOutput> outputs = new TreeMap<>();
   private final List<SteppedTask> tasks = new ArrayList<>();
-  private final Store store = new MemoryStore();
   private final StateEngine engine = new StateEngine(store, null, 1L << 30, 0);
   private final UploadQueue queue = new UploadQueue(store);
   private final UploadQueue.Session uploads = queue.open();
@@ -53,32 +58,65 @@ final class Stepper implements AutoCloseable {
     this.parameters = parameters;
     this.seed = seed;
     this.random = new Random(seed * 0x9E3779B97F4A7C15L); // Close seeds start with close draws.
-    Dataflow dataflow = define();
+    this.partitions = partitions;
+    this.parallelism = parallelism;
+    this.plan = plan(define());
+    deploy(plan, List.of());
+    partitions.keySet().forEach(this::input);
+  }
+
+  private Plan plan(Dataflow dataflow) {
     Map<String, List<Plan.Partition>> files = new TreeMap<>();
-    for (Plan.Operator operator : dataflow.plan(parallelism, Map.of()).operators()) {
-      String name = operator.name();
-      if (operator.kind() == Plan.Kind.SOURCE) {
-        int count = partitions.getOrDefault(name, 1);
-        inputs.put(
-            name, new TestInput(name, (Logic.Source<?>) dataflow.stage(name).logic(), count));
+    for (Stage stage : dataflow.stages()) {
+      String name = stage.name();
+      if (stage.logic() instanceof Logic.Source<?>) {
         files.put(
             name,
-            IntStream.range(0, count)
+            IntStream.range(0, partitions.getOrDefault(name, 1))
                 .mapToObj(p -> new Plan.Partition(name + "-" + p, 0))
                 .toList());
+      }
+    }
+    return dataflow.plan(parallelism, files);
+  }
+
+  /** Starts the plan's tasks from the snapshots that {@code written} took. */
+  private void deploy(Plan written, List<TaskSnapshot> snapshots) {
+    Dataflow dataflow = define();
+    for (Plan.Operator operator : plan.operators()) {
+      String name = operator.name();
+      if (dataflow.stage(name).logic() instanceof Logic.Source<?> source) {
+        inputs
+            .computeIfAbsent(name, _ -> new TestInput(name, source, operator.partitions().size()))
+            .readBy(source);
       }
       operator.ports().stream()
           .filter(Plan.Port::sink)
           .forEach(port -> outputs.putIfAbsent(port.target(), new TestOutput()));
     }
-    partitions.keySet().forEach(this::input);
-    this.plan = dataflow.plan(parallelism, files);
     for (Plan.Task task : plan.tasks()) {
       tasks.add(
           task.operator().kind() == Plan.Kind.SOURCE
-              ? new SteppedSource(this, task)
-              : new SteppedKeyed(this, task));
+              ? new SteppedSource(this, task, snapshots)
+              : new SteppedKeyed(this, task, written, snapshots));
     }
+  }
+
+  /** Replaces the code, once nothing is in flight. */
+  void upgrade(Supplier<PipelineDefinition> next, List<String> dropped) {
+    Plan written = plan;
+    Plan upgraded = plan(Dataflow.of(next.get(), parameters));
+    String refusal = Succession.refusal(written, Map.of(), upgraded, Map.of(), dropped);
+    if (refusal != null) {
+      throw new IllegalArgumentException(refusal);
+    }
+    List<TaskSnapshot> snapshots = tasks.stream().map(SteppedTask::snapshot).toList();
+    tasks.forEach(SteppedTask::close);
+    tasks.clear();
+    inputs.keySet().retainAll(upgraded.operators().stream().map(Plan.Operator::name).toList());
+    code = next;
+    plan = upgraded;
+    deploy(written, snapshots);
   }
 
   /** Steps tasks until none has anything to do. */

@@ -142,6 +142,18 @@ public final class TestPipeline implements AutoCloseable {
     return run();
   }
 
+  /**
+   * Handles all that is queued, and carries on with other code on the same state, as {@code reprise
+   * upgrade} does.
+   *
+   * @param dropped as for {@code --drop}
+   * @throws IllegalArgumentException if that would be refused
+   */
+  public TestPipeline upgrade(Supplier<PipelineDefinition> next, String... dropped) {
+    run().stepper().upgrade(Reloaded.of(next), List.of(dropped));
+    return this;
+  }
+
   /** Ends every input, which fires all remaining windows and timers. */
   public TestPipeline finish() {
     stepper().endInputs();

@@ -7,6 +7,7 @@ import dev.reprise.api.StateField;
 import org.jspecify.annotations.Nullable;
 
 /** Versions of a pipeline that totals each shop's sales. */
+@SuppressWarnings("SameNameButDifferent") // As they would be in successive jars.
 public final class Tills {
   /** The first version throws on this amount. */
   public static final long REFUND = -1;

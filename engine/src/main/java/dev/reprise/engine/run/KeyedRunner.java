@@ -8,11 +8,12 @@ import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.LogHeader;
 import dev.reprise.engine.record.Keys;
 import dev.reprise.engine.state.KeyedState;
-import dev.reprise.engine.state.Runs;
+import dev.reprise.engine.state.StateEngine;
 import dev.reprise.engine.state.StateSpec;
 import dev.reprise.engine.task.KeyedTask;
 import dev.reprise.engine.task.Tables;
 import dev.reprise.engine.task.Task;
+import dev.reprise.engine.upgrade.StartingState;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
@@ -46,15 +47,21 @@ final class KeyedRunner extends TaskRunner {
     int groups = plan.keyGroups();
     int first = Keys.firstGroup(self.index(), groups, self.operator().parallelism());
     int last = Keys.firstGroup(self.index() + 1, groups, self.operator().parallelism()) - 1;
+    Plan written = Objects.requireNonNullElse(owner.assignment.restoredPlan(), plan);
+    StateEngine engine = owner.worker.state;
     state =
-        owner.worker.state.open(
-            new StateSpec(
-                groups,
-                first,
-                last,
-                Runs.forTask(restored(), first, last),
-                owner.uploads,
-                epoch -> owner.objectName(epoch, Layout.Kind.STATE)));
+        StartingState.of(written, owner.assignment.restore(), self.operator(), first, last)
+            .open(
+                engine.store(),
+                runs ->
+                    engine.open(
+                        new StateSpec(
+                            groups,
+                            first,
+                            last,
+                            runs,
+                            owner.uploads,
+                            epoch -> owner.objectName(epoch, Layout.Kind.STATE))));
     LogHeader start = header(inbox.watermark(), Long.MIN_VALUE, List.of());
     task = new KeyedTask(dataflow, plan, start, state);
     surroundings.scoutWith(
@@ -66,13 +73,7 @@ final class KeyedRunner extends TaskRunner {
           scout.tables().borrow(task.tables());
           return scout;
         });
-    Plan written = Objects.requireNonNullElse(owner.assignment.restoredPlan(), plan);
-    Tables.read(
-            owner.worker.state.store(),
-            written,
-            owner.assignment.restore(),
-            plan,
-            self.operator().name())
+    Tables.read(engine.store(), written, owner.assignment.restore(), plan, self.operator().name())
         .forEach(task.tables()::load);
     Tables.timeless(dataflow, plan, self).forEach(inbox::ignoreTimeOf);
     return task;

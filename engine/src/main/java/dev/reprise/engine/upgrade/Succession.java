@@ -6,6 +6,7 @@ import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.Version;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,17 @@ public final class Succession {
    */
   public static @Nullable String refusal(
       Version was, Submission submission, Plan plan, List<String> dropped) {
-    for (Plan.Operator before : was.plan().operators()) {
+    return refusal(was.plan(), was.submission().inputs(), plan, submission.inputs(), dropped);
+  }
+
+  /** The same, by each version's plan and the URLs of its inputs. */
+  public static @Nullable String refusal(
+      Plan was,
+      Map<String, String> read,
+      Plan plan,
+      Map<String, String> reads,
+      List<String> dropped) {
+    for (Plan.Operator before : was.operators()) {
       String name = before.name();
       Plan.Operator after =
           plan.operators().stream().filter(it -> it.name().equals(name)).findAny().orElse(null);
@@ -31,7 +42,7 @@ public final class Succession {
       try {
         if (after != null) {
           check(before, after);
-          checkInput(was.submission().inputs().get(name), submission.inputs().get(name));
+          checkInput(read.get(name), reads.get(name));
         }
       } catch (IllegalArgumentException e) {
         return "%s can't carry on from its snapshot: %s. To start it afresh instead, give it a new name and add --drop %s"
