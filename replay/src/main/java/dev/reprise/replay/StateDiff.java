@@ -62,6 +62,7 @@ final class StateDiff {
         if (frame instanceof Step step
             && step.events() > 0
             && verifier.player().opening.header().epoch() == found.epoch()
+            && step.firstEvent() <= found.event()
             && step.number(step.events() - 1) >= found.event()) {
           return stateAfter(found.event(), fingerprint, step, verifier.player());
         }
