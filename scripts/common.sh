@@ -97,25 +97,18 @@ build_reprise() {
   # Programs run from a copy that is replaced, never rewritten, so a build leaves running nodes alone.
   cp "$jar" "$build/reprise.jar.new"
   mv "$build/reprise.jar.new" "$build/reprise.jar"
-  rm -f "$REPRISE_JAR"{,.node}.aot
-  rehearse .node.aot Training "${heap_layout[@]}" -XX:+UseParallelGC -Xmn128m &
-  rehearse .aot Rehearsal -XX:+UseSerialGC
-  wait
+  cache_classes >>"$build/maven.log" 2>&1 ||
+    echo "reprise: commands will start slowly, as their rehearsal failed; see $build/maven.log."
 }
 
-# Nodes must start with the flags that their cache was made with.
-heap_layout=(-XX:+UseCompactObjectHeaders)
-
-# rehearse SUFFIX CLASS JVM_OPTION...: makes a cache of the classes and profiles that a program starts from.
-rehearse() (
-  local scratch=$build/$2
-  rm -rf "$scratch"
+# Makes the cache of loaded classes that commands start from.
+cache_classes() (
+  local scratch=$build/rehearsal
+  rm -rf "$scratch" "$REPRISE_JAR.aot"
   mkdir "$scratch" && cd "$scratch" &&
-    timeout 120 "$java" "${@:3}" -XX:AOTCacheOutput=cache -cp "$REPRISE_JAR" "dev.reprise.cli.$2" \
-      "$root/examples/parcel-eta/target/parcel-eta.jar" >>"$build/maven.log" 2>&1 &&
-    mv cache "$REPRISE_JAR$1" ||
-    echo "reprise: programs will start slowly, as their rehearsal failed; see $build/maven.log."
-  rm -rf "$scratch"
+    timeout 120 "$java" -XX:+UseSerialGC -XX:AOTCacheOutput=cache \
+      -cp "$REPRISE_JAR" dev.reprise.cli.Rehearsal "$root/examples/parcel-eta/target/parcel-eta.jar" &&
+    mv cache "$REPRISE_JAR.aot" && rm -rf "$scratch"
 )
 
 # Sets REPRISE_JAR, building the command and the examples unless it is set already.
