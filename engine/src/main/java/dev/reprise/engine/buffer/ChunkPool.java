@@ -1,5 +1,9 @@
 package dev.reprise.engine.buffer;
 
+import java.lang.invoke.MethodHandle;
+import java.lang.foreign.ValueLayout;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
 import dev.reprise.engine.state.memory.HugePage;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -10,12 +14,38 @@ import org.jspecify.annotations.Nullable;
 public final class ChunkPool {
   public static final int CHUNK_BYTES = 256 << 10;
 
+  private static final int LEAST_STREAMED_BYTES = 16 << 10;
+  private static final MethodHandle MEMCPY =
+      Linker.nativeLinker()
+          .downcallHandle(
+              Linker.nativeLinker().defaultLookup().findOrThrow("memcpy"),
+              FunctionDescriptor.ofVoid(ValueLayout.ADDRESS, ValueLayout.ADDRESS, ValueLayout.JAVA_LONG),
+              Linker.Option.critical(true));
+
   private final ArrayDeque<ByteBuffer> free = new ArrayDeque<>();
   private final long budget;
   private volatile long taken;
 
   public ChunkPool(long budgetBytes) {
     this.budget = Math.max(1, budgetBytes / CHUNK_BYTES);
+  }
+
+  /**
+   * Appends bytes to a chunk. Only a device will read them, so a long run should pass the caches by.
+   * The JVM's own copy can't do that, and glibc's does, above a length that the launcher sets.
+   */
+  public static void append(ByteBuffer chunk, byte[] bytes, int offset, int length) {
+    if (length < LEAST_STREAMED_BYTES) {
+      chunk.put(bytes, offset, length);
+      return;
+    }
+    MemorySegment to = MemorySegment.ofBuffer(chunk).asSlice(0, length);
+    try {
+      MEMCPY.invokeExact(to, MemorySegment.ofArray(bytes).asSlice(offset, length), (long) length);
+    } catch (Throwable e) {
+      throw new IllegalStateException(e);
+    }
+    chunk.position(chunk.position() + length);
   }
 
   /** The share of the budget that is in use. */

@@ -1,5 +1,6 @@
 package dev.reprise.engine.recorder;
 
+import dev.reprise.engine.buffer.ChunkPool;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.log.LogEncoder;
 import dev.reprise.engine.log.LogEntry;
@@ -113,9 +114,9 @@ public final class LogWriter {
         return;
       }
       int count = Math.min(length, to.remaining());
-      // Taken from the source, which is in this core's cache. The chunk's lines soon won't be.
+      // Taken from the source, which is in this core's cache. The chunk is not.
       checksum.update(bytes, offset, count);
-      to.put(bytes, offset, count);
+      ChunkPool.append(to, bytes, offset, count);
       offset += count;
       length -= count;
       if (!to.hasRemaining()) {

@@ -12,7 +12,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Runs tasks' virtual threads strictly in turn, on a platform thread for each core.
+ * Runs tasks' virtual threads {@link ReadyTasks in turn}, on a platform thread for each core.
  *
  * <p>The JDK's scheduler serves a carrier's own queue first. Two tasks that keep waking each other
  * never let that empty, so a pipeline with a backlog could keep all others from running at all.
@@ -22,7 +22,7 @@ final class Carriers {
   private static final int MOST = CORES + 256;
   private static final long HELD_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final ThreadFactory THREADS = Threads.shared("reprise-task");
-  private static final BlockingQueue<Runnable> READY = new LinkedTransferQueue<>();
+  private static final ReadyTasks READY = new ReadyTasks(CORES, System::nanoTime);
   private static final List<Carrier> ALL = new ArrayList<>();
 
   private static final class Carrier implements Runnable {
@@ -30,6 +30,7 @@ final class Carriers {
     volatile long turns;
 
     volatile boolean retired;
+    volatile int core;
     long seenTurns;
     long seenAt;
 
@@ -38,7 +39,7 @@ final class Carriers {
     public void run() {
       while (!retired) {
         try {
-          Runnable next = READY.take();
+          Runnable next = READY.take(core);
           turns++;
           try {
             next.run();
@@ -69,7 +70,7 @@ final class Carriers {
       Constructor<?> builder = Thread.ofVirtual().getClass().getDeclaredConstructor(Executor.class);
       builder.setAccessible(true);
       relieve();
-      return (Thread.Builder.OfVirtual) builder.newInstance((Executor) READY::add);
+      return (Thread.Builder.OfVirtual) builder.newInstance(READY.newTask());
     } catch (ReflectiveOperationException | InaccessibleObjectException _) {
       return Thread.ofVirtual();
     }
@@ -87,6 +88,12 @@ final class Carriers {
     for (Carrier spare : free.subList(Math.min(CORES, free.size()), free.size())) {
       spare.retired = true;
       ALL.remove(spare);
+    }
+    int core = 0;
+    for (Carrier carrier : ALL) {
+      if (!carrier.held(now)) {
+        carrier.core = core++ % CORES;
+      }
     }
   }
 }

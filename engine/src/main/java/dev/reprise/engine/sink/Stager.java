@@ -1,5 +1,6 @@
 package dev.reprise.engine.sink;
 
+import dev.reprise.engine.buffer.ChunkPool;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.log.Mark;
 import dev.reprise.engine.upload.Uploads;
@@ -48,7 +49,7 @@ public final class Stager {
         chunks.add(shared.memory.take());
       }
       int count = Math.min(lines.size() - at, chunks.getLast().remaining());
-      chunks.getLast().put(lines.array(), at, count);
+      ChunkPool.append(chunks.getLast(), lines.array(), at, count);
       at += count;
     }
     checksum.update(lines.array(), 0, lines.size());
