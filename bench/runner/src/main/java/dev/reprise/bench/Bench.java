@@ -1,5 +1,6 @@
 package dev.reprise.bench;
 
+import picocli.CommandLine.Mixin;
 import dev.reprise.bench.referee.Folders;
 import dev.reprise.cli.Units;
 import dev.reprise.store.Json;
@@ -83,31 +84,6 @@ public final class Bench implements Callable<Integer> {
   Engine engine = Engine.REPRISE;
 
   @Option(
-      names = "--cores",
-      paramLabel = "N|LIST",
-      description = "The first N of the cores that this command may use, or a list such as 4-7.")
-  String coreList = "4";
-
-  @Option(
-      names = "--nodes",
-      paramLabel = "N",
-      description = "Node processes, which share the cores.")
-  int nodes = 1;
-
-  @Option(
-      names = "--parallelism",
-      paramLabel = "N",
-      description = "Tasks for each operator. Default: the cores or the nodes, whichever are more.")
-  @Nullable Integer parallelism;
-
-  @Option(
-      names = "--epoch",
-      paramLabel = "TIME",
-      defaultValue = "10s",
-      description = "Time between commits.")
-  Duration epoch;
-
-  @Option(
       names = "--store",
       paramLabel = "dir|minio",
       description =
@@ -119,12 +95,6 @@ public final class Bench implements Callable<Integer> {
       paramLabel = "MB/S",
       description = "Let the nodes together upload no more than this to MinIO.")
   @Nullable Double storeLimit;
-
-  @Option(
-      names = "--capture",
-      paramLabel = "all|none|OP,OP",
-      description = "The operators to record.")
-  String capture = "all";
 
   @Option(names = "--memory", paramLabel = "SIZE", description = "Each node's --memory.")
   @Nullable String memory;
@@ -138,65 +108,31 @@ public final class Bench implements Callable<Integer> {
       description = "Read N scans a second instead of as fast as possible.")
   @Nullable Long rate;
 
-  @Option(
-      names = "--kill-after",
-      paramLabel = "TIME",
-      description = "Kill a node that has tasks, this long after submission.")
-  @Nullable Duration killAfter;
-
   @Option(names = "--audit", description = "Also replay every capture, with the cluster down.")
   boolean audit;
-
-  @Option(names = "--no-check", description = "Leave the output unchecked, when profiling.")
-  boolean unchecked;
-
-  @Option(
-      names = "--work",
-      paramLabel = "DIR",
-      description = "Where to make the folder for all data: 700 bytes a scan.")
-  Path parent = Path.of(System.getProperty("java.io.tmpdir"));
 
   @Option(names = "--keep", description = "Keep that folder.")
   boolean keep;
 
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      description = "Show this help.")
-  boolean help;
+  @Mixin RunOptions run = new RunOptions();
 
   public static void main(String[] args) {
-    System.exit(
-        new CommandLine(new Bench())
-            .setCaseInsensitiveEnumValuesAllowed(true)
-            .registerConverter(Duration.class, Units::duration)
-            .setExecutionExceptionHandler((e, command, parsed) -> {
-              System.err.println(
-                  "bench/run: "
-                      + (e instanceof IOException || e instanceof IllegalArgumentException
-                          ? e.getMessage()
-                          : e));
-              return 2;
-            })
-            .execute(args));
+    RunOptions.main(new Bench(), args);
   }
 
   @Override
   public Integer call() throws Exception {
-    Cores cores = Cores.parse(coreList);
-    if (killAfter != null && nodes < 2) {
-      throw new IllegalArgumentException("--kill-after needs --nodes 2 or more");
-    }
+    Cores cores = run.cores();
     if (storeLimit != null && (store != StoreKind.MINIO || !(storeLimit > 0))) {
       throw new IllegalArgumentException("--store-limit needs --store minio, and to be above 0");
     }
-    var work = new Workspace(parent, keep);
+    var work = new Workspace(run.parent, keep);
     Path in = input == null ? generate(work.dir().resolve("in")) : input.toAbsolutePath();
     long events = Json.MAPPER.readTree(Folders.meta(in).toFile()).path("scans").asLong();
-    int tasks = parallelism == null ? Math.max(cores.count(), nodes) : parallelism;
+    int tasks = run.tasks();
     System.out.printf(
         "engine=%s scans=%d cores=%s parallelism=%d epoch_ms=%d%n",
-        engine.name().toLowerCase(Locale.ROOT), events, cores, tasks, epoch.toMillis());
+        engine.name().toLowerCase(Locale.ROOT), events, cores, tasks, run.epoch.toMillis());
     Programs.run(
         List.of(
             "sync",
@@ -205,11 +141,11 @@ public final class Bench implements Callable<Integer> {
 
     Figures figures =
         engine == Engine.REPRISE
-            ? new ClusterRun(this, work, cores, tasks, events).run(in)
+            ? new ClusterRun(this, work, cores, events).run(in)
             : runPeer(cores, tasks, in, work.output());
 
     String timers =
-        unchecked
+        run.unchecked
             ? "check=skipped"
             : nexmark != null
                 ? "results=" + LineDigest.of(work.output().resolve("results"))
@@ -224,7 +160,7 @@ public final class Bench implements Callable<Integer> {
     System.out.printf(
         Locale.ROOT,
         "%sevents_per_s=%.0f events_per_cpu_s=%.0f gaps=%d%n",
-        engine == Engine.REPRISE && capture.equals("all") ? "recorded_" : "",
+        engine == Engine.REPRISE && run.capture.equals("all") ? "recorded_" : "",
         events / figures.wallSeconds(),
         events / figures.cpuSeconds(),
         figures.gaps());
@@ -265,7 +201,7 @@ public final class Bench implements Callable<Integer> {
             "--parallelism",
             tasks,
             "--epoch",
-            epoch.toMillis() + "ms");
+            run.epoch.toMillis() + "ms");
     if (nexmark != null) {
       command.addAll(List.of("--nexmark", nexmark.toString()));
     }

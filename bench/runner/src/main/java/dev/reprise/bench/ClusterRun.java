@@ -32,20 +32,18 @@ import java.util.stream.Stream;
  * settled.
  */
 final class ClusterRun {
-  private static final String NAME = "eta";
+  private static final String NAME = RunOptions.PIPELINE;
 
   private final Bench options;
   private final Workspace work;
   private final Cores cores;
-  private final int parallelism;
   private final long events;
   private final List<Usage> usages = new ArrayList<>();
 
-  ClusterRun(Bench options, Workspace work, Cores cores, int parallelism, long events) {
+  ClusterRun(Bench options, Workspace work, Cores cores, long events) {
     this.options = options;
     this.work = work;
     this.cores = cores;
-    this.parallelism = parallelism;
     this.events = events;
   }
 
@@ -75,7 +73,7 @@ final class ClusterRun {
             "--dir",
             work.cluster(),
             "--nodes",
-            options.nodes,
+            options.run.nodes,
             "--store",
             url);
     if (options.disk != null) {
@@ -106,27 +104,20 @@ final class ClusterRun {
     }
   }
 
-  private Job job(Path in) {
+  private Job job(Path in) throws IOException {
     boolean eta = options.nexmark == null;
-    Map<String, String> outputs =
-        (eta ? Stream.of("estimates", "stalled", "lanes") : Stream.of("results"))
-            .collect(toMap(name -> name, name -> work.output().resolve(name).toString()));
-    return new Job(
-        NAME,
+    return options.run.job(
         Programs.inHome(
             eta ? "examples/parcel-eta/target/parcel-eta.jar" : "bench/nexmark/target/nexmark.jar"),
         eta ? Map.of() : Map.of("query", String.valueOf(options.nexmark)),
         Map.of(
             eta ? "scans" : "events", in + (options.rate == null ? "" : "?rate=" + options.rate)),
-        outputs,
-        parallelism,
-        options.epoch,
-        SubmitCommand.operators(options.capture));
+eta ? RunOptions.OUTPUTS : List.of("results"), work);
   }
 
   private double time(ClusterClient client, Job job) throws Exception {
     client.nodes(); // Connecting is part of start-up.
-    for (int number = 0; number < options.nodes; number++) {
+    for (int number = 0; number < options.run.nodes; number++) {
       usages.add(new Usage(work.node(number)));
     }
     long start = System.nanoTime();
@@ -137,8 +128,8 @@ final class ClusterRun {
           return System.nanoTime();
         });
     Thread.ofPlatform().daemon().start(end);
-    if (options.killAfter != null) {
-      if (endsWithin(end, options.killAfter.minusNanos(System.nanoTime() - start))) {
+    if (options.run.killAfter != null) {
+      if (endsWithin(end, options.run.killAfter.minusNanos(System.nanoTime() - start))) {
         throw new IOException("the run ended before a node was killed; lower --kill-after");
       }
       kill(usages, client.status(NAME));
@@ -200,9 +191,9 @@ final class ClusterRun {
     System.out.printf(
         Locale.ROOT,
         "nodes=%d store=%s capture=%s attempts=%d epochs=%d listed=%d%n",
-        options.nodes,
+        options.run.nodes,
         options.store.name().toLowerCase(Locale.ROOT),
-        options.capture,
+        options.run.capture,
         history.attempt(),
         epochs.size(),
         epochs.stream().filter(epoch -> epoch.status() == Epoch.Status.LISTED).count());

@@ -1,5 +1,6 @@
 package dev.reprise.bench;
 
+import picocli.CommandLine.Mixin;
 import static dev.reprise.bench.StampedParcelEta.EVERY;
 import static java.util.stream.Collectors.toMap;
 
@@ -46,7 +47,7 @@ import picocli.CommandLine.Option;
     description = "Append scans to followed files at a fixed rate, and time parcel-eta's output.",
     footer = {"", "Nodes take JVM options from REPRISE_JAVA_OPTS."})
 public final class LatencyBench implements Callable<Integer> {
-  private static final String NAME = "eta";
+  private static final String NAME = RunOptions.PIPELINE;
   private static final Duration LONGEST_CATCH_UP = Duration.ofMinutes(5);
 
   @Option(names = "--in", required = true, paramLabel = "DIR", description = "From yardstick gen.")
@@ -56,92 +57,41 @@ public final class LatencyBench implements Callable<Integer> {
   long rate;
 
   @Option(
-      names = "--cores",
-      paramLabel = "N|LIST",
-      description = "The nodes' cores, as for bench/run. The feeder runs on the others.")
-  String coreList = "4";
-
-  @Option(names = "--nodes", paramLabel = "N", description = "Node processes.")
-  int nodes = 1;
-
-  @Option(
-      names = "--parallelism",
-      paramLabel = "N",
-      description = "Default: the cores or the nodes, whichever are more.")
-  @Nullable Integer parallelism;
-
-  @Option(
-      names = "--epoch",
-      paramLabel = "TIME",
-      defaultValue = "10s",
-      description = "Time between commits.")
-  Duration epoch;
-
-  @Option(names = "--capture", paramLabel = "all|none|OP,OP", description = "What to record.")
-  String capture = "all";
-
-  @Option(
       names = "--warm-up",
       paramLabel = "TIME",
       defaultValue = "15s",
       description = "Leave this much of the feed out of the totals.")
   Duration warmUp;
 
-  @Option(
-      names = "--kill-after",
-      paramLabel = "TIME",
-      description = "Kill a node that has tasks, this long into the feed.")
-  @Nullable Duration killAfter;
-
-  @Option(names = "--no-check", description = "Leave the output unchecked.")
-  boolean unchecked;
-
-  @Option(names = "--work", paramLabel = "DIR", description = "Where to make the data's folder.")
-  Path parent = Path.of(System.getProperty("java.io.tmpdir"));
-
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      description = "Show this help.")
-  boolean help;
+  @Mixin RunOptions run = new RunOptions();
 
   public static void main(String[] args) {
-    System.exit(
-        new CommandLine(new LatencyBench())
-            .registerConverter(Duration.class, Units::duration)
-            .setExecutionExceptionHandler((e, _, _) -> {
-              System.err.println("bench/latency: " + e);
-              return 2;
-            })
-            .execute(args));
+    RunOptions.main(new LatencyBench(), args);
   }
 
   @Override
   public Integer call() throws Exception {
-    Cores cores = Cores.parse(coreList);
+    Cores cores = run.cores();
     long scans = Json.MAPPER.readTree(Folders.meta(input).toFile()).path("scans").asLong();
     if (rate < 1 || scans * 1000 / rate <= warmUp.toMillis()) {
       throw new IllegalArgumentException("at this --rate, the input must outlast the --warm-up");
     }
-    if (killAfter != null && nodes < 2) {
-      throw new IllegalArgumentException("--kill-after needs --nodes 2 or more");
-    }
-    var work = new Workspace(parent, false);
+    var work = new Workspace(run.parent, false);
     // On a disk, writing a stamp could wait for write-back.
     Path stampFile = Files.createTempFile(Path.of("/dev/shm"), "reprise-stamps-", "");
     stampFile.toFile().deleteOnExit();
     Files.write(stampFile, new byte[(int) Math.ceilDiv(scans, EVERY) * Long.BYTES]);
     LongBuffer stamps = StampedParcelEta.map(stampFile.toString());
     var feeder = new Feeder(input, work.dir().resolve("feed"), scans, rate);
-    Job job = job(work, stampFile, cores);
+    Job job = run.job(stampedJar(work.dir().resolve("stamped.jar")), Map.of("stamps", stampFile.toString()), Map.of("scans", work.dir().resolve("feed") + "?follow=true"), RunOptions.OUTPUTS, work);
     System.out.printf(
         "scans=%d rate=%d cores=%s nodes=%d parallelism=%d epoch_ms=%d capture=%s%n",
-        scans, rate, cores, nodes, job.parallelism(), epoch.toMillis(), capture);
+        scans, rate, cores, run.nodes, job.parallelism(), run.epoch.toMillis(), run.capture);
 
     Programs.run(
         cores.pin(
             Programs.command(
-                "reprise", "cluster", "up", "--dir", work.cluster(), "--nodes", nodes)));
+                "reprise", "cluster", "up", "--dir", work.cluster(), "--nodes", run.nodes)));
     String self = Long.toString(ProcessHandle.current().pid());
     new ProcessBuilder("taskset", "-a", "-p", "-c", cores.others().toString(), self)
         .redirectOutput(ProcessBuilder.Redirect.DISCARD)
@@ -161,25 +111,13 @@ public final class LatencyBench implements Callable<Integer> {
       print("feeder_late_ms", late.stream().skip(warmUp.toMillis()).mapToLong(it -> it));
       reportCommits(history, arrivals.lastMillis(), startMillis + warmUp.toMillis());
     }
-    if (!unchecked) {
+    if (!run.unchecked) {
       // A followed pipeline never ends, so its last windows and timers stay open.
       Bench.check(input, work.output(), scans, "--prefix");
     }
     return 0;
   }
 
-  private Job job(Workspace work, Path stamps, Cores cores) throws IOException {
-    return new Job(
-        NAME,
-        stampedJar(work.dir().resolve("stamped.jar")),
-        Map.of("stamps", stamps.toString()),
-        Map.of("scans", work.dir().resolve("feed") + "?follow=true"),
-        Stream.of("estimates", "stalled", "lanes")
-            .collect(toMap(name -> name, name -> work.output().resolve(name).toString())),
-        parallelism == null ? Math.max(cores.count(), nodes) : parallelism,
-        epoch,
-        SubmitCommand.operators(capture));
-  }
 
   private static Path stampedJar(Path jar) throws IOException {
     Files.copy(Programs.inHome("examples/parcel-eta/target/parcel-eta.jar"), jar);
@@ -199,15 +137,15 @@ public final class LatencyBench implements Callable<Integer> {
     List<Usage> usages = new ArrayList<>();
     var feeding = new FutureTask<>(() -> feeder.feed(start));
     Thread.ofPlatform().daemon().start(feeding);
-    if (killAfter == null) {
+    if (run.killAfter == null) {
       Thread.sleep(warmUp);
     }
     long from = System.nanoTime();
-    for (int number = 0; number < nodes; number++) {
+    for (int number = 0; number < run.nodes; number++) {
       usages.add(new Usage(work.node(number)));
     }
-    if (killAfter != null) {
-      Thread.sleep(killAfter);
+    if (run.killAfter != null) {
+      Thread.sleep(run.killAfter);
       ClusterRun.kill(usages, client.status(NAME));
     }
     List<Long> late = feeding.get();
