@@ -78,8 +78,8 @@ public final class SubmitCommand implements Callable<Integer> {
   @Option(
       names = "--capture",
       paramLabel = "all|none|OP,OP",
-      description = "The operators to record. Default: all.")
-  String capture = "all";
+      description = "The operators to record. Default: all, but on S3 not the sources while they are far behind.")
+  @Nullable String capture;
 
   @Option(
       names = "--retention",
@@ -104,10 +104,10 @@ public final class SubmitCommand implements Callable<Integer> {
   @Mixin StoreOption storeOption;
   @Mixin FormatOption format;
 
-  /** The operators that a value of {@code --capture} names, or null for all. */
-  public static @Nullable List<String> operators(String capture) {
+  /** The operators that a value of {@code --capture} names. */
+  public static List<String> operators(String capture) {
     return switch (capture) {
-      case "all" -> null;
+      case "all" -> Job.EVERY_OPERATOR;
       case "none" -> List.of();
       default -> List.of(capture.split(",", -1));
     };
@@ -124,7 +124,7 @@ public final class SubmitCommand implements Callable<Integer> {
             pairs("--out", outputs),
             parallelism,
             epoch,
-            operators(capture),
+            capture == null ? null : operators(capture),
             new Retention(retention.toMillis(), budget.bytes()));
     try (Store store = storeOption.open();
         var client = ClusterClient.connect(store)) {

@@ -106,7 +106,7 @@ public final class ClusterClient implements AutoCloseable {
 
   static List<String> captured(Job job, Plan plan) {
     Stream<Plan.Operator> operators =
-        job.capture() == null
+        job.capture() == null || job.capture().equals(Job.EVERY_OPERATOR)
             ? plan.operators().stream()
             : job.capture().stream().distinct().map(plan::operator);
     return operators.map(Plan.Operator::name).toList();
@@ -121,7 +121,8 @@ public final class ClusterClient implements AutoCloseable {
         job.outputs(),
         job.epoch().toMillis(),
         captured,
-        job.retention());
+        job.retention(),
+        job.capture() == null);
   }
 
   /** Returns once the new version has started, or at once if the pipeline is stopped. */

@@ -122,7 +122,7 @@ final class Upgrader {
     inputs.putAll(was.inputs());
     List<String> captured =
         was.capture().size() == current.plan().operators().size()
-            ? null
+            ? (was.shedsWhenBehind() ? null : Job.EVERY_OPERATOR)
             : was.capture().stream().filter(operators::contains).toList();
     return new Job(
         name,

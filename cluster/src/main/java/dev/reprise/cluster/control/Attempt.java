@@ -320,6 +320,7 @@ final class Attempt {
     node.ready = progress.ready();
     node.gauges = progress.gauges();
     recordings.pressure(progress.pressure());
+    recordings.backlog(gauges().stream().anyMatch(Gauge::behind));
     if (progress.reports() > node.reports) {
       fail("a report from " + from + " was lost");
     } else if (context.cutOffFromStore(progress.storeSilentMillis())) {

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.control;
 
+import dev.reprise.store.DirectoryStore;
 import dev.reprise.cluster.control.Environment.Pressure;
 import dev.reprise.cluster.control.Shedding.Level;
 import dev.reprise.engine.run.Report;
@@ -23,10 +24,14 @@ final class Recordings {
   /** Logs get two epochs' time to become durable, but short epochs get this. */
   private static final long LEAST_PATIENCE_MILLIS = 3_000;
 
+  /** A backlog that ends sooner, as after most failures, is not worth the sources' logs. */
+  private static final long LASTING_BACKLOG_MILLIS = 10_000;
+
   private static final class Recording {
     final Level level;
     final Set<String> operators;
     final Map<Member, Report.Recorded> reports = new LinkedHashMap<>();
+    String whyShed = Shedding.REASON;
     long closedAt;
     long committedAt = -1;
 
@@ -50,6 +55,8 @@ final class Recordings {
   private final NavigableMap<Long, Recording> epochs = new TreeMap<>();
   private @Nullable String ended;
   private long unsettled;
+  private long caughtUpAt;
+  private Level chosen = Level.EVERYTHING;
 
   Recordings(Context context, Version version, long attempt, int nodes) {
     this.context = context;
@@ -57,6 +64,7 @@ final class Recordings {
     this.attempt = attempt;
     this.nodes = nodes;
     shedding = new Shedding(version);
+    caughtUpAt = context.now();
   }
 
   /** A gap for every operator, for the same reason. */
@@ -84,9 +92,28 @@ final class Recordings {
       epochs.lastEntry().getValue().closedAt = context.now();
     }
     Level level = expectedToCommit ? shedding.next(context.storeFull(), behind) : Level.NOTHING;
+    boolean sparing = level == Level.EVERYTHING && sourcesCostTooMuch();
+    level = sparing ? Level.NO_SOURCES : level;
+    chosen = expectedToCommit ? level : chosen;
     var recording = new Recording(level, shedding.operators(level));
+    if (sparing) {
+      recording.whyShed = Shedding.BEHIND;
+    }
     epochs.put(epoch, recording);
     return recording.operators;
+  }
+
+  /** Sending to S3 takes the tasks' CPU, and sources' logs are half of the bytes. */
+  private boolean sourcesCostTooMuch() {
+    return version.submission().shedsWhenBehind()
+        && !(context.env.store() instanceof DirectoryStore)
+        && context.now() - caughtUpAt >= LASTING_BACKLOG_MILLIS
+        && !shedding.operators(Level.NO_SOURCES).isEmpty();
+  }
+
+  /** Notes whether any source has a backlog. */
+  void backlog(boolean behind) {
+    caughtUpAt = behind ? caughtUpAt : context.now();
   }
 
   /** The first epoch that the manifest has yet to settle. */
@@ -95,7 +122,7 @@ final class Recordings {
   }
 
   List<String> shed() {
-    return shedding.shed();
+    return shedding.shed(chosen);
   }
 
   void pressure(Pressure pressure) {
@@ -189,7 +216,7 @@ final class Recordings {
   }
 
   private Entry judge(long epoch, Recording recording, String whyMissing) {
-    Map<String, String> gaps = new TreeMap<>(gap(version, epoch, Shedding.REASON).reasons());
+    Map<String, String> gaps = new TreeMap<>(gap(version, epoch, recording.whyShed).reasons());
     List<TaskLog> logs = new ArrayList<>();
     Set<String> whole = new TreeSet<>();
     for (String operator : recording.operators) {

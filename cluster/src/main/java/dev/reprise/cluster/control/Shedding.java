@@ -31,6 +31,7 @@ final class Shedding {
   }
 
   static final String REASON = "shed under storage pressure";
+  static final String BEHIND = "shed while the pipeline was behind; --capture all keeps it";
 
   /** Sources are tried again after this many epochs, even if the store still looks slow. */
   private static final int PROBE_EPOCHS = 16;
@@ -118,9 +119,9 @@ final class Shedding {
     return names;
   }
 
-  List<String> shed() {
+  List<String> shed(Level at) {
     Set<String> names = operators(Level.EVERYTHING);
-    names.removeAll(operators(level));
+    names.removeAll(operators(at));
     return List.copyOf(names);
   }
 }

@@ -1,5 +1,7 @@
 package dev.reprise.cluster.simulation;
 
+import dev.reprise.store.manifest.Submission;
+import java.util.Map;
 import static dev.reprise.cluster.simulation.Rig.EPOCH_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +21,32 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StorageTest {
   private final Rig rig = new Rig(1, 3);
   private final World world = rig.world;
+
+  @Test
+  void aLastingBacklogShedsTheSourcesOfAPipelineThatLeftCaptureToTheDefault() {
+    var rig = new Rig(1, 2);
+    rig.start("insists", 2);
+    Request.Submit plain =
+        World.submission("p", 2, Rig.ENDLESS, Rig.EPOCH_MILLIS, World.OPERATORS, Retention.DEFAULT);
+    Submission was = plain.submission();
+    var submission = new Submission(was.name(), was.code(), was.parameters(), was.inputs(), was.outputs(), was.epochMillis(), was.capture(), was.retention(), true);
+    rig.status(new Request.Submit("submit-p", submission, plain.plan()));
+    rig.world.loads.putAll(Map.of("p", 0.1, "insists", 0.1));
+
+    rig.world.behind = true;
+    rig.time.run(8_000);
+    assertThat(rig.status("p").shed()).isEmpty();
+    rig.time.run(12_000);
+    assertThat(rig.status("p").shed()).containsExactly("read");
+    assertThat(rig.status("insists").shed()).isEmpty();
+    Epoch last = rig.world.ledger("p").history().epochs().reversed().get(1);
+    assertThat(last.operators()).containsExactly("count");
+    assertThat(last.gaps().get("read")).contains("behind");
+
+    rig.world.behind = false;
+    rig.time.run(2 * Rig.EPOCH_MILLIS);
+    assertThat(rig.status("p").shed()).isEmpty();
+  }
 
   @Test
   void sourcesAreShedFirstAndTheRestComesInRuns() {

@@ -39,6 +39,9 @@ final class World {
   /** The cores that each source task of a pipeline keeps busy. Other pipelines have no gauges. */
   final Map<String, Double> loads = new TreeMap<>();
 
+  /** Whether those sources have a backlog. */
+  boolean behind;
+
   long captureDelayMillis = 30;
   Bottleneck captureBottleneck = Bottleneck.NONE;
   boolean everFull;

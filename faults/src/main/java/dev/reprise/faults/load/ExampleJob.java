@@ -32,7 +32,7 @@ public final class ExampleJob {
     Path out = cluster.shared().resolveSibling(name + "-out");
     List<Object> words = new ArrayList<>();
     Path jar = Cli.HOME.resolve("examples/%1$s/target/%1$s.jar".formatted(example.folder));
-    words.addAll(List.of("submit", jar, "--name", name));
+    words.addAll(List.of("submit", jar, "--name", name, "--capture", "all"));
     words.addAll(example.prepare(in, seed));
     words.addAll(List.of("--parallelism", 2, "--epoch", "2s", "--wait"));
     example.outputs.forEach(

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param inputs each source's URL
  * @param outputs each output's URL
  * @param capture the operators to record
+ * @param shedsWhenBehind whether sources go unrecorded while that would add to a lasting backlog
  */
 public record Submission(
     String name,
@@ -22,7 +23,8 @@ public record Submission(
     Map<String, String> outputs,
     long epochMillis,
     List<String> capture,
-    Retention retention) {
+    Retention retention,
+    boolean shedsWhenBehind) {
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
@@ -34,7 +36,20 @@ public record Submission(
             .formatted(name);
   }
 
-  /** A submission with the default retention. */
+  /** A submission that records all that it names, however far behind it is. */
+  public Submission(
+      String name,
+      StoredObject code,
+      Map<String, String> parameters,
+      Map<String, String> inputs,
+      Map<String, String> outputs,
+      long epochMillis,
+      List<String> capture,
+      Retention retention) {
+    this(name, code, parameters, inputs, outputs, epochMillis, capture, retention, false);
+  }
+
+  /** The same, with the default retention. */
   public Submission(
       String name,
       StoredObject code,
