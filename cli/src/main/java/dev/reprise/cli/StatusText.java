@@ -55,7 +55,8 @@ final class StatusText {
       lines.add(
           "shed      "
               + String.join(", ", status.shed())
-              + ": not being recorded, as the store is under pressure or the pipeline is far behind");
+              + ": not being recorded, as the store is under pressure or the pipeline is far"
+              + " behind");
     }
     lines.addAll(samples(status));
     for (Hold hold : status.holds()) {

@@ -78,7 +78,9 @@ public final class SubmitCommand implements Callable<Integer> {
   @Option(
       names = "--capture",
       paramLabel = "all|none|OP,OP",
-      description = "The operators to record. Default: all, but on S3 not the sources while they are far behind.")
+      description =
+          "The operators to record. Default: all, but on S3 not the sources while they are far"
+              + " behind.")
   @Nullable String capture;
 
   @Option(

@@ -1,12 +1,9 @@
 package dev.reprise.bench;
 
-import picocli.CommandLine.Mixin;
 import dev.reprise.bench.referee.Folders;
-import dev.reprise.cli.Units;
 import dev.reprise.store.Json;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +15,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**

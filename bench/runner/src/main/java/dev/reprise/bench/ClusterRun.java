@@ -1,8 +1,5 @@
 package dev.reprise.bench;
 
-import static java.util.stream.Collectors.toMap;
-
-import dev.reprise.cli.SubmitCommand;
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.Job;
 import dev.reprise.cluster.control.PipelineStatus;
@@ -25,7 +22,6 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Runs parcel-eta on node processes, and times it from submission until all is published and
@@ -112,7 +108,8 @@ final class ClusterRun {
         eta ? Map.of() : Map.of("query", String.valueOf(options.nexmark)),
         Map.of(
             eta ? "scans" : "events", in + (options.rate == null ? "" : "?rate=" + options.rate)),
-eta ? RunOptions.OUTPUTS : List.of("results"), work);
+        eta ? RunOptions.OUTPUTS : List.of("results"),
+        work);
   }
 
   private double time(ClusterClient client, Job job) throws Exception {

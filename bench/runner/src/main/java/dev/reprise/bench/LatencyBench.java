@@ -1,13 +1,9 @@
 package dev.reprise.bench;
 
-import picocli.CommandLine.Mixin;
 import static dev.reprise.bench.StampedParcelEta.EVERY;
-import static java.util.stream.Collectors.toMap;
 
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.bench.referee.Folders;
-import dev.reprise.cli.SubmitCommand;
-import dev.reprise.cli.Units;
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.Job;
 import dev.reprise.store.Json;
@@ -31,10 +27,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** One run under an open-loop feed. Every latency counts from when its scan was due. */
@@ -83,7 +77,13 @@ public final class LatencyBench implements Callable<Integer> {
     Files.write(stampFile, new byte[(int) Math.ceilDiv(scans, EVERY) * Long.BYTES]);
     LongBuffer stamps = StampedParcelEta.map(stampFile.toString());
     var feeder = new Feeder(input, work.dir().resolve("feed"), scans, rate);
-    Job job = run.job(stampedJar(work.dir().resolve("stamped.jar")), Map.of("stamps", stampFile.toString()), Map.of("scans", work.dir().resolve("feed") + "?follow=true"), RunOptions.OUTPUTS, work);
+    Job job =
+        run.job(
+            stampedJar(work.dir().resolve("stamped.jar")),
+            Map.of("stamps", stampFile.toString()),
+            Map.of("scans", work.dir().resolve("feed") + "?follow=true"),
+            RunOptions.OUTPUTS,
+            work);
     System.out.printf(
         "scans=%d rate=%d cores=%s nodes=%d parallelism=%d epoch_ms=%d capture=%s%n",
         scans, rate, cores, run.nodes, job.parallelism(), run.epoch.toMillis(), run.capture);
@@ -117,7 +117,6 @@ public final class LatencyBench implements Callable<Integer> {
     }
     return 0;
   }
-
 
   private static Path stampedJar(Path jar) throws IOException {
     Files.copy(Programs.inHome("examples/parcel-eta/target/parcel-eta.jar"), jar);

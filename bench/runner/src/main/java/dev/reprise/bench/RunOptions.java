@@ -8,8 +8,8 @@ import dev.reprise.cluster.client.Job;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -95,7 +95,12 @@ final class RunOptions {
     return parallelism == null ? Math.max(cores().count(), nodes) : parallelism;
   }
 
-  Job job(Path jar, Map<String, String> parameters, Map<String, String> inputs, List<String> outputs, Workspace work)
+  Job job(
+      Path jar,
+      Map<String, String> parameters,
+      Map<String, String> inputs,
+      List<String> outputs,
+      Workspace work)
       throws IOException {
     return new Job(
         PIPELINE,

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What to change in a pipeline. Whatever is null, 0 or left out of a map stays as it is.
  *
- * @param capture given the operators that are recorded, as in a {@link Job}, gives the same for the new
- *     version
+ * @param capture given the operators that are recorded, as in a {@link Job}, gives the same for the
+ *     new version
  * @param dropped the operators whose state may be lost
  * @param fromEpoch the first epoch to run again
  * @param republish whether output that was committed may be published again

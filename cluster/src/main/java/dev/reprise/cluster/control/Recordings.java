@@ -1,9 +1,9 @@
 package dev.reprise.cluster.control;
 
-import dev.reprise.store.DirectoryStore;
 import dev.reprise.cluster.control.Environment.Pressure;
 import dev.reprise.cluster.control.Shedding.Level;
 import dev.reprise.engine.run.Report;
+import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Plan;

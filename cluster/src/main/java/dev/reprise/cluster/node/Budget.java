@@ -11,7 +11,7 @@ final class Budget {
   private static final long LEAST_BYTES = 32L << 20;
   private static final long MOST_DEFAULT_MEMORY_BYTES = 8L << 30;
   private static final long MOST_DEFAULT_DISK_BYTES = 64L << 30;
-  private static final long MOST_RECORDER_BYTES = 1L << 30;
+  private static final long MOST_RECORDER_BYTES = 2L << 30;
   private static final long MOST_OUTPUT_BYTES = 512L << 20;
 
   /** With less, a busy source's log overflows; state that is short of memory is only slower. */

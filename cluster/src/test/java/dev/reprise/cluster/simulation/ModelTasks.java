@@ -124,7 +124,8 @@ final class ModelTasks implements Deployment {
     Double load = node.world.loads.get(assignment.submission().name());
     return tasks.stream()
         .filter(task -> load != null && task.operator().kind() == Plan.Kind.SOURCE)
-        .map(task -> new Gauge("read", 1, 0, 0, load, 0, load, task.index(), 0, 0, 0, node.world.behind))
+        .map(task ->
+            new Gauge("read", 1, 0, 0, load, 0, load, task.index(), 0, 0, 0, node.world.behind))
         .toList();
   }
 

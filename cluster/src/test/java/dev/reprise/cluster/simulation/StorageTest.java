@@ -1,7 +1,5 @@
 package dev.reprise.cluster.simulation;
 
-import dev.reprise.store.manifest.Submission;
-import java.util.Map;
 import static dev.reprise.cluster.simulation.Rig.EPOCH_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,7 +9,9 @@ import dev.reprise.cluster.control.Request;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Retention;
+import dev.reprise.store.manifest.Submission;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -29,7 +29,17 @@ class StorageTest {
     Request.Submit plain =
         World.submission("p", 2, Rig.ENDLESS, Rig.EPOCH_MILLIS, World.OPERATORS, Retention.DEFAULT);
     Submission was = plain.submission();
-    var submission = new Submission(was.name(), was.code(), was.parameters(), was.inputs(), was.outputs(), was.epochMillis(), was.capture(), was.retention(), true);
+    var submission =
+        new Submission(
+            was.name(),
+            was.code(),
+            was.parameters(),
+            was.inputs(),
+            was.outputs(),
+            was.epochMillis(),
+            was.capture(),
+            was.retention(),
+            true);
     rig.status(new Request.Submit("submit-p", submission, plain.plan()));
     rig.world.loads.putAll(Map.of("p", 0.1, "insists", 0.1));
 

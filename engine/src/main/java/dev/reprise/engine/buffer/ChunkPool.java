@@ -1,11 +1,11 @@
 package dev.reprise.engine.buffer;
 
-import java.lang.invoke.MethodHandle;
-import java.lang.foreign.ValueLayout;
+import dev.reprise.engine.state.memory.HugePage;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
-import dev.reprise.engine.state.memory.HugePage;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,8 @@ public final class ChunkPool {
       Linker.nativeLinker()
           .downcallHandle(
               Linker.nativeLinker().defaultLookup().findOrThrow("memcpy"),
-              FunctionDescriptor.ofVoid(ValueLayout.ADDRESS, ValueLayout.ADDRESS, ValueLayout.JAVA_LONG),
+              FunctionDescriptor.ofVoid(
+                  ValueLayout.ADDRESS, ValueLayout.ADDRESS, ValueLayout.JAVA_LONG),
               Linker.Option.critical(true));
 
   private final ArrayDeque<ByteBuffer> free = new ArrayDeque<>();
@@ -31,8 +32,8 @@ public final class ChunkPool {
   }
 
   /**
-   * Appends bytes to a chunk. Only a device will read them, so a long run should pass the caches by.
-   * The JVM's own copy can't do that, and glibc's does, above a length that the launcher sets.
+   * Appends bytes to a chunk. Only a device will read them, so a long run should pass the caches
+   * by. The JVM's own copy can't do that, and glibc's does, above a length that the launcher sets.
    */
   public static void append(ByteBuffer chunk, byte[] bytes, int offset, int length) {
     if (length < LEAST_STREAMED_BYTES) {
