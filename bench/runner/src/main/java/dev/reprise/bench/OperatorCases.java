@@ -41,7 +41,14 @@ public final class OperatorCases implements PipelineDefinition {
     WINDOW_JOIN,
     LIST,
     TIMERS,
-    IN_TIME_ORDER
+    IN_TIME_ORDER,
+    CLOCK,
+    RANDOM,
+    RANDOM_UUID,
+    EXP,
+    CLOCK_TIMER,
+    LOOKUP,
+    CACHED_LOOKUP
   }
 
   @Override
@@ -51,12 +58,12 @@ public final class OperatorCases implements PipelineDefinition {
     // These two hold state for as long as the watermark lags.
     boolean lags = chosen == Case.IN_TIME_ORDER || chosen == Case.SHORT_SESSIONS;
     Duration lag = ofMillis(DISORDER_MILLIS).plus(lags ? span : ZERO);
-    results(chosen, pipeline.read("events", Event.class).eventTime(Event::ts, lag), span)
+    results(chosen, pipeline, pipeline.read("events", Event.class).eventTime(Event::ts, lag), span)
         .filter(number -> number % SAMPLE == 0)
         .writeTo("sample");
   }
 
-  private static Flow<Long> results(Case chosen, Flow<Event> events, Duration span) {
+  private static Flow<Long> results(Case chosen, Pipeline pipeline, Flow<Event> events, Duration span) {
     var all = keyed(events);
     var left = keyed(events.filter(Event::left));
     var right = keyed(events.filter(event -> !event.left));
@@ -137,6 +144,8 @@ public final class OperatorCases implements PipelineDefinition {
                 (_, state, out) -> out.emit(Objects.requireNonNull(state.get(due).firing())));
       }
       case IN_TIME_ORDER -> counted(all.inTimeOrder(_ -> {}));
+      case CLOCK, RANDOM, RANDOM_UUID, EXP, CLOCK_TIMER, LOOKUP, CACHED_LOOKUP ->
+ EffectCases.results(chosen, pipeline, all);
     };
   }
 
