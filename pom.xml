@@ -29,6 +29,7 @@
     <module>examples/parcel-eta</module>
     <module>examples/parcel-eta-bug</module>
     <module>examples/checkouts</module>
+    <module>examples/screening</module>
     <module>bench/referee</module>
     <module>cli</module>
     <module>bench/profiles</module>

@@ -27,6 +27,11 @@
     </dependency>
     <dependency>
       <groupId>dev.reprise</groupId>
+      <artifactId>screening</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.reprise</groupId>
       <artifactId>reprise-fixtures</artifactId>
       <version>${project.version}</version>
       <scope>compile</scope>

@@ -1,5 +1,8 @@
 package dev.reprise.junit;
 
+import org.jspecify.annotations.Nullable;
+import dev.reprise.engine.state.Runs;
+import dev.reprise.engine.task.AlarmIndex;
 import dev.reprise.engine.exchange.Batch;
 import dev.reprise.engine.exchange.Inbox;
 import dev.reprise.engine.exchange.Peer;
@@ -35,6 +38,7 @@ final class SteppedKeyed extends SteppedTask {
   private final Inbox inbox;
   private KeyedState state;
   private KeyedTask task;
+  private @Nullable AlarmIndex alarms;
 
   SteppedKeyed(Stepper stepper, Plan.Task self, Plan written, List<TaskSnapshot> snapshots) {
     super(stepper, self);
@@ -56,6 +60,10 @@ final class SteppedKeyed extends SteppedTask {
             .open(stepper.store, runs -> stepper.state(first, last, runs));
     task =
         new KeyedTask(stepper.define(), stepper.plan, header(inbox.watermark(), List.of()), state);
+    if (task.hasAlarms()) {
+      List<TaskSnapshot> own = snapshots.stream().filter(it -> it.operator().equals(self.operator().name())).toList();
+      alarms = new AlarmIndex(stepper.state(first, last, Runs.ofAlarms(own, first, last)));
+    }
   }
 
   void deliver(int channel, Batch batch) {
@@ -69,11 +77,28 @@ final class SteppedKeyed extends SteppedTask {
 
   @Override
   boolean hasCause() {
-    return task.timersDue() || !inFlight.isEmpty();
+    return task.timersDue()
+ || !inFlight.isEmpty() || (alarms != null && alarms.nothingBefore() <= stepper.outside.clock);
   }
 
   @Override
   void applyCause() {
+    if (alarms == null) {
+      applyOther();
+      return;
+    }
+    LogEntry.Alarms due = alarms.take(stepper.outside.clock, 1 + stepper.random.nextInt(64));
+    if (due != null) {
+      task.apply(due);
+    } else if (hasCause()) {
+      applyOther();
+    } else {
+      return;
+    }
+    alarms.update(task);
+  }
+
+  private void applyOther() {
     if (task.timersDue()) {
       task.fireSlice(1 + stepper.random.nextInt(64));
       return;
@@ -92,13 +117,14 @@ final class SteppedKeyed extends SteppedTask {
 
   @Override
   TaskSnapshot snapshot() {
-    return snapshot(List.of(), state.snapshot(epoch).join());
+    var runs = state.snapshot(epoch);
+    return snapshot(List.of(), (alarms == null ? runs : alarms.snapshot(epoch, runs)).join());
   }
 
   @Override
   void restore() {
     TaskSnapshot snapshot = snapshot();
-    state.close();
+    close();
     List<Cell> tables = task.tables().cells();
     open(stepper.plan, List.of(snapshot));
     tables.forEach(task.tables()::load);
@@ -107,5 +133,8 @@ final class SteppedKeyed extends SteppedTask {
   @Override
   void close() {
     state.close();
+    if (alarms != null) {
+      alarms.close();
+    }
   }
 }

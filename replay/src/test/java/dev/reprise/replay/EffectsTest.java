@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Set;
 import dev.reprise.engine.code.Reloaded;
 import dev.reprise.replay.Verdict.Outcome;
 import dev.reprise.replay.bundle.Bundle;
@@ -28,6 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
 class EffectsTest {
   private static final int PAYMENTS = 1503;
 
+  private static final Set<String> ALL = Set.of("in", "ledger", "branches", "turnover", "reminders");
+
   @TempDir static Path dir;
   private static Recording recording;
   private static long started;
@@ -35,7 +38,7 @@ class EffectsTest {
   @BeforeAll
   static void record() throws Exception {
     started = System.currentTimeMillis();
-    recording = new Recording(dir, 1, Rated.class).start(1, Recording.ALL);
+    recording = new Recording(dir, 1, Rated.class).start(1, ALL);
     recording.feed(
         List.of(
             new Payment(0, "slow", "b", 0, Rated.HANGS),
@@ -69,12 +72,12 @@ class EffectsTest {
   @Test
   void everyTaskReplays() throws Exception {
     var summary = Auditor.audit(recording.store, Recording.NAME, EffectsTest::assertIdentical);
-    assertEquals(8, summary.identical());
+    assertEquals(10, summary.identical());
   }
 
   @Test
   void oneKeyReplaysAloneAndFromTheMiddle() throws Exception {
-    for (String operator : List.of("ledger", "branches")) {
+    for (String operator : List.of("ledger", "branches", "reminders")) {
       for (int account = 0; account < 5; account++) {
         Path file = recording.fetch(new Selection.Key(operator, 1, 2, "a" + account));
         assertIdentical(Replay.run(file, null, null));
@@ -165,12 +168,39 @@ class EffectsTest {
 
   @Test
   void aCrashBundleHasItsEventsReadings(@TempDir Path own) throws Exception {
-    try (var crashing = new Recording(own, 2, Rated.class).start(1, Recording.ALL)) {
+    try (var crashing = new Recording(own, 2, Rated.class).start(1, ALL)) {
       crashing.feed(50, 10).pause().feed(List.of(new Payment(50, "a1", "b", 50, Rated.FATAL)));
       Path file = crashing.awaitCrash().stop().fetch(new Selection.Crash());
 
       // The exception's message has the time, a UUID and the answer.
       assertIdentical(Replay.run(file, null, null));
     }
+  }
+
+  @Test
+  void clockTimersOfQuietKeysFireOnceAcrossARescaleAndNeverEarly(@TempDir Path own) throws Exception {
+    int wait = 1500;
+    List<Payment> payments =
+        IntStream.range(0, 200).mapToObj(id -> new Payment(id, "a" + id / 2, "b", id, wait)).toList();
+    List<Rated.Reminder> fired = new ArrayList<>();
+    long start = System.currentTimeMillis();
+    try (var run = new Recording(own, 3, Rated.class).start(1, ALL)) {
+      run.feed(payments).commit().start(3, ALL);
+      for (int epoch = 1; fired.size() < payments.size() && epoch < 200; epoch++) {
+        for (int task = 0; task < (epoch == 1 ? 1 : 3); task++) {
+          for (String line : run.output(epoch, "reminders", task).lines().toList()) {
+            fired.add(Json.parse(line.getBytes(UTF_8), Rated.Reminder.class));
+          }
+        }
+        run.feedLine("").commit();
+      }
+      run.stop();
+      Auditor.audit(run.store, Recording.NAME, EffectsTest::assertIdentical);
+    }
+
+    assertEquals(
+        payments.stream().map(Payment::id).toList(),
+        fired.stream().map(Rated.Reminder::id).sorted().toList());
+    assertTrue(fired.stream().allMatch(it -> it.at() >= start + wait));
   }
 }

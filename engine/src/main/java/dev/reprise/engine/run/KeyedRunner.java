@@ -1,5 +1,10 @@
 package dev.reprise.engine.run;
 
+import java.util.function.Function;
+import dev.reprise.engine.state.Runs;
+import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
+import dev.reprise.engine.task.AlarmIndex;
 import dev.reprise.engine.exchange.Barrier;
 import dev.reprise.engine.exchange.Batch;
 import dev.reprise.engine.exchange.Inbox;
@@ -30,6 +35,7 @@ final class KeyedRunner extends TaskRunner {
 
   private final Inbox inbox;
   private @Nullable KeyedState state;
+  private @Nullable AlarmIndex alarms;
 
   @SuppressWarnings("NullAway.Init") // The task's own thread sets it first.
   private KeyedTask task;
@@ -49,21 +55,16 @@ final class KeyedRunner extends TaskRunner {
     int last = Keys.firstGroup(self.index() + 1, groups, self.operator().parallelism()) - 1;
     Plan written = Objects.requireNonNullElse(owner.assignment.restoredPlan(), plan);
     StateEngine engine = owner.worker.state;
+    Function<List<Run>, KeyedState> opener =
+        runs -> engine.open(new StateSpec(groups, first, last, runs, owner.uploads, epoch -> owner.objectName(epoch, Layout.Kind.STATE)));
     state =
         StartingState.of(written, owner.assignment.restore(), self.operator(), first, last)
-            .open(
-                engine.store(),
-                runs ->
-                    engine.open(
-                        new StateSpec(
-                            groups,
-                            first,
-                            last,
-                            runs,
-                            owner.uploads,
-                            epoch -> owner.objectName(epoch, Layout.Kind.STATE))));
+            .open(engine.store(), opener);
     LogHeader start = header(inbox.watermark(), Long.MIN_VALUE, List.of());
     task = new KeyedTask(dataflow, plan, start, state);
+    if (task.hasAlarms()) {
+      alarms = new AlarmIndex(opener.apply(Runs.ofAlarms(restored(), first, last)));
+    }
     surroundings.scoutWith(
         dataflow,
         start,
@@ -91,10 +92,12 @@ final class KeyedRunner extends TaskRunner {
       surroundings.prepareTimers(TIMERS_A_SLICE);
       surroundings.outside.enter();
       applied(task.fireSlice(TIMERS_A_SLICE));
+      indexAlarms();
     }
+    long sleep = alarms == null ? Long.MAX_VALUE : ring(alarms);
     Inbox.Arrival arrival = inbox.poll();
     if (arrival == null) {
-      return firing ? 0 : Long.MAX_VALUE;
+      return firing ? 0 : sleep;
     }
     Batch batch = arrival.batch();
     var input =
@@ -102,6 +105,7 @@ final class KeyedRunner extends TaskRunner {
             arrival.channel(), batch.watermark(), inbox.watermark(), batch.records());
     surroundings.prepare(input, inbox);
     apply(input);
+    indexAlarms();
     batch.release();
     Barrier barrier = batch.barrier();
     if (barrier != null) {
@@ -112,6 +116,25 @@ final class KeyedRunner extends TaskRunner {
       }
     }
     return 0;
+  }
+
+  /** Visits a slice of the keys that are due, and returns the nanoseconds until more may be. */
+  private long ring(AlarmIndex index) {
+    long now = System.currentTimeMillis();
+    LogEntry.Alarms due = index.take(now, TIMERS_A_SLICE);
+    if (due == null) {
+      return TimeUnit.MILLISECONDS.toNanos(index.nothingBefore() - now);
+    }
+    surroundings.prepare(due);
+    apply(due);
+    indexAlarms();
+    return 0;
+  }
+
+  private void indexAlarms() {
+    if (alarms != null) {
+      alarms.update(task);
+    }
   }
 
   @Override
@@ -126,13 +149,17 @@ final class KeyedRunner extends TaskRunner {
 
   @Override
   CompletableFuture<List<Run>> snapshotState(long endedEpoch) {
-    return Objects.requireNonNull(state).snapshot(endedEpoch);
+    CompletableFuture<List<Run>> runs = Objects.requireNonNull(state).snapshot(endedEpoch);
+    return alarms == null ? runs : alarms.snapshot(endedEpoch, runs);
   }
 
   @Override
   void release() {
     if (state != null) {
       state.close();
+    }
+    if (alarms != null) {
+      alarms.close();
     }
   }
 }

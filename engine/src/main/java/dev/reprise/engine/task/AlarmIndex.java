@@ -1,5 +1,6 @@
 package dev.reprise.engine.task;
 
+import java.util.stream.Stream;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.record.Bytes;
@@ -75,8 +76,10 @@ public final class AlarmIndex implements AutoCloseable {
     return due.size() == 0 ? null : new LogEntry.Alarms(Bytes.of(due));
   }
 
-  public CompletableFuture<List<Run>> snapshot(long epoch) {
-    return state.snapshot(epoch).thenApply(runs -> runs.stream().map(Run::ofAlarms).toList());
+  /** Adds its runs to those of the task's own state. */
+  public CompletableFuture<List<Run>> snapshot(long epoch, CompletableFuture<List<Run>> task) {
+    return task.thenCombine(state.snapshot(epoch),
+        (own, index) -> Stream.concat(own.stream(), index.stream().map(Run::ofAlarms)).toList());
   }
 
   @Override

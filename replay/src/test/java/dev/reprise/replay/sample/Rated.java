@@ -1,5 +1,6 @@
 package dev.reprise.replay.sample;
 
+import dev.reprise.api.StateField;
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Emitter;
 import dev.reprise.api.KeyState;
@@ -33,6 +34,8 @@ public class Rated extends Bank {
       String rate,
       int overlap,
       int calls) {}
+
+  public record Reminder(long id, long at, String text) {}
 
   private static final Random DICE = new Random();
   private static final AtomicInteger AT_ONCE = new AtomicInteger();
@@ -83,6 +86,20 @@ public class Rated extends Bank {
               }
               out.emit(new Running(start, note.account(), state.set(System.currentTimeMillis())));
             })
+        .writeTo("running");
+    var reminders = StateField.clockTimers("reminders", Long.class);
+    payments
+        .keyBy(Payment::account)
+        .keeping(reminders)
+        .process(
+            "reminders",
+            Long.class,
+            Reminder.class,
+            (payment, state, _) -> {
+              state.get(reminders).set(payment.id(), state.set(System.currentTimeMillis() + payment.amount()));
+            },
+            (account, state, out) ->
+                out.emit(new Reminder(state.get(reminders).firing(), System.currentTimeMillis(), branches.get(account) + " " + UUID.randomUUID())))
         .writeTo("running");
     payments
         .keyBy(Payment::branch)
