@@ -1,8 +1,5 @@
 package dev.reprise.junit;
 
-import org.jspecify.annotations.Nullable;
-import dev.reprise.engine.state.Runs;
-import dev.reprise.engine.task.AlarmIndex;
 import dev.reprise.engine.exchange.Batch;
 import dev.reprise.engine.exchange.Inbox;
 import dev.reprise.engine.exchange.Peer;
@@ -10,6 +7,8 @@ import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.record.Keys;
 import dev.reprise.engine.state.Cell;
 import dev.reprise.engine.state.KeyedState;
+import dev.reprise.engine.state.Runs;
+import dev.reprise.engine.task.AlarmIndex;
 import dev.reprise.engine.task.KeyedTask;
 import dev.reprise.engine.task.Tables;
 import dev.reprise.engine.task.Task;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Fires a few of the timers that are due, or else takes a batch from any channel that has one. */
 final class SteppedKeyed extends SteppedTask {
@@ -61,7 +61,8 @@ final class SteppedKeyed extends SteppedTask {
     task =
         new KeyedTask(stepper.define(), stepper.plan, header(inbox.watermark(), List.of()), state);
     if (task.hasAlarms()) {
-      List<TaskSnapshot> own = snapshots.stream().filter(it -> it.operator().equals(self.operator().name())).toList();
+      List<TaskSnapshot> own =
+          snapshots.stream().filter(it -> it.operator().equals(self.operator().name())).toList();
       alarms = new AlarmIndex(stepper.state(first, last, Runs.ofAlarms(own, first, last)));
     }
   }
@@ -78,7 +79,8 @@ final class SteppedKeyed extends SteppedTask {
   @Override
   boolean hasCause() {
     return task.timersDue()
- || !inFlight.isEmpty() || (alarms != null && alarms.nothingBefore() <= stepper.outside.clock);
+        || !inFlight.isEmpty()
+        || (alarms != null && alarms.nothingBefore() <= stepper.outside.clock);
   }
 
   @Override

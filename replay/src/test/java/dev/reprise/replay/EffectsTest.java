@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.Set;
 import dev.reprise.engine.code.Reloaded;
 import dev.reprise.replay.Verdict.Outcome;
 import dev.reprise.replay.bundle.Bundle;
@@ -19,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -29,7 +29,8 @@ import org.junit.jupiter.api.io.TempDir;
 class EffectsTest {
   private static final int PAYMENTS = 1503;
 
-  private static final Set<String> ALL = Set.of("in", "ledger", "branches", "turnover", "reminders");
+  private static final Set<String> ALL =
+      Set.of("in", "ledger", "branches", "turnover", "reminders");
 
   @TempDir static Path dir;
   private static Recording recording;
@@ -178,10 +179,13 @@ class EffectsTest {
   }
 
   @Test
-  void clockTimersOfQuietKeysFireOnceAcrossARescaleAndNeverEarly(@TempDir Path own) throws Exception {
+  void clockTimersOfQuietKeysFireOnceAcrossARescaleAndNeverEarly(@TempDir Path own)
+      throws Exception {
     int wait = 1500;
     List<Payment> payments =
-        IntStream.range(0, 200).mapToObj(id -> new Payment(id, "a" + id / 2, "b", id, wait)).toList();
+        IntStream.range(0, 200)
+            .mapToObj(id -> new Payment(id, "a" + id / 2, "b", id, wait))
+            .toList();
     List<Rated.Reminder> fired = new ArrayList<>();
     long start = System.currentTimeMillis();
     try (var run = new Recording(own, 3, Rated.class).start(1, ALL)) {

@@ -63,7 +63,8 @@ public final class OperatorCases implements PipelineDefinition {
         .writeTo("sample");
   }
 
-  private static Flow<Long> results(Case chosen, Pipeline pipeline, Flow<Event> events, Duration span) {
+  private static Flow<Long> results(
+      Case chosen, Pipeline pipeline, Flow<Event> events, Duration span) {
     var all = keyed(events);
     var left = keyed(events.filter(Event::left));
     var right = keyed(events.filter(event -> !event.left));
@@ -145,7 +146,7 @@ public final class OperatorCases implements PipelineDefinition {
       }
       case IN_TIME_ORDER -> counted(all.inTimeOrder(_ -> {}));
       case CLOCK, RANDOM, RANDOM_UUID, EXP, CLOCK_TIMER, LOOKUP, CACHED_LOOKUP ->
- EffectCases.results(chosen, pipeline, all);
+          EffectCases.results(chosen, pipeline, all);
     };
   }
 

@@ -1,10 +1,5 @@
 package dev.reprise.engine.run;
 
-import java.util.function.Function;
-import dev.reprise.engine.state.Runs;
-import java.util.stream.Stream;
-import java.util.concurrent.TimeUnit;
-import dev.reprise.engine.task.AlarmIndex;
 import dev.reprise.engine.exchange.Barrier;
 import dev.reprise.engine.exchange.Batch;
 import dev.reprise.engine.exchange.Inbox;
@@ -13,8 +8,10 @@ import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.LogHeader;
 import dev.reprise.engine.record.Keys;
 import dev.reprise.engine.state.KeyedState;
+import dev.reprise.engine.state.Runs;
 import dev.reprise.engine.state.StateEngine;
 import dev.reprise.engine.state.StateSpec;
+import dev.reprise.engine.task.AlarmIndex;
 import dev.reprise.engine.task.KeyedTask;
 import dev.reprise.engine.task.Tables;
 import dev.reprise.engine.task.Task;
@@ -27,6 +24,8 @@ import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Feeds a keyed task a batch and a slice of timers in turn, so neither holds the other up. */
@@ -56,7 +55,15 @@ final class KeyedRunner extends TaskRunner {
     Plan written = Objects.requireNonNullElse(owner.assignment.restoredPlan(), plan);
     StateEngine engine = owner.worker.state;
     Function<List<Run>, KeyedState> opener =
-        runs -> engine.open(new StateSpec(groups, first, last, runs, owner.uploads, epoch -> owner.objectName(epoch, Layout.Kind.STATE)));
+        runs ->
+            engine.open(
+                new StateSpec(
+                    groups,
+                    first,
+                    last,
+                    runs,
+                    owner.uploads,
+                    epoch -> owner.objectName(epoch, Layout.Kind.STATE)));
     state =
         StartingState.of(written, owner.assignment.restore(), self.operator(), first, last)
             .open(engine.store(), opener);

@@ -1,6 +1,5 @@
 package dev.reprise.engine.task;
 
-import java.util.stream.Stream;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.record.Bytes;
@@ -10,6 +9,7 @@ import dev.reprise.engine.state.KeyedState;
 import dev.reprise.store.manifest.Run;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,7 +78,8 @@ public final class AlarmIndex implements AutoCloseable {
 
   /** Adds its runs to those of the task's own state. */
   public CompletableFuture<List<Run>> snapshot(long epoch, CompletableFuture<List<Run>> task) {
-    return task.thenCombine(state.snapshot(epoch),
+    return task.thenCombine(
+        state.snapshot(epoch),
         (own, index) -> Stream.concat(own.stream(), index.stream().map(Run::ofAlarms)).toList());
   }
 

@@ -4,7 +4,12 @@ import dev.reprise.bench.referee.Checker;
 import dev.reprise.bench.referee.Generator;
 import dev.reprise.examples.checkouts.check.Check;
 import dev.reprise.examples.checkouts.check.Traffic;
+import dev.reprise.examples.screening.check.Charges;
+import dev.reprise.examples.screening.check.Merchants;
+import dev.reprise.examples.screening.check.Screened;
+import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +48,32 @@ public enum Example {
       Check.Verdict verdict = Check.of(Traffic.draw(CLICKS, seed), out);
       return verdict.faults().isEmpty() ? null : verdict.toString();
     }
+  },
+  SCREENING("screening", Screened.OUTPUTS) {
+    private static final int CHARGES = 30_000;
+
+    @Override
+    List<String> prepare(Path in, long seed) throws IOException {
+      Charges.draw(CHARGES, seed).write(in);
+      return List.of(
+          "--in", "charges=" + in.resolve("charges") + "?rate=2000",
+          "--in", "rules=" + in.resolve("rules") + "?rate=5");
+    }
+
+    @Override
+    Closeable serve(InetAddress address, List<Object> options) throws IOException {
+      var merchants = new Merchants(address);
+      options.addAll(List.of("--set", "merchants=" + merchants.url()));
+      return merchants::close;
+    }
+
+    @Override
+    @Nullable String fault(Path in, Path out, long seed) throws IOException {
+      Screened.Result result = Screened.of(Charges.draw(CHARGES, seed), out);
+      return result.faults().isEmpty() && result.unanswered() < CHARGES / 2
+          ? null
+          : result.toString();
+    }
   };
 
   /** The name of its folder and of its jar. */
@@ -58,6 +89,11 @@ public enum Example {
 
   /** Writes the input, and returns the options of {@code submit} that bind it. */
   abstract List<String> prepare(Path in, long seed) throws IOException;
+
+  /** Starts whatever it calls, and adds the options of {@code submit} that say where. */
+  Closeable serve(InetAddress address, List<Object> options) throws IOException {
+    return () -> {};
+  }
 
   /** What is wrong with the output of a finished run, or null. */
   abstract @Nullable String fault(Path in, Path out, long seed) throws IOException;

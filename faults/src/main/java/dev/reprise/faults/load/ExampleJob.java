@@ -37,14 +37,15 @@ public final class ExampleJob {
     words.addAll(List.of("--parallelism", 2, "--epoch", "2s", "--wait"));
     example.outputs.forEach(
         output -> words.addAll(List.of("--out", output + "=" + out.resolve(output))));
-    try (var watch =
-        new PipelineWatch(
-            cluster.store(),
-            name,
-            Place.of(out.toString()),
-            example.outputs,
-            (_, _) -> {},
-            findings)) {
+    try (var _ = example.serve(cluster.hub(), words);
+        var watch =
+            new PipelineWatch(
+                cluster.store(),
+                name,
+                Place.of(out.toString()),
+                example.outputs,
+                (_, _) -> {},
+                findings)) {
       watch.start();
       Cli.Result submit = cluster.cli().run(words.toArray());
       History atExit = new Manifest(cluster.store(), name).read();

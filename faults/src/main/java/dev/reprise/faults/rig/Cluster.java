@@ -60,7 +60,7 @@ public final class Cluster implements AutoCloseable {
     data = Files.createDirectories(folder.resolve("data"));
     Path logs = Files.createDirectories(folder.resolve("logs"));
     network = shape.network() == null ? null : new Network(shape.network(), shape.nodes());
-    InetAddress hub = network == null ? InetAddress.getLoopbackAddress() : network.hub();
+    InetAddress hub = hub();
     minio = shape.s3() ? Minio.start(shared()) : null;
     proxy =
         minio == null
@@ -132,6 +132,11 @@ public final class Cluster implements AutoCloseable {
 
   public Throttle throttle() {
     return requireNonNull(throttle, "this cluster is not throttled");
+  }
+
+  /** Where the nodes reach this process. */
+  public InetAddress hub() {
+    return network == null ? InetAddress.getLoopbackAddress() : network.hub();
   }
 
   public Network network() {

@@ -1,12 +1,12 @@
 package dev.reprise.replay.sample;
 
-import dev.reprise.api.StateField;
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Emitter;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.Lookup;
 import dev.reprise.api.LookupFailed;
 import dev.reprise.api.Pipeline;
+import dev.reprise.api.StateField;
 import dev.reprise.api.Windows;
 import java.time.Duration;
 import java.time.Instant;
@@ -96,10 +96,16 @@ public class Rated extends Bank {
             Long.class,
             Reminder.class,
             (payment, state, _) -> {
-              state.get(reminders).set(payment.id(), state.set(System.currentTimeMillis() + payment.amount()));
+              state
+                  .get(reminders)
+                  .set(payment.id(), state.set(System.currentTimeMillis() + payment.amount()));
             },
             (account, state, out) ->
-                out.emit(new Reminder(state.get(reminders).firing(), System.currentTimeMillis(), branches.get(account) + " " + UUID.randomUUID())))
+                out.emit(
+                    new Reminder(
+                        state.get(reminders).firing(),
+                        System.currentTimeMillis(),
+                        branches.get(account) + " " + UUID.randomUUID())))
         .writeTo("running");
     payments
         .keyBy(Payment::branch)

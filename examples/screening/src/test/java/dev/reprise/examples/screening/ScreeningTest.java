@@ -8,9 +8,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.reprise.examples.screening.Screening.Alert;
 import dev.reprise.examples.screening.Screening.Charge;
 import dev.reprise.examples.screening.Screening.Rule;
-import dev.reprise.examples.screening.check.Check;
+import dev.reprise.examples.screening.check.Charges;
 import dev.reprise.examples.screening.check.Merchants;
-import dev.reprise.examples.screening.check.Traffic;
+import dev.reprise.examples.screening.check.Screened;
 import dev.reprise.junit.TestPipeline;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,7 +41,7 @@ class ScreeningTest {
 
   @Test
   void theCheckPassesARunAndCatchesEachDamageToIt() {
-    Traffic traffic = Traffic.draw(2000, 1);
+    Charges traffic = Charges.draw(2000, 1);
     try (var test = pipeline()) {
       for (Charge charge : traffic.charges()) {
         String category = Merchants.category(charge.merchant());
@@ -58,7 +58,7 @@ class ScreeningTest {
       List<String> verdicts = test.finish().lines("verdicts");
       List<String> alerts = test.lines("alerts");
 
-      Check.Result result = Check.of(traffic, verdicts, alerts);
+      Screened.Result result = Screened.of(traffic, verdicts, alerts);
       assertEquals(List.of(), result.faults());
       assertTrue(result.timed() > 100, result.toString());
 
@@ -69,7 +69,7 @@ class ScreeningTest {
               line -> line.replace("\"c1\"", "\"c2\""),
               line -> line.replaceAll("\"rule\":[1-9]\\d*", "\"rule\":999"));
       for (var damage : toVerdicts) {
-        assertFalse(Check.of(traffic, first(verdicts, damage), alerts).faults().isEmpty());
+        assertFalse(Screened.of(traffic, first(verdicts, damage), alerts).faults().isEmpty());
       }
       var early =
           first(
@@ -78,9 +78,9 @@ class ScreeningTest {
       List<String> doubled = new ArrayList<>(alerts);
       doubled.add(alerts.getFirst());
       for (List<String> damaged : List.of(early, doubled, alerts.subList(1, alerts.size()))) {
-        assertFalse(Check.of(traffic, verdicts, damaged).faults().isEmpty());
+        assertFalse(Screened.of(traffic, verdicts, damaged).faults().isEmpty());
       }
-      assertFalse(Check.of(traffic, verdicts.subList(1, 2000), alerts).faults().isEmpty());
+      assertFalse(Screened.of(traffic, verdicts.subList(1, 2000), alerts).faults().isEmpty());
     }
   }
 

@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * were cut all depend on timing, so it takes those from the output and checks that they could be
  * true.
  */
-public final class Check {
+public final class Screened {
   public static final List<String> OUTPUTS = List.of("verdicts", "alerts");
 
   private static final Pattern VERDICT =
@@ -52,7 +52,7 @@ public final class Check {
     }
   }
 
-  private final Traffic traffic;
+  private final Charges traffic;
   private final Map<Long, Matcher> verdicts = new HashMap<>();
   private final Map<Long, Matcher> alertsByFirstCharge = new HashMap<>();
   private final Map<String, Queue<Long>> flagged = new HashMap<>();
@@ -60,7 +60,7 @@ public final class Check {
   private long timed;
   private long unanswered;
 
-  private Check(Traffic traffic) {
+  private Screened(Charges traffic) {
     this.traffic = traffic;
   }
 
@@ -74,7 +74,7 @@ public final class Check {
       System.err.println("usage: serve | (gen | check) DIR CHARGES SEED");
       System.exit(2);
     }
-    Traffic drawn = Traffic.draw(Integer.parseInt(words[2]), Long.parseLong(words[3]));
+    Charges drawn = Charges.draw(Integer.parseInt(words[2]), Long.parseLong(words[3]));
     if (words[0].equals("gen")) {
       drawn.write(Path.of(words[1], "in"));
     } else {
@@ -84,7 +84,7 @@ public final class Check {
     }
   }
 
-  public static Result of(Traffic traffic, Path out) throws IOException {
+  public static Result of(Charges traffic, Path out) throws IOException {
     return of(traffic, lines(out.resolve("verdicts")), lines(out.resolve("alerts")));
   }
 
@@ -98,8 +98,8 @@ public final class Check {
     return lines;
   }
 
-  public static Result of(Traffic traffic, List<String> verdicts, List<String> alerts) {
-    var check = new Check(traffic);
+  public static Result of(Charges traffic, List<String> verdicts, List<String> alerts) {
+    var check = new Screened(traffic);
     verdicts.forEach(line -> check.index(VERDICT, line, "id", check.verdicts));
     alerts.forEach(line -> check.index(ALERT, line, "charges", check.alertsByFirstCharge));
     check.require(

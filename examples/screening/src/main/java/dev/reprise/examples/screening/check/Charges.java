@@ -10,14 +10,14 @@ import java.util.List;
 import java.util.Random;
 
 /** Charges, whose ids are their places, and the rules in the order that they are issued. */
-public record Traffic(List<Charge> charges, List<Rule> rules) {
+public record Charges(List<Charge> charges, List<Rule> rules) {
   private static final int FILES = 4;
   private static final int CHARGES_A_RULE = 500;
 
   /** A few cards and merchants have most of the charges. */
-  public static Traffic draw(int count, long seed) {
+  public static Charges draw(int count, long seed) {
     var random = new Random(seed);
-    var traffic = new Traffic(new ArrayList<>(), new ArrayList<>());
+    var traffic = new Charges(new ArrayList<>(), new ArrayList<>());
     for (int id = 0; id < count; id++) {
       String card = "k" + random.nextInt(1 + random.nextInt(1 + count / 10));
       String merchant = "m" + random.nextInt(1 + random.nextInt(Merchants.COUNT));
