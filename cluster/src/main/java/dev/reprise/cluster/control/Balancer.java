@@ -37,6 +37,9 @@ final class Balancer {
 
   private static final double LIGHT = 0.5;
 
+  /** A node with less than this load for each core is none the worse for being heavy. */
+  private static final double STRAINED = 0.5;
+
   /** The least share of the heavier node's load that evening out must be able to take off it. */
   private static final double GAIN = 0.2;
 
@@ -169,7 +172,9 @@ final class Balancer {
     while (heaviestFirst.size() > 1 && moves.size() < most) {
       Member heavy = heaviestFirst.removeFirst();
       Member light = heaviestFirst.getLast();
-      if (load(heavy) <= HEAVY * mean && load(light) >= LIGHT * mean) {
+      boolean uneven = load(heavy) > HEAVY * mean && load(heavy) > STRAINED;
+      boolean unused = load(light) < LIGHT * mean && (crowded() || load(heavy) > STRAINED);
+      if (!uneven && !unused) {
         return;
       }
       Share share = choose(movable.getOrDefault(heavy.address(), List.of()), heavy, light);

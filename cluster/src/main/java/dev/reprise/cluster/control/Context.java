@@ -12,7 +12,7 @@ final class Context {
   /** How long a node may be silent before it is given up. */
   static final long SILENCE_MILLIS = 4_500;
 
-  private static final long STORE_SILENCE_MILLIS = 15_000;
+  private static final long STORE_SILENCE_MILLIS = 9_000;
 
   final Member self;
   final Environment env;

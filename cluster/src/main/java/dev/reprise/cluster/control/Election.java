@@ -33,7 +33,9 @@ final class Election {
   private static final long QUIET_POLL_MILLIS = 3_000;
 
   /** A controller that still talks is replaced after this long without reaching the store. */
-  private static final long STORELESS_MILLIS = 15_000;
+  private static final long STORELESS_MILLIS = 9_000;
+
+  private static final int MOST_POLLS = 24;
 
   private final Context context;
   private final Consumer<Term> changed;
@@ -48,7 +50,7 @@ final class Election {
   private long pulseSeenAt;
   private long polledAt = -QUIET_POLL_MILLIS;
   private long canvassedAt = -BEAT_MILLIS;
-  private boolean polling;
+  private int polls;
   private boolean claiming;
 
   Election(Context context, Consumer<Term> changed) {
@@ -72,7 +74,10 @@ final class Election {
     long eager =
         Math.clamp(10L * context.roster().members().size(), BEAT_MILLIS, QUIET_POLL_MILLIS);
     long interval = leading ? PULSE_MILLIS : uneasy ? eager : QUIET_POLL_MILLIS;
-    if (!polling && context.now() - polledAt >= interval) {
+    // A request may hang for long after the store is back, and must not make this node look cut
+    // off.
+    if (polls < MOST_POLLS
+        && context.now() - polledAt >= (polls == 0 ? interval : QUIET_POLL_MILLIS)) {
       Store store = context.env.store();
       Term known = term;
       long wall = context.env.wallMillis();
@@ -158,31 +163,32 @@ final class Election {
   }
 
   private void poll(Environment.Work<Optional<Term>> read) {
-    polling = true;
-    polledAt = context.now();
+    polls++;
+    long begunAt = context.now();
+    polledAt = begunAt;
     context.env.io(
         read,
         found -> {
-          polling = false;
+          polls--;
           context.storeAnswered();
           found.ifPresent(this::learn);
-          if (term == null || abandoned(term)) {
+          if (term == null || abandoned(term, begunAt)) {
             claim();
           }
         },
         failure -> {
-          polling = false;
+          polls--;
           LOG.debug("Can't read the controller's term: {}", failure.toString());
         });
   }
 
   /** Whether the pulse that a poll has just read shows the controller to be gone. */
-  private boolean abandoned(Term current) {
+  private boolean abandoned(Term current, long readAt) {
     Member controller = current.controller();
     if (controller.equals(context.self)) {
       return false;
     }
-    long still = Math.min(polledAt - pulseSeenAt, context.storeSteadyMillis());
+    long still = Math.min(readAt - pulseSeenAt, context.storeSteadyMillis());
     // A starting node has no pulses to compare, and trusts the clocks rather than wait for some.
     boolean longDead =
         closed
