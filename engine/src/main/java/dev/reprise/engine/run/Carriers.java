@@ -1,5 +1,6 @@
 package dev.reprise.engine.run;
 
+import dev.reprise.engine.Background;
 import dev.reprise.engine.Threads;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InaccessibleObjectException;
@@ -58,6 +59,10 @@ final class Carriers {
       }
       return current % 2 == 1 && now - seenAt >= HELD_NANOS;
     }
+  }
+
+  static {
+    Background.yieldTo(READY::any);
   }
 
   private Carriers() {}

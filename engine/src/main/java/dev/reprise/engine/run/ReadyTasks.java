@@ -44,6 +44,10 @@ final class ReadyTasks {
     return new Home();
   }
 
+  boolean any() {
+    return waiting.availablePermits() > 0;
+  }
+
   Runnable take(int core) throws InterruptedException {
     waiting.acquire();
     while (true) {
