@@ -1,5 +1,8 @@
 package dev.reprise.store;
 
+import java.lang.foreign.Arena;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -23,6 +26,9 @@ final class FileContent {
   /** The JDK passes a heap buffer through a native one of its size, and keeps that for ever. */
   private static final int MOST_HEAP_BYTES = 256 << 10;
 
+  private static final int BOUNCE_BYTES = 1 << 20;
+  private static final Queue<ByteBuffer> BOUNCES = new ConcurrentLinkedQueue<>();
+
   private FileContent() {}
 
   /** Creates {@code file} with this content, and forces it to disk. */
@@ -31,7 +37,7 @@ final class FileContent {
     try (var channel =
         FileChannel.open(
             file, Set.of(CREATE_NEW, WRITE), PosixFilePermissions.asFileAttribute(mode))) {
-      long written = writeDirectly(file, wholePages(content));
+      long written = writeDirectly(file, content);
       long start = 0;
       for (ByteBuffer buffer : content) {
         long end = start + buffer.remaining();
@@ -76,20 +82,54 @@ final class FileContent {
     return pages.toArray(ByteBuffer[]::new);
   }
 
-  /** Gathers pages straight to the device, and returns how many bytes went that way. */
-  private static long writeDirectly(Path file, ByteBuffer[] pages) {
-    long length = Checked.length(pages);
+  /** Writes whole pages straight to the device, and returns how many bytes went that way. */
+  private static long writeDirectly(Path file, ByteBuffer[] content) {
+    long length = Checked.length(content) & -PAGE;
     if (length < LEAST_DIRECT_BYTES) {
       return 0;
     }
     try (var channel = FileChannel.open(file, WRITE, ExtendedOpenOption.DIRECT)) {
-      for (long written = 0; written < length; ) {
-        written += channel.write(pages);
+      ByteBuffer[] pages = wholePages(content);
+      for (long aligned = Checked.length(pages); channel.position() < aligned; ) {
+        channel.write(pages);
+      }
+      if (channel.position() < length) {
+        bounce(content, channel);
       }
       return length;
     } catch (IOException | UnsupportedOperationException _) {
       // Not every file system takes O_DIRECT. A real fault recurs in the ordinary write.
       return 0;
     }
+  }
+
+  /** Writes the remaining whole pages by way of aligned memory, for far less than the page cache. */
+  private static void bounce(ByteBuffer[] content, FileChannel channel) throws IOException {
+    ByteBuffer bounce = BOUNCES.poll();
+    if (bounce == null) {
+      bounce = Arena.ofAuto().allocate(BOUNCE_BYTES, PAGE).asByteBuffer();
+    }
+    long skip = channel.position();
+    for (ByteBuffer buffer : content) {
+      int at = buffer.position() + (int) Math.min(skip, buffer.remaining());
+      skip -= at - buffer.position();
+      while (at < buffer.limit()) {
+        int count = Math.min(bounce.remaining(), buffer.limit() - at);
+        bounce.put(buffer.slice(at, count));
+        at += count;
+        if (!bounce.hasRemaining()) {
+          drain(bounce, channel);
+        }
+      }
+    }
+    drain(bounce, channel);
+    BOUNCES.add(bounce);
+  }
+
+  private static void drain(ByteBuffer bounce, FileChannel channel) throws IOException {
+    for (bounce.limit(bounce.position() & -PAGE).rewind(); bounce.hasRemaining(); ) {
+      channel.write(bounce);
+    }
+    bounce.clear();
   }
 }
