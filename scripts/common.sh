@@ -118,3 +118,14 @@ ensure_reprise() {
   ensure_built reprise "$REPRISE_JAR" "$root/examples/parcel-eta/target/parcel-eta.jar" \
     "$root/bench/referee/target/reprise-referee.jar"
 }
+
+# benchmark CLASS ARGUMENT...: becomes one of the programs in bench/runner.
+benchmark() {
+  ensure_reprise
+  local path=$REPRISE_JAR jar
+  for jar in "$root"/{bench/runner,bench/referee,fixtures}/target/reprise-*.jar; do
+    path+=:$jar
+  done
+  exec "$java" -XX:+UseSerialGC --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
+    -Dorg.slf4j.simpleLogger.defaultLogLevel=warn "-Dreprise.home=$root" -cp "$path" "dev.reprise.bench.$1" "${@:2}"
+}

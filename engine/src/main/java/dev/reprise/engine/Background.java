@@ -2,6 +2,7 @@ package dev.reprise.engine;
 
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+
 /**
  * Lets long computations that no record waits for, such as writing a snapshot, give their core to
  * tasks. Left to the kernel, each would take half of it, milliseconds at a time.
@@ -27,8 +28,9 @@ public final class Background {
   }
 
   /**
-   * Offers the core to others if this thread's turn is over. While tasks are queueing, it stays away for
-   * four times as long as it ran, so it keeps a fifth of a saturated core. Call it every few hundred microseconds.
+   * Offers the core to others if this thread's turn is over. While tasks are queueing, it stays
+   * away for four times as long as it ran, so it keeps a fifth of a saturated core. Call it every
+   * few hundred microseconds.
    */
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
   public static void giveWay() {

@@ -1,20 +1,20 @@
 package dev.reprise.store;
 
-import java.lang.foreign.Arena;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.sun.nio.file.ExtendedOpenOption;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Moves bytes between buffers and files with as little CPU as the buffers allow. */
 final class FileContent {
@@ -103,7 +103,9 @@ final class FileContent {
     }
   }
 
-  /** Writes the remaining whole pages by way of aligned memory, for far less than the page cache. */
+  /**
+   * Writes the remaining whole pages by way of aligned memory, for far less than the page cache.
+   */
   private static void bounce(ByteBuffer[] content, FileChannel channel) throws IOException {
     ByteBuffer bounce = BOUNCES.poll();
     if (bounce == null) {
