@@ -52,6 +52,22 @@ a listing could miss both the old boundary and the new.
 Without the check, 10 of 2,000 simulated runs publish output that never committed or give an attempt
 two leaders.
 
+### A listing is not a snapshot
+
+The contract test for that rescan ran on MinIO too, and one day failed there. With MinIO on two crowded cores, 16 of 15,179 listings
+showed neither the old boundary nor the new; on free cores, none of 39,692. So a stale leader whose check overlapped a later trim could have
+believed its commit.
+
+| Way | Why not |
+|---|---|
+| Never delete a boundary | About a hundred more objects a day for each pipeline, all listed at each commit |
+| Keep the last 16 | It holds only while a listing is faster than 16 trims, and an ended pipeline must be left with two objects |
+| Always list twice | Twice the requests, and still a matter of timing |
+| Believe "no boundary" only while the first changes are there | Chosen. It costs a second listing only until a pipeline's first trim. |
+
+A trim now deletes older marks, then the first changes, then the rest. Whoever could re-create a change therefore can't be shown an older
+boundary, or a whole beginning. What is left needs a second accident inside the same race: a late duplicate of an old boundary's write, or of a first change's.
+
 ## Collecting garbage
 
 Mark and sweep would read every retained snapshot. Reference counts would have to be stored. Neither

@@ -75,6 +75,12 @@ class StoreContractTest {
       return Stores.open(minio.url("a prefix/" + UUID.randomUUID()));
     }
 
+    /** It reads a folder's names, and then leaves out those that have gone. */
+    @Override
+    boolean seesSuccessors() {
+      return false;
+    }
+
     @Test
     void theServerRefusesContentThatIsNotWhatWasSigned() throws IOException {
       for (int length : new int[] {1, S3Store.ZERO_COPY_BYTES}) {
@@ -236,8 +242,17 @@ class StoreContractTest {
       assertThat(store.folders("none")).isEmpty();
     }
 
+    /** Whether a list has an object or the one that was written before that was deleted. */
+    boolean seesSuccessors() {
+      return true;
+    }
+
     @Test
-    void aListSeesAnObjectOrTheSuccessorThatCameBeforeItsDeletion() throws Exception {
+    void aListSeesEveryObjectThatOutlastsItWhileOthersComeAndGo() throws Exception {
+      List<String> lasting = List.of("boundary/0", "boundary/1100-", "boundary/9");
+      for (String name : lasting) {
+        put(name, "");
+      }
       put("boundary/1000", "");
       var done = new AtomicBoolean();
       Job<Boolean> replace =
@@ -256,7 +271,9 @@ class StoreContractTest {
           _ -> {
             boolean seen = true;
             while (!done.get()) {
-              seen &= !store.list("boundary/", "").isEmpty();
+              var names = store.list("boundary/", "").stream().map(Listed::name).toList();
+              seen &= names.containsAll(lasting);
+              seen &= !seesSuccessors() || names.size() > lasting.size();
             }
             return seen;
           };

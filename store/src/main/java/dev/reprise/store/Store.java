@@ -49,6 +49,7 @@ public interface Store extends AutoCloseable {
 
   /**
    * The objects whose names start with {@code prefix} and sort after {@code startAfter}, in order.
+   * One that is created or deleted during the call may be left out.
    */
   List<Listed> list(String prefix, String startAfter) throws IOException;
 

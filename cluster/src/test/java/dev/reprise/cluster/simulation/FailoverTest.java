@@ -199,10 +199,11 @@ class FailoverTest {
     rig.timeUntil(() -> ledger.history().published() > epoch);
     rig.world.ambush =
         (host, name) -> {
-          if (name.contains("/changes/")) {
+          boolean aChange = name.matches(".*/changes/[0-9]{10}");
+          if (aChange) {
             host.pause();
           }
-          return name.contains("/changes/");
+          return aChange;
         };
     rig.time.run(90_000);
     rig.except(leader).forEach(other -> rig.world.network.cut(other.member, leader.member));

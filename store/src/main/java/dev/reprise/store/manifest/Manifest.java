@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Deleting a change frees its number, so a stalled leader could create it again and believe that
  * it had committed. The boundary is therefore raised before anything is deleted, and is checked
- * after each change is created or read.
+ * after each change is created or read. A listing that overlaps a later trim may show no boundary at
+ * all, so that is believed only while the first changes, which a trim deletes first, are there.
  */
 public final class Manifest {
   /** The history after an append, which holds the entries only if they were {@code written}. */
@@ -40,6 +42,11 @@ public final class Manifest {
 
   /** A stray object with a high number is then found out before it costs memory. */
   private static final int CHANGES_AT_ONCE = 4096;
+
+  /** The changes whose numbers have one digit. */
+  private static final int FIRST_CHANGES = 9;
+
+  private static final int LISTINGS = 3;
 
   private final Store store;
   private final String pipeline;
@@ -86,7 +93,7 @@ public final class Manifest {
         before = marksSince(before, missing.getMessage());
         continue;
       }
-      if (marks().boundary() <= from) {
+      if ((tail.isEmpty() ? marks().boundary() : boundary(from)) <= from) {
         return fold(base, tail);
       }
       before = marksSince(before, "its summary");
@@ -147,7 +154,7 @@ public final class Manifest {
     var change = new Change(base.change() + 1, fence, nowMillis, entries);
     History next = base.after(change);
     if (store.create(changeName(change.number()), Envelope.seal(change))
-        && marks().boundary() < change.number()) {
+        && boundary(base.change()) < change.number()) {
       return new Appended(next, true);
     }
     return new Appended(refresh(base), false);
@@ -165,8 +172,8 @@ public final class Manifest {
    */
   public void trim(long summary, History latest) throws IOException {
     store.put(marks + BOUNDARY + Layout.number(summary));
+    delete(marks().names().stream().filter(name -> numberOf(name) < summary));
     List<String> unused = new ArrayList<>();
-    marks().names().stream().filter(name -> numberOf(name) < summary).forEach(unused::add);
     Set<Long> used = new HashSet<>();
     for (Epoch epoch : latest.epochs()) {
       used.add(epoch.commitChange());
@@ -178,7 +185,12 @@ public final class Manifest {
         unused.add(change.name());
       }
     }
-    Parallel.forEach(executor, unused, store::delete);
+    delete(unused.stream().filter(name -> numberOf(name) <= FIRST_CHANGES));
+    delete(unused.stream().filter(name -> numberOf(name) > FIRST_CHANGES));
+  }
+
+  private void delete(Stream<String> names) throws IOException {
+    Parallel.forEach(executor, names.toList(), store::delete);
   }
 
   /** The number of the last change that a stored summary holds, or 0. */
@@ -214,6 +226,31 @@ public final class Manifest {
   private Marks marks() throws IOException {
     List<String> names = store.list(marks, "").stream().map(Store.Listed::name).toList();
     return new Marks(newest(names, SUMMARY), newest(names, BOUNDARY), names);
+  }
+
+  /** At least the boundary that stood before this call. Changes up to {@code known} were written. */
+  private long boundary(long known) throws IOException {
+    long boundary = marks().boundary();
+    if (boundary > 0 || known == 0 || firstChanges() >= Math.min(known, FIRST_CHANGES)) {
+      return boundary;
+    }
+    for (int tries = 0; tries < LISTINGS; tries++) {
+      boundary = marks().boundary();
+      if (boundary > 0) {
+        return boundary;
+      }
+    }
+    throw new Damaged("the manifest of " + pipeline + " has lost its first changes or its boundary");
+  }
+
+  /** How many of the first changes are there, up to the first that is not. */
+  private int firstChanges() throws IOException {
+    var listed = store.list(changes + "0".repeat(Layout.DIGITS - 1), "");
+    int count = 0;
+    while (count < listed.size() && listed.get(count).name().equals(changeName(count + 1))) {
+      count++;
+    }
+    return count;
   }
 
   /** Only a trim excuses a missing object. */

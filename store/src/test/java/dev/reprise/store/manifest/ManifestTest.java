@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
+import java.lang.reflect.Method;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 
 class ManifestTest {
@@ -96,6 +98,31 @@ class ManifestTest {
   }
 
   @Test
+  void aListingThatMissesEveryBoundaryLetsNoTrimmedNumberCount() throws IOException {
+    History stalled = history;
+    history = manifest.append(history, SECOND, 0, List.of(start(2))).history();
+    manifest.summarise(history);
+    manifest.trim(history.change(), history);
+    var misses = new AtomicInteger(1);
+    var racing = new Manifest(missingMarks(misses), "p");
+
+    assertThat(racing.append(stalled, FIRST, 0, List.of(commit(1, 1))).written()).isFalse();
+    misses.set(2);
+    assertThat(racing.refresh(stalled)).isEqualTo(history);
+  }
+
+  /** Its next listings of marks are empty, as on MinIO while one boundary replaces another. */
+  private Store missingMarks(AtomicInteger misses) {
+    return intercepted(
+        (method, arguments) ->
+            method.getName().equals("list")
+                    && arguments[0].toString().endsWith("/marks/")
+                    && misses.getAndDecrement() > 0
+                ? List.of()
+                : null);
+  }
+
+  @Test
   void entriesThatBreakTheProtocolAreNotWritten() throws IOException {
     append(commit(1, 1), start(2));
     var foreign = new Entry.CaptureListed(2, 1, List.of("read"), Map.of(), List.of(), List.of());
@@ -161,14 +188,22 @@ class ManifestTest {
   }
 
   private Store counting(AtomicInteger reads) {
+    return intercepted((method, _) -> {
+      reads.addAndGet(method.getName().equals("read") ? 1 : 0);
+      return null;
+    });
+  }
+
+  /** A call goes on to the store if {@code answer} gives null. */
+  private Store intercepted(BiFunction<Method, Object[], Object> answer) {
     return (Store)
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {Store.class},
             (_, method, arguments) -> {
-              reads.addAndGet(method.getName().equals("read") ? 1 : 0);
+              Object given = answer.apply(method, arguments);
               try {
-                return method.invoke(store, arguments);
+                return given != null ? given : method.invoke(store, arguments);
               } catch (InvocationTargetException e) {
                 throw e.getCause();
               }
