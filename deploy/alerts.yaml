@@ -36,3 +36,8 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "An incident in {{ $labels.pipeline }} might not replay. Run reprise captures {{ $labels.pipeline }}."
+      - alert: RepriseWouldNotReplay
+        expr: reprise_diverging_operators > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.pipeline }} has code that does not replay. Run reprise status {{ $labels.pipeline }}."

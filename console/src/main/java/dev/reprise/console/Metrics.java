@@ -1,6 +1,7 @@
 package dev.reprise.console;
 
 import dev.reprise.cluster.control.PipelineStatus;
+import dev.reprise.cluster.control.Sampling;
 import dev.reprise.engine.run.Gauge;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -51,6 +52,16 @@ final class Metrics {
     gauge("gap_epochs", "Retained epochs that have no capture.", of, status.gaps());
     gauge("shed_operators", "Operators left unrecorded under pressure.", of, status.shed().size());
     gauge("capture_bytes", "What captures alone keep in the store.", of, status.captureBytes());
+    gauge(
+        "diverging_operators",
+        "Operators of which a sample did not replay as in production.",
+        of,
+        status.samples().stream().filter(sample -> sample.diverged() > 0).count());
+    counter(
+        "audit_samples",
+        "Samples of captures that this leader has replayed.",
+        of,
+        status.samples().stream().mapToLong(Sampling.Result::samples).sum());
     PipelineStatus.Pace pace = status.pace();
     if (pace != null) {
       gauge(

@@ -16,6 +16,9 @@ final class Troubles {
     if (!status.shed().isEmpty()) {
       troubles.add("not recording " + String.join(", ", status.shed()));
     }
+    status.samples().stream()
+        .filter(sample -> sample.divergence() != null)
+        .forEach(it -> troubles.add(it.operator() + " does not replay: " + it.divergence()));
     return troubles;
   }
 }

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Deleting a change frees its number, so a stalled leader could create it again and believe that
  * it had committed. The boundary is therefore raised before anything is deleted, and is checked
- * after each change is created or read. A listing that overlaps a later trim may show no boundary at
- * all, so that is believed only while the first changes, which a trim deletes first, are there.
+ * after each change is created or read. A listing that overlaps a later trim may show no boundary
+ * at all, so that is believed only while the first changes, which a trim deletes first, are there.
  */
 public final class Manifest {
   /** The history after an append, which holds the entries only if they were {@code written}. */
@@ -228,7 +228,9 @@ public final class Manifest {
     return new Marks(newest(names, SUMMARY), newest(names, BOUNDARY), names);
   }
 
-  /** At least the boundary that stood before this call. Changes up to {@code known} were written. */
+  /**
+   * At least the boundary that stood before this call. Changes up to {@code known} were written.
+   */
   private long boundary(long known) throws IOException {
     long boundary = marks().boundary();
     if (boundary > 0 || known == 0 || firstChanges() >= Math.min(known, FIRST_CHANGES)) {
@@ -240,7 +242,8 @@ public final class Manifest {
         return boundary;
       }
     }
-    throw new Damaged("the manifest of " + pipeline + " has lost its first changes or its boundary");
+    throw new Damaged(
+        "the manifest of " + pipeline + " has lost its first changes or its boundary");
   }
 
   /** How many of the first changes are there, up to the first that is not. */

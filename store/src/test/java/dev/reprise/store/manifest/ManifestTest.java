@@ -11,6 +11,7 @@ import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -18,9 +19,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.BeforeEach;
-import java.lang.reflect.Method;
 import java.util.function.BiFunction;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ManifestTest {
@@ -113,13 +113,12 @@ class ManifestTest {
 
   /** Its next listings of marks are empty, as on MinIO while one boundary replaces another. */
   private Store missingMarks(AtomicInteger misses) {
-    return intercepted(
-        (method, arguments) ->
-            method.getName().equals("list")
-                    && arguments[0].toString().endsWith("/marks/")
-                    && misses.getAndDecrement() > 0
-                ? List.of()
-                : null);
+    return intercepted((method, arguments) ->
+        method.getName().equals("list")
+                && arguments[0].toString().endsWith("/marks/")
+                && misses.getAndDecrement() > 0
+            ? List.of()
+            : null);
   }
 
   @Test
