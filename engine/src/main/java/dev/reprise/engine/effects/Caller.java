@@ -3,6 +3,11 @@ package dev.reprise.engine.effects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.HashMap;
 import dev.reprise.api.Lookup;
 import dev.reprise.engine.Secrets;
 import dev.reprise.engine.bytes.ByteReader;
@@ -17,14 +22,9 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -33,7 +33,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes one task's calls of one lookup, each on a virtual thread, with its limits and its cache.
+ * Makes one task's calls of one lookup, on virtual threads, with its limits and its cache.
  */
 final class Caller<Q, A> {
   private static final Logger LOG = LoggerFactory.getLogger(Caller.class);
@@ -43,22 +43,39 @@ final class Caller<Q, A> {
 
   private record Cached(CompletableFuture<Answer> call, long askedAt) {}
 
+  private static final class Call {
+    final Question question;
+    final CompletableFuture<Answer> answer = new CompletableFuture<>();
+    int tries;
+    long startedAt;
+
+    Call(Question question) {
+      this.question = question;
+    }
+  }
+
+  private record Try(Call call, Thread thread, long startedAt) {}
+
   private final DeclaredLookup.Settings<Q, A> settings;
   private final Lookup.Opener<Q, A> opener;
   private final AtomicLong ended;
-  private final Semaphore permits;
   private final long lifetimeNanos;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-  private final Map<Question, CompletableFuture<Answer>> running = new ConcurrentHashMap<>();
   private final LinkedHashMap<Question, Cached> cache = new LinkedHashMap<>(16, 0.75f, true);
   private final Lock opening = new ReentrantLock();
   private volatile Lookup.@Nullable Client<Q, A> client;
+
+  // Guarded by this.
+  private final Map<Question, Call> unanswered = new HashMap<>();
+  private final Queue<Call> waiting = new ArrayDeque<>();
+  private final SequencedSet<Try> trying = new LinkedHashSet<>();
+  private int workers;
+  private boolean watched;
 
   Caller(DeclaredLookup<Q, A> lookup, AtomicLong ended) {
     this.settings = lookup.settings;
     this.opener = lookup.opener;
     this.ended = ended;
-    this.permits = new Semaphore(settings.concurrency(), true);
     this.lifetimeNanos = NANOSECONDS.convert(settings.cacheLifetime());
   }
 
@@ -81,57 +98,119 @@ final class Caller<Q, A> {
   }
 
   /** The call that is asking this now, or else a new one. */
-  private CompletableFuture<Answer> join(Question question) {
-    var call = new CompletableFuture<Answer>();
-    CompletableFuture<Answer> earlier = running.putIfAbsent(question, call);
-    if (earlier != null) {
-      return earlier;
-    }
-    threads.execute(() -> {
-      try {
-        permits.acquire();
-        Answer answer = call(question);
-        permits.release();
-        running.remove(question);
-        call.complete(answer);
-      } catch (InterruptedException | RuntimeException | Error e) {
-        call.completeExceptionally(e);
+  private synchronized CompletableFuture<Answer> join(Question question) {
+    Call call = unanswered.get(question);
+    if (call == null) {
+      call = new Call(question);
+      unanswered.put(question, call);
+      if (workers < settings.concurrency()) {
+        workers++;
+        work(call);
+      } else {
+        waiting.add(call);
       }
-    });
-    return call;
+    }
+    return call.answer;
   }
 
-  /** A client that ignores its interruption holds up only the thread of its own try. */
-  private Answer call(Question question) throws InterruptedException {
-    long start = System.nanoTime();
-    long pause = FIRST_PAUSE_MILLIS;
-    for (int tries = 1; ; tries++, pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
-      Future<Bytes> attempt = threads.submit(() -> tryOnce(question));
-      Outcome outcome;
-      String why;
-      try {
-        return ended(
-            Outcome.ANSWERED, attempt.get(settings.timeout().toNanos(), NANOSECONDS), start);
-      } catch (TimeoutException _) {
-        attempt.cancel(true);
-        outcome = Outcome.TIMED_OUT;
-        why = "no answer in " + settings.timeout().toMillis() + " ms";
-      } catch (ExecutionException e) {
-        outcome = Outcome.FAILED;
-        why = Secrets.redact(String.valueOf(e.getCause()));
+  /** Starts a worker, which keeps its place through a call's retries and goes on to the next. */
+  private void work(Call first) {
+    threads.execute(
+        () -> {
+          try {
+            for (Call call = first; call != null; call = attempt(call)) {
+              if (call.tries > 0) {
+                long pause = Math.min(FIRST_PAUSE_MILLIS << Math.min(call.tries - 1, 10), LONGEST_PAUSE_MILLIS);
+                Thread.sleep(pause + ThreadLocalRandom.current().nextLong(pause / 2));
+              }
+            }
+          } catch (InterruptedException _) {
+            // The task has stopped.
+          }
+        });
+  }
+
+  /** Makes one try, and returns what its worker should try next. */
+  private @Nullable Call attempt(Call call) {
+    Try own = begin(call);
+    Outcome outcome = Outcome.ANSWERED;
+    Bytes body;
+    try {
+      body = tryOnce(call.question);
+    } catch (Exception | Error e) {
+      outcome = Outcome.FAILED;
+      body = failure(call, Secrets.redact(e.toString()));
+    }
+    Call next = end(own, outcome, body);
+    if (!threads.isShutdown()) {
+      Thread.interrupted(); // A client may leave the flag set.
+    }
+    return next;
+  }
+
+  private synchronized Try begin(Call call) {
+    var own = new Try(call, Thread.currentThread(), System.nanoTime());
+    call.startedAt = call.tries++ == 0 ? own.startedAt : call.startedAt;
+    trying.add(own);
+    if (!watched && !threads.isShutdown()) {
+      watched = true;
+      threads.execute(this::watch);
+    }
+    return own;
+  }
+
+  /** Returns null if there is nothing more to do, or if the try had already been given up. */
+  private synchronized @Nullable Call end(Try own, Outcome outcome, Bytes body) {
+    Call call = own.call;
+    if (!trying.remove(own) || threads.isShutdown()) {
+      return null;
+    }
+    if (outcome != Outcome.ANSWERED && call.tries <= settings.retries()) {
+      return call;
+    }
+    unanswered.remove(call.question);
+    long millis = NANOSECONDS.toMillis(System.nanoTime() - call.startedAt);
+    call.answer.complete(new Answer(outcome, body, ended.getAndIncrement(), millis));
+    workers -= waiting.isEmpty() ? 1 : 0;
+    return waiting.poll();
+  }
+
+  private Bytes failure(Call call, String why) {
+    String message = "the lookup " + settings.name() + " failed on try " + call.tries + ": " + why;
+    return Bytes.of(message.substring(0, Math.min(message.length(), MAX_MESSAGE)).getBytes(UTF_8));
+  }
+
+  private void watch() {
+    try {
+      for (long nanos; (nanos = giveUpOverdue()) > 0; ) {
+        NANOSECONDS.sleep(nanos);
       }
-      if (tries > settings.retries()) {
-        String message = "the lookup " + settings.name() + " failed on try " + tries + ": " + why;
-        message = message.substring(0, Math.min(message.length(), MAX_MESSAGE));
-        return ended(outcome, Bytes.of(message.getBytes(UTF_8)), start);
-      }
-      Thread.sleep(pause + ThreadLocalRandom.current().nextLong(pause / 2));
+    } catch (InterruptedException _) {
+      // The task has stopped.
     }
   }
 
-  private Answer ended(Outcome outcome, Bytes body, long start) {
-    long millis = NANOSECONDS.toMillis(System.nanoTime() - start);
-    return new Answer(outcome, body, ended.getAndIncrement(), millis);
+  /**
+   * Gives each overdue try's place to a new worker, since its client may ignore the interruption.
+   *
+   * @return the time until the next is due, or 0 if none is being made
+   */
+  private synchronized long giveUpOverdue() {
+    while (!trying.isEmpty()) {
+      Try oldest = trying.getFirst();
+      long left = oldest.startedAt + settings.timeout().toNanos() - System.nanoTime();
+      if (left > 0) {
+        return left;
+      }
+      oldest.thread.interrupt();
+      String why = "no answer in " + settings.timeout().toMillis() + " ms";
+      Call next = end(oldest, Outcome.TIMED_OUT, failure(oldest.call, why));
+      if (next != null) {
+        work(next);
+      }
+    }
+    watched = false;
+    return 0;
   }
 
   private Bytes tryOnce(Question question) throws Exception {
@@ -166,7 +245,7 @@ final class Caller<Q, A> {
   }
 
   /** Does not wait, since a client may hang. */
-  void close() {
+  synchronized void close() {
     threads.shutdownNow();
     Thread.startVirtualThread(() -> {
       opening.lock();
