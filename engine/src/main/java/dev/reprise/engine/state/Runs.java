@@ -39,6 +39,9 @@ public final class Runs {
             .set(
                 Keys.firstGroup(task.index(), plan.keyGroups(), parallelism),
                 Keys.firstGroup(task.index() + 1, plan.keyGroups(), parallelism));
+        for (Plan.Operator table : plan.tablesReadBy(task.operator().name())) {
+          groups.computeIfAbsent(table.name(), _ -> new BitSet()).set(0, plan.keyGroups());
+        }
       }
     }
     return all.stream()
