@@ -3,11 +3,6 @@ package dev.reprise.engine.effects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.HashMap;
 import dev.reprise.api.Lookup;
 import dev.reprise.engine.Secrets;
 import dev.reprise.engine.bytes.ByteReader;
@@ -18,9 +13,14 @@ import dev.reprise.engine.log.Readings.Outcome;
 import dev.reprise.engine.log.Readings.Question;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.Records;
+import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -32,9 +32,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Makes one task's calls of one lookup, on virtual threads, with its limits and its cache.
- */
+/** Makes one task's calls of one lookup, on virtual threads, with its limits and its cache. */
 final class Caller<Q, A> {
   private static final Logger LOG = LoggerFactory.getLogger(Caller.class);
   private static final long FIRST_PAUSE_MILLIS = 50;
@@ -115,19 +113,19 @@ final class Caller<Q, A> {
 
   /** Starts a worker, which keeps its place through a call's retries and goes on to the next. */
   private void work(Call first) {
-    threads.execute(
-        () -> {
-          try {
-            for (Call call = first; call != null; call = attempt(call)) {
-              if (call.tries > 0) {
-                long pause = Math.min(FIRST_PAUSE_MILLIS << Math.min(call.tries - 1, 10), LONGEST_PAUSE_MILLIS);
-                Thread.sleep(pause + ThreadLocalRandom.current().nextLong(pause / 2));
-              }
-            }
-          } catch (InterruptedException _) {
-            // The task has stopped.
+    threads.execute(() -> {
+      try {
+        for (Call call = first; call != null; call = attempt(call)) {
+          if (call.tries > 0) {
+            long pause =
+                Math.min(FIRST_PAUSE_MILLIS << Math.min(call.tries - 1, 10), LONGEST_PAUSE_MILLIS);
+            Thread.sleep(pause + ThreadLocalRandom.current().nextLong(pause / 2));
           }
-        });
+        }
+      } catch (InterruptedException _) {
+        // The task has stopped.
+      }
+    });
   }
 
   /** Makes one try, and returns what its worker should try next. */

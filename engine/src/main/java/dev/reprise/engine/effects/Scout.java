@@ -60,15 +60,6 @@ public final class Scout {
     }
   }
 
-  /** Abandons a try. */
-  private static final class Pending extends Error {
-    private static final long serialVersionUID = 1;
-
-    private Pending() {
-      super("this try of the event waits for a lookup, and will be repeated", null, false, false);
-    }
-  }
-
   private final LiveOutside live;
   private final @Nullable KeyedState real;
   private final @Nullable Draft draft;
@@ -205,7 +196,7 @@ public final class Scout {
     outside.enter();
     try {
       task.apply(next.event);
-    } catch (EventFailed | Malformed | IllegalStateException _) {
+    } catch (Pending | EventFailed | Malformed | IllegalStateException _) {
       // If it is not the draft's doing, the real event will fail too.
     } finally {
       outside.leave();

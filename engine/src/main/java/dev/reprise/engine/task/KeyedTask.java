@@ -9,6 +9,7 @@ import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.bytes.Unchecked;
 import dev.reprise.engine.codec.Codec;
 import dev.reprise.engine.codec.Codecs;
+import dev.reprise.engine.effects.Pending;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Joined;
 import dev.reprise.engine.graph.Logic;
@@ -255,6 +256,7 @@ public final class KeyedTask implements Task {
         logic.onAlarm();
         slot.checkSize();
       } catch (Throwable e) {
+        passOnIfPending(e);
         throw new EventFailed(
             "the clock timer of " + SchemaJson.print(keySchema, slot.key()) + " at " + all.time(),
             new LogEntry.Alarms(new Bytes(all.array(), all.start(), all.end())),
@@ -280,7 +282,15 @@ public final class KeyedTask implements Task {
     emittedWatermark = Math.max(emittedWatermark, timersDue ? firstDue - 1 : slot.watermark);
   }
 
+  private void passOnIfPending(Throwable thrown) {
+    if (thrown instanceof Pending pending) {
+      slot.before(); // Drops the event's changes.
+      throw pending;
+    }
+  }
+
   private EventFailed recordFailed(LogEntry.Input input, int i, Throwable thrown) {
+    passOnIfPending(thrown);
     byte[] array = input.records().array();
     var record = new ByteWriter();
     long time = LittleEndian.getLong(array, keyOffsets[i] + keyLengths[i]);
@@ -295,6 +305,7 @@ public final class KeyedTask implements Task {
   }
 
   private EventFailed timerFailed(long time, Throwable thrown) {
+    passOnIfPending(thrown);
     var timer = new ByteWriter();
     Records.begin(timer, dueKey.array(), 0, dueKey.size(), time);
     return new EventFailed(

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.reprise.api.Format;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.Malformed;
+import dev.reprise.engine.effects.Pending;
 import dev.reprise.engine.format.Formats;
 import dev.reprise.engine.format.RecordLines;
 import dev.reprise.engine.format.SetAside;
@@ -96,6 +97,8 @@ public final class SourceTask implements Task {
         long allowed =
             deadLetters == null ? handler.handle(in) : deadLetters.handle(name, line, in);
         reached = Math.max(reached, allowed);
+      } catch (Pending e) {
+        throw e;
       } catch (Throwable e) {
         throw failed(name, chunk, start, line, e);
       }

@@ -20,7 +20,9 @@ class RunsTest {
                 pipeline -> {
                   var in = pipeline.read("in", String.class).untimed();
                   var table = in.keyBy(it -> it).broadcast("table");
-                  in.keyBy(it -> it).reading(table).process("op", Long.class, Long.class, (_, _, _) -> {});
+                  in.keyBy(it -> it)
+                      .reading(table)
+                      .process("op", Long.class, Long.class, (_, _, _) -> {});
                 },
                 Map.of())
             .plan(2, Map.of());
