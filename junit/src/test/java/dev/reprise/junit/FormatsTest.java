@@ -186,6 +186,23 @@ class FormatsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "scan_id,depot\r1,A\r2,B\r",
+        "scan_id, depot\n1, A\n",
+        "1,A,2.5\n",
+        "scan_id,depot,Depot \t,depot\n"
+      })
+  void aFileWithoutAGoodHeaderIsNeverTakenForEmptyOrMisread(String file) {
+    try (var test = copying(Row.class, Format.csv(), Format.json()).sendLines("in", file)) {
+      assertThat(test.lines("out")).isEmpty();
+      assertThat(test.output("dead", DeadLetter.class))
+          .extracting(DeadLetter::text)
+          .containsExactly(file.strip().split("\n"));
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"null", "deflate", "snappy", "zstandard", "bzip2"})
   void readsAnotherProgramsAvro(String codec) throws IOException {
     try (var test =
@@ -260,7 +277,7 @@ class FormatsTest {
         TestPipeline.of(() ->
             pipeline -> pipeline.read("in", Row.class, Format.csv()).untimed().writeTo("out"))) {
       assertThatThrownBy(test.sendLines("in", "scan_id;depot\n1;A\n")::run)
-          .hasMessageContainingAll("line 2: 1;A", "no column scan_id", "separatedBy");
+          .hasMessageContainingAll("line 1: scan_id;depot", "no column scan_id", "separatedBy");
     }
   }
 

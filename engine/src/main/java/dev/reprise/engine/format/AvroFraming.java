@@ -111,9 +111,10 @@ final class AvroFraming implements Framing {
   private int afterMarker(Bytes bytes) {
     byte[] array = bytes.array();
     int marker = header.length - SYNC_SIZE;
-    for (int at = bytes.from(); at <= bytes.to() - SYNC_SIZE; at++) {
-      if (array[at] == header[marker]
-          && Arrays.equals(array, at, at + SYNC_SIZE, header, marker, header.length)) {
+    int last = bytes.to() - SYNC_SIZE;
+    for (int at = bytes.from(); at <= last; at++) {
+      at = Texts.find(array, at, last, header[marker], header[marker]);
+      if (Arrays.equals(array, at, at + SYNC_SIZE, header, marker, header.length)) {
         return at + SYNC_SIZE;
       }
     }

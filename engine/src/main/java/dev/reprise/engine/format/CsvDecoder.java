@@ -57,7 +57,7 @@ final class CsvDecoder<T> implements Decoder<T> {
       cellOf = readHeader();
     }
     if (row.equals(header)) {
-      throw new BadLine("it repeats the header; give each table a file of its own");
+      return null;
     }
     List<@Nullable String> cells = rows.split(row);
     if (cells.getFirst() == null && !emptyRowIsRecord && cells.stream().allMatch(Objects::isNull)) {
@@ -88,6 +88,11 @@ final class CsvDecoder<T> implements Decoder<T> {
     List<String> names = new ArrayList<>();
     rows.split(header).forEach(name -> names.add(name == null ? "" : name));
     width = names.size();
+    if (width > 1 && names.stream().skip(1).allMatch(name -> name.startsWith(" "))) {
+      throw new BadLine(
+          "the header has a space after each separator, which in a row would be taken for part of"
+              + " the next cell; save the file without them");
+    }
     int[] found = columns.stream().mapToInt(column -> find(column.field, names)).toArray();
     boolean none = Arrays.stream(found).allMatch(cell -> cell == ABSENT);
     for (int i = 0; i < found.length; i++) {

@@ -1,12 +1,13 @@
 package dev.reprise.engine.format;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import de.siegmar.fastcsv.writer.QuoteStrategies;
 import dev.reprise.api.Format;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.bytes.Utf8;
 import dev.reprise.engine.codec.Codec;
 import java.io.StringWriter;
 import java.util.List;
@@ -50,7 +51,7 @@ final class CsvEncoder<T> implements Encoder<T> {
     for (int i = 0; i < cells.length; i++) {
       cells[i] = columns.get(i).print(in);
     }
-    Utf8.encode(row(), out);
+    out.write(row().getBytes(UTF_8));
   }
 
   private String row() {

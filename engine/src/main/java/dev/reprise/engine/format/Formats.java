@@ -1,8 +1,9 @@
 package dev.reprise.engine.format;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.reprise.api.Format;
 import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.bytes.Utf8;
 import dev.reprise.engine.codec.Codecs;
 import dev.reprise.engine.json.JsonLines;
 import dev.reprise.engine.json.LineWriter;
@@ -42,7 +43,8 @@ public final class Formats {
           out.size(out.size() - 1);
         };
       }
-      case Format.Text _ -> (value, out) -> Utf8.encode(Texts.oneLine((String) value), out);
+      case Format.Text _ ->
+          (value, out) -> out.write(Texts.oneLine((String) value).getBytes(UTF_8));
       case Format.Csv csv -> new CsvEncoder<>(csv, Codecs.of(type));
       case Format.Custom<?> custom -> new CustomFormat<>(custom, type);
       case Format.Messages<?, ?> _, Format.Enveloped<?> _ ->

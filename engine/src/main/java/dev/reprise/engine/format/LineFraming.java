@@ -6,8 +6,9 @@ import dev.reprise.engine.record.Records;
 import java.util.Arrays;
 
 /**
- * Lines of text, or rows of CSV, in whose quotes a line feed ends nothing. A header, and each line
- * feed in quotes, becomes a blank line, so that records keep their numbers in the file.
+ * Lines of text, or rows of CSV, in whose quotes a line feed ends nothing. Each line feed in quotes
+ * adds a blank line, so that records keep their numbers in the file. The header is passed on too,
+ * so that it is checked even if no row follows.
  */
 final class LineFraming implements Framing {
   static final char NO_SEPARATOR = '\n';
@@ -36,7 +37,7 @@ final class LineFraming implements Framing {
         return false;
       }
       int text = afterByteOrderMark(array, from, end);
-      header = end == text || array[text] == '\r' ? header : Arrays.copyOfRange(array, text, end);
+      header = Arrays.copyOfRange(array, text, withoutReturn(array, text, end));
       from = Math.min(end + 1, start.to());
       headerEnd = from - start.from();
       if (from == start.to() && last) {
@@ -65,10 +66,18 @@ final class LineFraming implements Framing {
       if (end == INCOMPLETE) {
         break;
       }
-      if (offset + (from - bytes.from()) < headerEnd) {
-        lines.writeByte('\n');
+      int textEnd = withoutReturn(array, from, end);
+      if (header.length > 0
+          && textEnd - from >= header.length
+          && offset + (from - bytes.from()) >= headerEnd
+          && Arrays.equals(
+              array, afterByteOrderMark(array, from, textEnd), textEnd, header, 0, header.length)) {
+        Unreadable.write(
+            "it repeats the header; give each table a file of its own",
+            new Bytes(array, from, textEnd),
+            lines);
       } else {
-        Texts.writeLine(array, from, end > from && array[end - 1] == '\r' ? end - 1 : end, lines);
+        Texts.writeLine(array, from, textEnd, lines);
       }
       for (int at = lineFeed(array, from, end); at < end; at = lineFeed(array, at + 1, end)) {
         lines.writeByte('\n');
@@ -80,9 +89,12 @@ final class LineFraming implements Framing {
 
   /** A quote that is never closed spoils only its own line. */
   private int endOfRow(byte[] array, int from, int to, boolean last) {
-    int firstFeed = lineFeed(array, from, to);
-    int end = separator == NO_SEPARATOR ? firstFeed : unquotedLineFeed(array, from, to);
+    int end = Texts.find(array, from, to, '\n', separator == NO_SEPARATOR ? '\n' : '"');
+    if (end < to && array[end] == '"') {
+      end = unquotedLineFeed(array, from, to);
+    }
     if (end == INCOMPLETE) {
+      int firstFeed = lineFeed(array, from, to);
       return last || (to - from >= Records.MAX_BYTES && firstFeed < to) ? firstFeed : INCOMPLETE;
     }
     return end < to || last ? end : INCOMPLETE;
@@ -105,6 +117,10 @@ final class LineFraming implements Framing {
     return quoted ? INCOMPLETE : to;
   }
 
+  private static int withoutReturn(byte[] array, int from, int end) {
+    return end > from && array[end - 1] == '\r' ? end - 1 : end;
+  }
+
   private static int afterByteOrderMark(byte[] array, int from, int to) {
     int end = from + BYTE_ORDER_MARK.length;
     return end <= to && Arrays.equals(array, from, end, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)
@@ -113,10 +129,6 @@ final class LineFraming implements Framing {
   }
 
   private static int lineFeed(byte[] array, int from, int to) {
-    int at = from;
-    while (at < to && array[at] != '\n') {
-      at++;
-    }
-    return at;
+    return Texts.find(array, from, to, '\n', '\n');
   }
 }

@@ -3,6 +3,8 @@ package dev.reprise.engine.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.reprise.api.Message;
+import dev.reprise.api.connect.Sink;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.store.manifest.Encoding;
 import java.io.IOException;
@@ -14,7 +16,7 @@ import org.apache.avro.generic.GenericDatumWriter;
 import org.jspecify.annotations.Nullable;
 
 /** Lays published values out as a file, whose bytes follow from them and its name alone. */
-public final class OutputFile {
+public final class OutputFile implements Sink.Receiver {
   private final Encoding encoding;
   private final ByteWriter out = new ByteWriter();
   private final @Nullable DataFileWriter<?> container;
@@ -55,7 +57,13 @@ public final class OutputFile {
         .create(new Schema.Parser().parse(schema), stream, marker);
   }
 
-  public void add(byte[] value) throws IOException {
+  /** A file has no place for a key, headers or a tombstone. */
+  @Override
+  public void accept(String id, Message message) throws IOException {
+    byte[] value = message.value();
+    if (value == null) {
+      return;
+    }
     if (container != null) {
       container.appendEncoded(ByteBuffer.wrap(value));
     } else if (encoding instanceof Encoding.Lines || encoding instanceof Encoding.Csv) {

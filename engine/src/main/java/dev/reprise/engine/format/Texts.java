@@ -1,6 +1,7 @@
 package dev.reprise.engine.format;
 
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.LittleEndian;
 import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.bytes.Utf8;
 import dev.reprise.engine.json.BadLine;
@@ -34,13 +35,36 @@ final class Texts {
 
   private static boolean isPlain(byte[] array, int from, int to) {
     for (int at = from; at < to; ) {
-      int point = array[at] >= 0 ? array[at] : Utf8.codePointAt(array, at, to);
-      if ((point < ' ' && point != '\t') || Utf8.isSurrogate(point)) {
+      int tab = find(array, at, to, '\t', '\t');
+      if (!MessageLines.isText(array, at, tab)) {
         return false;
       }
-      at += Utf8.width(point);
+      at = tab + 1;
     }
     return true;
+  }
+
+  /** Where the first of either byte is, or {@code to}. It looks at eight at a time. */
+  static int find(byte[] array, int from, int to, int one, int other) {
+    int at = from;
+    for (; at <= to - Long.BYTES; at += Long.BYTES) {
+      long word = LittleEndian.getLong(array, at);
+      long found =
+          zeros(word ^ (one & 0xFF) * LittleEndian.ONES)
+              | zeros(word ^ (other & 0xFF) * LittleEndian.ONES);
+      if (found != 0) {
+        return at + (Long.numberOfTrailingZeros(found) >>> 3);
+      }
+    }
+    while (at < to && array[at] != (byte) one && array[at] != (byte) other) {
+      at++;
+    }
+    return at;
+  }
+
+  /** The top bit of the lowest byte that is zero, and perhaps of higher ones. */
+  private static long zeros(long word) {
+    return (word - LittleEndian.ONES) & ~word & LittleEndian.HIGH_BITS;
   }
 
   static String oneLine(String text) {

@@ -35,6 +35,9 @@ public final class AsText {
   }
 
   public String print(ByteReader in) {
+    if (shape.kind() == Kind.LONG || shape.kind() == Kind.INT) {
+      return Long.toString(in.readZigzag());
+    }
     if (shape.kind() == Kind.ENUM) {
       return shape.member(Scalars.readIndex(in, shape.memberCount())).jsonName();
     }

@@ -67,7 +67,11 @@ final class JsonToAvro {
       case STRING -> JsonStrings.readString(in);
       case CHAR -> parse(in, "a string of one character", JsonToAvro::parseChar);
       case BYTES -> parse(in, "a Base64 string", Base64.getDecoder()::decode);
-      case INSTANT -> parse(in, "a time such as \"2027-01-31T03:00:00Z\"", Instant::parse);
+      case INSTANT ->
+          parse(
+              in,
+              "a time such as \"2027-01-31T03:00:00Z\"",
+              text -> Instant.parse(text.replace(' ', 'T')));
       case DURATION -> parse(in, "a duration such as \"PT1M30S\"", Duration::parse);
       case UUID -> parse(in, "a UUID", JsonToAvro::parseUuid);
       default -> throw new IllegalArgumentException(kind + " is not scalar");

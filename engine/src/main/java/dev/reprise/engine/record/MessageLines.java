@@ -93,7 +93,8 @@ public final class MessageLines {
     }
   }
 
-  private static boolean isText(byte[] array, int from, int to) {
+  /** Whether the bytes are UTF-8 with no control character. */
+  public static boolean isText(byte[] array, int from, int to) {
     int at = from;
     while (at <= to - 8) {
       long word = getLong(array, at);

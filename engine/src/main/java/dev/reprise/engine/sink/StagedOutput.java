@@ -92,11 +92,7 @@ public record StagedOutput(
     IN_MEMORY.acquireUninterruptibly();
     try {
       var file = new OutputFile(encoding, name);
-      readInto((_, message) -> {
-        if (message.value() != null) {
-          file.add(message.value());
-        }
-      });
+      readInto(file);
       folder.put(target, file.finish());
     } finally {
       IN_MEMORY.release();
