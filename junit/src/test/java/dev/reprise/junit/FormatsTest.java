@@ -240,6 +240,41 @@ class FormatsTest {
   }
 
   @Test
+  void aRowReadsTheSameWithAndWithoutQuotes() {
+    List<String> cells =
+        List.of(
+            "0",
+            "007",
+            "-5",
+            " 5",
+            "+5",
+            "5.0",
+            "999999999999999999",
+            "9223372036854775807",
+            "9223372036854775808",
+            "1e3",
+            "x",
+            "é",
+            " ",
+            "1.5");
+    var plain = new StringBuilder("weight,scan_id,depot\n");
+    var quoted = new StringBuilder(plain);
+    var random = new Random(1);
+    for (int i = 0; i < 2_000; i++) {
+      List<String> row = random.ints(3, 0, cells.size()).mapToObj(cells::get).toList();
+      plain.append(String.join(",", row)).append('\n');
+      quoted.append('"').append(String.join("\",\"", row)).append("\"\n");
+    }
+    try (var one =
+            copying(Row.class, Format.csv(), Format.json()).sendLines("in", plain.toString());
+        var other =
+            copying(Row.class, Format.csv(), Format.json()).sendLines("in", quoted.toString())) {
+      assertThat(one.lines("out")).hasSizeBetween(400, 1_600).isEqualTo(other.lines("out"));
+      assertThat(one.lines("dead")).hasSameSizeAs(other.lines("dead"));
+    }
+  }
+
+  @Test
   void bytesAndTextPassThroughWhole() {
     byte[] file = {2, '\n', (byte) 0xFF, 0, 1, 0x1E, 3, 'c'};
     try (var test = copying(byte[].class, Format.bytes(), Format.bytes()).sendFile("in", file)) {

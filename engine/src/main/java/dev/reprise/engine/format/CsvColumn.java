@@ -2,6 +2,7 @@ package dev.reprise.engine.format;
 
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.Utf8;
 import dev.reprise.engine.codec.Codec;
 import dev.reprise.engine.codec.Kind;
 import dev.reprise.engine.codec.Scalars;
@@ -48,6 +49,27 @@ final class CsvColumn {
 
   boolean mayBeEmpty() {
     return nullable() || held.kind() == Kind.STRING || held.kind() == Kind.BYTES;
+  }
+
+  /** The same for a cell without quotes, of which the commonest need no string to be made. */
+  void parse(byte[] array, int from, int to, ByteWriter out) {
+    Kind kind = field.shape().kind();
+    if (kind == Kind.STRING) {
+      Scalars.writeIndex(to - from, out);
+      out.write(array, from, to - from);
+      return;
+    }
+    int safeDigits = kind == Kind.LONG ? 18 : kind == Kind.INT ? 9 : 0;
+    long number = 0;
+    int at = from;
+    for (; at < Math.min(to, from + safeDigits) && array[at] >= '0' && array[at] <= '9'; at++) {
+      number = number * 10 + (array[at] - '0');
+    }
+    if (at == to && to > from) {
+      out.writeZigzag(number);
+    } else {
+      parse(from == to ? null : Utf8.decode(array, from, to - from), out);
+    }
   }
 
   void parse(@Nullable String cell, ByteWriter out) {
@@ -99,10 +121,13 @@ final class CsvColumn {
             .formatted(held, value));
   }
 
-  @Nullable String print(ByteReader in) {
+  /** Writes the value's text, before any quoting, or returns false if it is null. */
+  boolean print(ByteReader in, ByteWriter out) {
     Shape shape = field.shape();
-    return nullable() && Scalars.readNull(in, shape.nullBranch(), shape.branches())
-        ? null
-        : text.print(in);
+    if (nullable() && Scalars.readNull(in, shape.nullBranch(), shape.branches())) {
+      return false;
+    }
+    text.print(in, out);
+    return true;
   }
 }

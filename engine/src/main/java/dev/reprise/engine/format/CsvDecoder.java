@@ -2,6 +2,7 @@ package dev.reprise.engine.format;
 
 import dev.reprise.api.Format;
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.codec.Codec;
 import dev.reprise.engine.codec.Shape;
 import dev.reprise.engine.json.BadLine;
@@ -22,6 +23,7 @@ final class CsvDecoder<T> implements Decoder<T> {
   private final Codec<T> codec;
   private final List<CsvColumn> columns;
   private final boolean emptyRowIsRecord;
+  private final char separator;
   private final CsvRows rows;
   private final ByteWriter encoded = new ByteWriter();
   private Bytes context = Bytes.EMPTY;
@@ -30,12 +32,14 @@ final class CsvDecoder<T> implements Decoder<T> {
   private int @Nullable [] cellOf;
 
   private int width;
+  private int[] starts = {};
   private @Nullable String header;
 
   CsvDecoder(Format.Csv format, Codec<T> codec) {
     this.codec = codec;
     this.columns = CsvColumn.of(codec);
     this.emptyRowIsRecord = columns.stream().allMatch(CsvColumn::mayBeEmpty);
+    this.separator = format.separator();
     this.rows = new CsvRows(format.separator());
   }
 
@@ -49,12 +53,52 @@ final class CsvDecoder<T> implements Decoder<T> {
 
   @Override
   public @Nullable T decode(Bytes bytes) {
+    T plain = cellOf == null ? null : decodePlain(bytes, cellOf);
+    return plain != null ? plain : decodeAny(bytes);
+  }
+
+  /** Reads a good row without quotes where it lies, and leaves any other to the parser. */
+  private @Nullable T decodePlain(Bytes bytes, int[] cells) {
+    byte[] array = bytes.array();
+    int to = bytes.to();
+    // A first byte beyond ASCII may start a byte order mark.
+    if (bytes.length() <= width
+        || array[bytes.from()] <= ' '
+        || bytes.equals(context)
+        || Texts.find(array, bytes.from(), to, '"', '\r') < to) {
+      return null;
+    }
+    starts[0] = bytes.from();
+    for (int cell = 0; cell < width; cell++) {
+      int end = Texts.find(array, starts[cell], to, separator, '\n');
+      if ((end == to) != (cell == width - 1) || (end < to && array[end] == '\n')) {
+        return null;
+      }
+      starts[cell + 1] = end + 1;
+    }
+    encoded.clear();
+    try {
+      for (int i = 0; i < cells.length; i++) {
+        if (cells[i] == ABSENT) {
+          columns.get(i).parse(null, encoded);
+        } else {
+          columns.get(i).parse(array, starts[cells[i]], starts[cells[i] + 1] - 1, encoded);
+        }
+      }
+      return Canonical.read(codec, encoded);
+    } catch (BadLine | Malformed e) {
+      return null;
+    }
+  }
+
+  private @Nullable T decodeAny(Bytes bytes) {
     String row = Texts.line(bytes);
     if (row.isEmpty() || (row.isBlank() && !emptyRowIsRecord)) {
       return null;
     }
     if (cellOf == null) {
       cellOf = readHeader();
+      starts = new int[width + 1];
     }
     if (row.equals(header)) {
       return null;

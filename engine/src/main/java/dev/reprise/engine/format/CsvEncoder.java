@@ -1,46 +1,36 @@
 package dev.reprise.engine.format;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import de.siegmar.fastcsv.writer.CsvWriter;
-import de.siegmar.fastcsv.writer.LineDelimiter;
-import de.siegmar.fastcsv.writer.QuoteStrategies;
 import dev.reprise.api.Format;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.Utf8;
 import dev.reprise.engine.codec.Codec;
-import java.io.StringWriter;
+import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Writes a record as a row of CSV. A null is an empty cell, and an empty string is two quotes. */
 final class CsvEncoder<T> implements Encoder<T> {
   private final Codec<T> codec;
+  private final char separator;
   private final List<CsvColumn> columns;
-  private final @Nullable String[] cells;
   private final ByteWriter encoded = new ByteWriter();
   private final ByteReader in = new ByteReader();
-  private final StringWriter text = new StringWriter();
-  private final CsvWriter writer;
 
   CsvEncoder(Format.Csv format, Codec<T> codec) {
     this.codec = codec;
+    this.separator = format.separator();
     this.columns = CsvColumn.of(codec);
-    this.cells = new String[columns.size()];
-    this.writer =
-        CsvWriter.builder()
-            .fieldSeparator(format.separator())
-            .quoteStrategy(QuoteStrategies.EMPTY)
-            .lineDelimiter(LineDelimiter.LF)
-            .autoFlush(true)
-            .build(text);
   }
 
   String header() {
-    for (int i = 0; i < cells.length; i++) {
-      cells[i] = columns.get(i).field.jsonName();
+    var out = new ByteWriter();
+    for (CsvColumn column : columns) {
+      int start = out.size();
+      Utf8.encode(column.field.jsonName(), out);
+      quoteIfNeeded(start, out);
+      out.writeByte(separator);
     }
-    return row();
+    return Utf8.decode(out.array(), 0, out.size() - 1);
   }
 
   @Override
@@ -48,17 +38,37 @@ final class CsvEncoder<T> implements Encoder<T> {
     encoded.clear();
     codec.write(value, encoded);
     in.reset(encoded.array(), 0, encoded.size());
-    for (int i = 0; i < cells.length; i++) {
-      cells[i] = columns.get(i).print(in);
+    for (CsvColumn column : columns) {
+      int start = out.size();
+      // A lone null would be a blank line, which readers pass over.
+      if (column.print(in, out) || columns.size() == 1) {
+        quoteIfNeeded(start, out);
+      }
+      out.writeByte(separator);
     }
-    out.write(row().getBytes(UTF_8));
+    out.size(out.size() - 1);
   }
 
-  private String row() {
-    StringBuffer row = text.getBuffer();
-    row.setLength(0);
-    writer.writeRecord(cells);
-    // A lone null would be a blank line, which readers pass over.
-    return row.length() == 1 ? "\"\"" : row.substring(0, row.length() - 1);
+  private void quoteIfNeeded(int start, ByteWriter out) {
+    byte[] array = out.array();
+    int end = out.size();
+    boolean plain = end > start;
+    for (int at = start; at < end; at++) {
+      byte next = array[at];
+      plain &= next != separator && next != '"' && next != '\n' && next != '\r';
+    }
+    if (plain) {
+      return;
+    }
+    byte[] cell = Arrays.copyOfRange(array, start, end);
+    out.size(start);
+    out.writeByte('"');
+    for (byte next : cell) {
+      if (next == '"') {
+        out.writeByte('"');
+      }
+      out.writeByte(next);
+    }
+    out.writeByte('"');
   }
 }

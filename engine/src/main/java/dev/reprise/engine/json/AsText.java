@@ -3,10 +3,12 @@ package dev.reprise.engine.json;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.bytes.Utf8;
+import dev.reprise.engine.codec.Appender;
 import dev.reprise.engine.codec.Kind;
 import dev.reprise.engine.codec.Scalars;
 import dev.reprise.engine.codec.Shape;
 import dev.reprise.engine.record.Bytes;
+import java.util.Base64;
 
 /**
  * Converts one shape's encoded values to and from text, which is their JSON without the quotes
@@ -15,7 +17,6 @@ import dev.reprise.engine.record.Bytes;
 public final class AsText {
   private final Shape shape;
   private final JsonToAvro.Step step;
-  private final ByteWriter json = new ByteWriter();
   private final JsonInput input = new JsonInput();
 
   public AsText(Shape shape) {
@@ -34,19 +35,21 @@ public final class AsText {
     step.copy(input, out, 0);
   }
 
-  public String print(ByteReader in) {
-    if (shape.kind() == Kind.LONG || shape.kind() == Kind.INT) {
-      return Long.toString(in.readZigzag());
+  /** Writes the text of the value at the cursor, in UTF-8. */
+  public void print(ByteReader in, ByteWriter out) {
+    switch (shape.kind()) {
+      case STRING -> {
+        int length = (int) in.readZigzag();
+        out.write(in.array(), in.skip(length), length);
+      }
+      case INT, LONG ->
+          out.size(
+              JsonOutput.putLong(in.readZigzag(), out.reserve(Appender.NUMBER_BYTES), out.size()));
+      case ENUM ->
+          Utf8.encode(shape.member(Scalars.readIndex(in, shape.memberCount())).jsonName(), out);
+      case BYTES -> out.write(Base64.getEncoder().encode((byte[]) Scalars.read(Kind.BYTES, in)));
+      case RECORD, SEALED, NULLABLE, LIST, SET, MAP -> AvroToJson.print(shape, in, out, 0);
+      default -> Utf8.encode(Scalars.read(shape.kind(), in).toString(), out);
     }
-    if (shape.kind() == Kind.ENUM) {
-      return shape.member(Scalars.readIndex(in, shape.memberCount())).jsonName();
-    }
-    if (shape.kind().isScalar() && shape.kind() != Kind.BYTES) {
-      return Scalars.read(shape.kind(), in).toString();
-    }
-    json.clear();
-    AvroToJson.print(shape, in, json, 0);
-    int quote = shape.kind() == Kind.BYTES ? 1 : 0;
-    return Utf8.decode(json.array(), quote, json.size() - 2 * quote);
   }
 }
