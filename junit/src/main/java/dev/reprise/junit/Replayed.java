@@ -49,8 +49,9 @@ public final class Replayed {
   }
 
   /**
-   * Asserts that the outputs are the lines of a file under {@code src/test/resources}. With {@code
-   * -Dreprise.approve=true} it writes the file instead.
+   * Asserts that the outputs are the lines of a file under {@code src/test/resources}, leaving
+   * aside fields that records have gained since. With {@code -Dreprise.approve=true} it writes the
+   * file instead.
    */
   public Replayed assertMatchesApproved(String resource) {
     return matches(resource, false);
@@ -72,7 +73,8 @@ public final class Replayed {
       } else if (!Files.exists(file)) {
         throw new AssertionError(file + " is missing, so no output is approved.\n" + remedy);
       }
-      Approval.difference(Files.readAllLines(file), actual)
+      List<String> approved = Files.readAllLines(file);
+      Approval.difference(approved, transcript.gained().overlooked(approved, actual))
           .ifPresent(difference -> {
             throw new AssertionError(file + ": " + difference + "\n" + remedy);
           });

@@ -8,8 +8,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -58,6 +61,119 @@ class IncidentTest {
             .writeTo("estimates");
   }
 
+  record LaterLeg(
+      @Nullable String van,
+      long scanId,
+      String parcel,
+      long since,
+      int n,
+      long ts,
+      String depot,
+      int hopsLeft,
+      long legMs) {}
+
+  record LaterSpeed(long k, long slowestMs, long paceMs) {}
+
+  record LaterEta(
+      long scanId,
+      @Nullable String van,
+      String parcel,
+      long since,
+      int n,
+      String depot,
+      long k,
+      long eta) {}
+
+  /** The same, after its input, state and output have each gained a field. */
+  private static PipelineDefinition later(Predicate<Leg> counts) {
+    return pipeline ->
+        pipeline
+            .read("legs", LaterLeg.class)
+            .untimed()
+            .keyBy(LaterLeg::depot)
+            .process(
+                "estimate",
+                LaterSpeed.class,
+                LaterEta.class,
+                (leg, state, out) -> {
+                  LaterSpeed old = state.orElse(new LaterSpeed(0, 0, 300_000));
+                  var before =
+                      new Leg(
+                          leg.scanId,
+                          leg.parcel,
+                          leg.since,
+                          leg.n,
+                          leg.ts,
+                          leg.depot,
+                          leg.hopsLeft,
+                          leg.legMs);
+                  long drift = counts.test(before) ? Math.floorDiv(leg.legMs - old.paceMs, 16) : 0;
+                  LaterSpeed now =
+                      state.set(
+                          new LaterSpeed(
+                              old.k + 1, Math.max(old.slowestMs, leg.legMs), old.paceMs + drift));
+                  long eta = leg.ts + leg.hopsLeft * now.paceMs;
+                  out.emit(
+                      new LaterEta(
+                          leg.scanId,
+                          leg.van,
+                          leg.parcel,
+                          leg.since,
+                          leg.n,
+                          leg.depot,
+                          now.k,
+                          eta));
+                })
+            .writeTo("estimates");
+  }
+
+  @Test
+  void aKeptTestOutlivesNewFieldsAndStillCatchesTheBug(@TempDir Path dir) {
+    Incident incident = Incident.resource(BUNDLE);
+    incident.replay(later(leg -> leg.legMs >= 0)).assertMatchesApproved(APPROVED);
+    assertFails(
+        () -> incident.replay(later(leg -> leg.n > 1)).assertMatchesApproved(APPROVED),
+        "line 9",
+        "record.eta");
+
+    String withState = dir.resolve("state.jsonl").toString();
+    approving(() -> incident.replay(FIXED).assertMatchesApprovedWithState(withState));
+    incident.replay(later(leg -> leg.legMs >= 0)).assertMatchesApprovedWithState(withState);
+  }
+
+  record Tally(Map<String, Long> counts) {}
+
+  @Test
+  void aMapThatGainsAKeyIsAChange(@TempDir Path dir) {
+    Function<Map<String, Long>, Replayed> emitting =
+        counts ->
+            Incident.resource(BUNDLE)
+                .replay(pipeline ->
+                    pipeline
+                        .read("legs", Leg.class)
+                        .untimed()
+                        .keyBy(Leg::depot)
+                        .process(
+                            "estimate",
+                            Speed.class,
+                            Tally.class,
+                            (_, _, out) -> out.emit(new Tally(counts)))
+                        .writeTo("estimates"));
+    String file = dir.resolve("map.jsonl").toString();
+    approving(() -> emitting.apply(Map.of("a", 1L)).assertMatchesApproved(file));
+    assertFails(
+        () -> emitting.apply(Map.of("a", 1L, "k", 1L)).assertMatchesApproved(file), "line 1");
+  }
+
+  private static void approving(Runnable test) {
+    System.setProperty("reprise.approve", "true");
+    try {
+      test.run();
+    } finally {
+      System.clearProperty("reprise.approve");
+    }
+  }
+
   private static void assertFails(ThrowingCallable test, String... phrases) {
     assertThatExceptionOfType(AssertionError.class)
         .isThrownBy(test)
@@ -91,13 +207,10 @@ class IncidentTest {
     Replayed buggy = Incident.resource(BUNDLE).replay(BUGGY);
     Replayed throwing = Incident.resource(BUNDLE).replay(estimating(leg -> 1 / (leg.n - 2) > 0));
     assertFails(() -> buggy.assertMatchesApprovedWithState(file), "is missing");
-    System.setProperty("reprise.approve", "true");
-    try {
+    approving(() -> {
       buggy.assertMatchesApprovedWithState(file);
       assertFails(() -> throwing.assertMatchesApproved(file), "ArithmeticException");
-    } finally {
-      System.clearProperty("reprise.approve");
-    }
+    });
     buggy.assertMatchesApprovedWithState(file);
     assertThat(Path.of(file)).content().hasLineCount(10).contains("\"pace_ms\"");
   }

@@ -1,7 +1,9 @@
 package dev.reprise.replay;
 
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.log.LogEntry;
+import dev.reprise.engine.log.LogHeader;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.task.EventFailed;
 import dev.reprise.replay.bundle.Bundle;
@@ -28,7 +30,11 @@ import org.jspecify.annotations.Nullable;
  * @param thrown what the code threw, which ended the replay
  */
 public record Transcript(
-    Verdict verdict, List<Output> outputs, List<String> states, @Nullable Throwable thrown) {
+    Verdict verdict,
+    List<Output> outputs,
+    List<String> states,
+    @Nullable Throwable thrown,
+    GainedFields gained) {
 
   /**
    * One output.
@@ -79,7 +85,12 @@ public record Transcript(
             "{\"key\":%s,\"ends\":%s}"
                 .formatted(player.replay.key(key), player.replay.cell(player.cell(key.array()))));
       }
-      return new Transcript(verdict, outputs, states, thrown(verifier.failure()));
+      return new Transcript(
+          verdict,
+          outputs,
+          states,
+          thrown(verifier.failure()),
+          gained(code, player.opening.header()));
     }
   }
 
@@ -88,11 +99,13 @@ public record Transcript(
       throws IOException, CannotVerify {
     List<Output> outputs = new ArrayList<>();
     Map<List<Object>, Handled> last = new LinkedHashMap<>();
+    LogHeader log = null;
     try (Parts parts = Parts.of(bundle, scratch);
         var rerun = new Rerun(parts, code, scratch, Rerun.ALL_STATES)) {
       for (Rerun.Round round; (round = rerun.next()) != null; ) {
         for (Handled event : round.played()) {
-          add(event, event.log().operator(), outputs);
+          log = event.log();
+          add(event, log.operator(), outputs);
           if (event.after() != null) {
             last.put(List.of(round.part(), event.event().key()), event);
           }
@@ -105,8 +118,18 @@ public record Transcript(
                       .formatted(it.log().operator(), it.key(), it.state(it.after())))
               .toList();
       return new Transcript(
-          Replay.run(bundle, code, scratch, null), outputs, states, thrown(rerun.failure()));
+          Replay.run(bundle, code, scratch, null),
+          outputs,
+          states,
+          thrown(rerun.failure()),
+          gained(code, log));
     }
+  }
+
+  private static GainedFields gained(Supplier<PipelineDefinition> code, @Nullable LogHeader log) {
+    return log == null
+        ? new GainedFields()
+        : new GainedFields(Dataflow.of(code.get(), log.parameters()));
   }
 
   private static @Nullable Throwable thrown(@Nullable EventFailed failure) {

@@ -118,7 +118,9 @@ public final class FormatBench implements Callable<Integer> {
       receiver.accept("", line.read(in).message());
     }
     ByteBuffer bytes = file.finish();
-    return Arrays.copyOf(bytes.array(), bytes.limit());
+    byte[] whole = new byte[bytes.remaining()];
+    bytes.get(whole);
+    return whole;
   }
 
   private static <T> void read(
