@@ -43,6 +43,8 @@ public final class OperatorBench implements Callable<Integer> {
   @Option(names = "--work", paramLabel = "DIR", description = "Needs 200 bytes an event.")
   Path parent = Path.of(System.getProperty("java.io.tmpdir"));
 
+  private int runs;
+
   public static void main(String[] args) {
     var command = new CommandLine(new OperatorBench()).setCaseInsensitiveEnumValuesAllowed(true);
     System.exit(command.execute(args));
@@ -59,6 +61,11 @@ public final class OperatorBench implements Callable<Integer> {
       Files.writeString(
           services.resolve(PipelineDefinition.class.getName()), OperatorCases.class.getName());
     }
+    Programs.run(
+        Cores.parse(coreList)
+            .pin(
+                Programs.command(
+                    "reprise", "cluster", "up", "--dir", work.cluster(), "--nodes", 1)));
     Map<Case, String> rows = new EnumMap<>(Case.class);
     var heading = new StringBuilder("| Operator |");
     for (long span : spans) {
@@ -66,6 +73,10 @@ public final class OperatorBench implements Callable<Integer> {
         heading.append(" %s, %,d |".formatted(skewed ? "Skewed" : "Even", span));
         var traffic = new OperatorTraffic(work.dir().resolve("in"), events, span, skewed);
         for (Case chosen : cases) {
+          if (rows.size() < cases.size()) {
+            run(work, jar, chosen, span); // Untimed, so that the engine's own code is compiled.
+            Folders.delete(work.output());
+          }
           rows.merge(chosen, " %.0f |".formatted(run(work, jar, chosen, span)), String::concat);
           if (!Arrays.equals(sample(work.output()), traffic.expected(chosen))) {
             throw new IllegalStateException(chosen + " gave a wrong answer");
@@ -79,22 +90,18 @@ public final class OperatorBench implements Callable<Integer> {
     return 0;
   }
 
-  /** Each run has a new node, so the time includes compiling. */
   private double run(Workspace work, Path jar, Case chosen, long span) throws Exception {
-    Programs.run(
-        Cores.parse(coreList)
-            .pin(
-                Programs.command(
-                    "reprise", "cluster", "up", "--dir", work.cluster(), "--nodes", 1)));
+    String name = "run-" + ++runs;
     var usage = new Usage(work.node(0));
     var submit =
         Programs.command(
             "reprise",
             "submit",
             jar,
-            "--name=case",
+            "--name=" + name,
             "--parallelism=1",
             "--epoch=2s",
+            "--retention=2s",
             "--wait",
             "--store=" + work.cluster().resolve("store"),
             "--set=case=" + chosen.name(),
@@ -103,8 +110,6 @@ public final class OperatorBench implements Callable<Integer> {
             "--out=sample=" + work.output());
     Programs.run(submit);
     usage.measure();
-    Programs.run(Programs.command("reprise", "cluster", "down", "--dir", work.cluster()));
-    Folders.delete(work.cluster());
     return usage.cpuSeconds() * 1e9 / events;
   }
 

@@ -4,6 +4,7 @@ import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.record.Keys;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ public final class PartTree {
 
   private final Parts parts;
   private byte[] root = TreeNode.EMPTY;
+  private int nodeBytes = NODE_BYTES;
   private long size;
   private long appended;
   private long changes;
@@ -41,8 +43,18 @@ public final class PartTree {
   /** Whether the entry being put went at the end of its leaf. */
   private boolean atEnd;
 
+  /** The value of the entry being removed or replaced. */
+  private @Nullable ByteReader removed;
+
   public PartTree(Parts parts) {
     this.parts = parts;
+  }
+
+  /**
+   * For entries of a few bytes: a node is searched from its start, so it must not hold hundreds.
+   */
+  void useSmallNodes() {
+    nodeBytes = ROOT_BYTES;
   }
 
   /** Becomes the tree that {@link #write} wrote, or with null an empty one. */
@@ -78,11 +90,9 @@ public final class PartTree {
 
   /** Writes it as Avro bytes. */
   public void write(ByteWriter out) {
-    var counts = new ByteWriter(32);
-    counts.writeVarint(size);
-    counts.writeVarint(appended);
-    out.writeZigzag(counts.size() + root.length);
-    out.write(counts.array(), 0, counts.size());
+    out.writeZigzag(TreeNode.width(size) + TreeNode.width(appended) + root.length);
+    out.writeVarint(size);
+    out.writeVarint(appended);
     out.write(root);
   }
 
@@ -126,15 +136,33 @@ public final class PartTree {
     return found == null && at.next() ? ceiling(parts.read(at.child()), key) : found;
   }
 
+  /**
+   * Shows the entries from a key on to a visitor that changes none, for as long as it says true.
+   */
+  void scan(byte[] from, Predicate<TreeNode> visitor) {
+    scan(root, from, visitor);
+  }
+
+  private boolean scan(byte[] node, byte[] from, Predicate<TreeNode> visitor) {
+    var at = new TreeNode(node);
+    if (at.height() == 0) {
+      at.seek(from);
+    } else {
+      at.seekChild(from);
+    }
+    for (; at.hasEntry(); at.next()) {
+      if (!(at.height() == 0 ? visitor.test(at) : scan(parts.read(at.child()), from, visitor))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Goes through the entries in order, and carries on from its place after a change. */
   final class Cursor {
-    private byte[] from;
+    private byte[] from = NOTHING;
     private @Nullable TreeNode leaf;
     private long changesSeen;
-
-    Cursor(byte[] from) {
-      this.from = from;
-    }
 
     @Nullable Found next() {
       TreeNode at = leaf;
@@ -164,20 +192,22 @@ public final class PartTree {
     appended++;
   }
 
-  /** An entry that is replaced keeps the later of its two times. */
-  public void put(byte[] key, long time, byte[] value) {
+  /** An entry that is replaced keeps the later of its two times, and its value is returned. */
+  public @Nullable ByteReader put(byte[] key, long time, byte[] value) {
     if (key.length > Keys.MAX_BYTES || value.length > MAX_ENTRY_BYTES) {
       throw new IllegalArgumentException(
           "an entry in state has a key of %,d bytes and a value of %,d; the most are %,d and %,d"
               .formatted(key.length, value.length, Keys.MAX_BYTES, MAX_ENTRY_BYTES));
     }
     setRoot(put(root, key, time, value));
+    return removed;
   }
 
   private byte[] put(byte[] node, byte[] key, long time, byte[] value) {
     var at = new TreeNode(node);
     if (at.height() == 0) {
       boolean exists = at.seek(key);
+      removed = exists ? at.value() : null;
       atEnd = !at.hasEntry();
       size += exists ? 0 : 1;
       return exists
@@ -188,7 +218,7 @@ public final class PartTree {
     byte[] before = parts.read(at.child());
     byte[] child = put(before, key, time, value);
     atEnd &= at.isLast();
-    if (child.length > NODE_BYTES && child != before) {
+    if (child.length > nodeBytes && child != before) {
       return at.replaced(store(at.key(), at.child(), child));
     }
     if (child != before) {
@@ -201,7 +231,7 @@ public final class PartTree {
   private byte[] store(byte[] key, long id, byte[] node) {
     var at = new TreeNode(node);
     at.next();
-    if (node.length <= NODE_BYTES || TreeNode.count(node) < (at.height() == 0 ? 2 : MIN_FAN_OUT)) {
+    if (node.length <= nodeBytes || TreeNode.count(node) < (at.height() == 0 ? 2 : MIN_FAN_OUT)) {
       parts.write(id, node);
       return TreeNode.link(key, TreeNode.earliestTime(node), id);
     }
@@ -249,20 +279,21 @@ public final class PartTree {
 
   /** Removes an entry, and returns its value if there was one. */
   public @Nullable ByteReader remove(byte[] key) {
-    ByteReader value = get(key);
-    if (value != null) {
+    removed = null;
+    byte[] left = remove(root, key);
+    if (removed != null) {
       size--;
-      setRoot(remove(root, key));
+      setRoot(left);
       lowerRoot();
     }
-    return value;
+    return removed;
   }
 
   private byte[] remove(byte[] node, byte[] key) {
     var at = new TreeNode(node);
     if (at.height() == 0) {
-      at.seek(key);
-      return at.replaced(NOTHING);
+      removed = at.seek(key) ? at.value() : null;
+      return removed == null ? node : at.replaced(NOTHING);
     }
     at.seekChild(key);
     byte[] before = parts.read(at.child());

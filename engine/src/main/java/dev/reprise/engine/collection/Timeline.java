@@ -1,7 +1,7 @@
 package dev.reprise.engine.collection;
 
 import dev.reprise.engine.bytes.ByteReader;
-import java.nio.ByteBuffer;
+import dev.reprise.engine.bytes.LittleEndian;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +20,9 @@ public final class Timeline {
 
   /** Eight bytes that sort as the time does. */
   public static byte[] key(long time) {
-    return ByteBuffer.allocate(Long.BYTES).putLong(time ^ Long.MIN_VALUE).array();
+    var key = new byte[Long.BYTES];
+    LittleEndian.putLong(key, 0, Long.reverseBytes(time ^ Long.MIN_VALUE));
+    return key;
   }
 
   /** The time that a key starts with. */
@@ -29,7 +31,7 @@ public final class Timeline {
   }
 
   static long time(byte[] key, int offset) {
-    return ByteBuffer.wrap(key).getLong(offset) ^ Long.MIN_VALUE;
+    return Long.reverseBytes(LittleEndian.getLong(key, offset)) ^ Long.MIN_VALUE;
   }
 
   /** Adds what is left in {@code value}, without moving its cursor. */
@@ -49,9 +51,14 @@ public final class Timeline {
     if (tree.size() == 0) {
       return;
     }
-    PartTree.Cursor cursor = tree.new Cursor(key(from));
-    for (PartTree.Found found; (found = cursor.next()) != null && time(found.key()) <= to; ) {
-      visitor.visit(time(found.key()), found.value());
-    }
+    tree.scan(
+        key(from),
+        entry -> {
+          long time = entry.time();
+          if (time <= to) {
+            visitor.visit(time, entry.value());
+          }
+          return time <= to;
+        });
   }
 }

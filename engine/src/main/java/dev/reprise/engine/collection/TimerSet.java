@@ -31,22 +31,34 @@ public final class TimerSet<I> implements TimerState<I> {
   private final ByteWriter bytes = new ByteWriter();
   private @Nullable I firing;
 
+  // The earliest timer, as of so many changes to the tree.
+  private byte[] firstKey = NOTHING;
+  private long changesSeen = -1;
+
   public TimerSet(PartTree tree, Codec<I> codec) {
     this.tree = tree;
     this.codec = codec;
+    tree.useSmallNodes();
   }
 
   /** The earliest timer's time. */
   public long first() {
-    PartTree.Found found = tree.size() == 0 ? null : tree.ceiling(NOTHING);
-    return found == null ? NONE : Timeline.time(found.key(), 1);
+    return tree.size() == 0 ? NONE : Timeline.time(firstKey(), 1);
+  }
+
+  private byte[] firstKey() {
+    if (changesSeen != tree.changes()) {
+      firstKey = Objects.requireNonNull(tree.ceiling(NOTHING)).key();
+      changesSeen = tree.changes();
+    }
+    return firstKey;
   }
 
   /**
    * Removes the earliest timer, and has it be the one that is firing while {@code handler} runs.
    */
   public void fireFirst(Runnable handler) {
-    byte[] key = Objects.requireNonNull(tree.ceiling(NOTHING)).key();
+    byte[] key = firstKey();
     byte[] byId = Arrays.copyOfRange(key, ID_OFFSET - 1, key.length);
     byId[0] = BY_ID;
     tree.remove(key);
@@ -61,13 +73,12 @@ public final class TimerSet<I> implements TimerState<I> {
     // The two extreme values mean "no timer" and "no watermark yet".
     long time = Math.clamp(timeMillis, Long.MIN_VALUE + 1, NONE - 1);
     byte[] byId = byId(id);
-    ByteReader old = tree.get(byId);
+    bytes.clear();
+    bytes.writeZigzag(time);
+    ByteReader old = tree.put(byId, 0, bytes.toArray());
     if (old != null) {
       tree.remove(byTime(old.readZigzag(), byId));
     }
-    bytes.clear();
-    bytes.writeZigzag(time);
-    tree.put(byId, 0, bytes.toArray());
     tree.put(byTime(time, byId), 0, NOTHING);
   }
 

@@ -2,6 +2,8 @@ package dev.reprise.engine.collection;
 
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.LittleEndian;
+import dev.reprise.engine.bytes.Varints;
 import java.util.Arrays;
 
 /**
@@ -19,8 +21,8 @@ final class TreeNode {
   static final byte[] EMPTY = {0};
 
   final byte[] bytes;
-  private final ByteReader in;
   private int start = 1;
+  private int previous;
   private int keyOffset;
   private int keyEnd;
   private int restOffset;
@@ -29,7 +31,6 @@ final class TreeNode {
   /** Stands before the first entry. */
   TreeNode(byte[] bytes) {
     this.bytes = bytes;
-    in = new ByteReader(bytes);
   }
 
   static boolean isEmpty(byte[] node) {
@@ -37,15 +38,20 @@ final class TreeNode {
   }
 
   static byte[] entry(byte[] key, long time, byte[] value) {
-    var rest = new ByteWriter(value.length + 16);
-    rest.writeZigzag(time);
-    rest.write(value);
-    var entry = new ByteWriter(key.length + rest.size() + 24);
+    long zigzag = (time << 1) ^ (time >> 63);
+    int rest = width(zigzag) + value.length;
+    var entry = new ByteWriter(key.length + rest + 3 * Varints.MAX_BYTES);
     entry.writeVarint(key.length);
     entry.write(key);
-    entry.writeVarint(rest.size());
-    entry.write(rest.array(), 0, rest.size());
+    entry.writeVarint(rest);
+    entry.writeVarint(zigzag);
+    entry.write(value);
     return entry.toArray();
+  }
+
+  /** The bytes of an unsigned number. */
+  static int width(long number) {
+    return (70 - Long.numberOfLeadingZeros(number | 1)) / 7;
   }
 
   static byte[] link(byte[] key, long time, long child) {
@@ -80,11 +86,20 @@ final class TreeNode {
     if (start == bytes.length) {
       return false;
     }
-    in.position(start);
-    keyOffset = in.skip(in.readVarint());
-    keyEnd = in.position();
-    restOffset = in.skip(in.readVarint());
-    end = in.position();
+    keyOffset = start + 1;
+    keyEnd = keyOffset + bytes[start];
+    restOffset = keyEnd + 1;
+    // Nearly every length takes one byte, which this reads with no cursor.
+    if (keyEnd < keyOffset
+        || keyEnd >= bytes.length
+        || (end = restOffset + bytes[keyEnd]) < restOffset
+        || end > bytes.length) {
+      var in = new ByteReader().reset(bytes, start, bytes.length);
+      keyOffset = in.skip(in.readVarint());
+      keyEnd = in.position();
+      restOffset = in.skip(in.readVarint());
+      end = in.position();
+    }
     return true;
   }
 
@@ -102,24 +117,51 @@ final class TreeNode {
 
   /** Moves to the first entry at or after a key, and says whether it has that key. */
   boolean seek(byte[] key) {
-    while (next()) {
-      int order = Arrays.compareUnsigned(bytes, keyOffset, keyEnd, key, 0, key.length);
-      if (order >= 0) {
-        return order == 0;
-      }
-    }
-    return false;
+    return passOver(key, 0) && Arrays.equals(bytes, keyOffset, keyEnd, key, 0, key.length);
   }
 
   /** Moves to the child that a key belongs under. */
   void seekChild(byte[] key) {
     next();
-    int chosen = start;
-    while (next() && Arrays.compareUnsigned(bytes, keyOffset, keyEnd, key, 0, key.length) <= 0) {
-      chosen = start;
-    }
-    end = chosen;
+    passOver(key, 1);
+    end = previous;
     next();
+  }
+
+  /**
+   * Moves on past the entries that compare with a key as less than {@code bound}, and says whether
+   * there is another. Keys are compared by their first two words, which nearly always settles it.
+   */
+  private boolean passOver(byte[] key, int bound) {
+    long first = word(key, 0, key.length);
+    long second = word(key, Long.BYTES, key.length);
+    for (previous = start; next(); previous = start) {
+      long found = word(bytes, keyOffset, keyEnd);
+      long wanted = first;
+      if (found == wanted) {
+        found = word(bytes, keyOffset + Long.BYTES, keyEnd);
+        wanted = second;
+      }
+      if (found != wanted
+          ? Long.compareUnsigned(found, wanted) > 0
+          : Arrays.compareUnsigned(bytes, keyOffset, keyEnd, key, 0, key.length) >= bound) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Up to eight bytes, padded with zeros, as a number that sorts as they do. */
+  private static long word(byte[] array, int from, int to) {
+    if (from <= array.length - Long.BYTES && from < to) {
+      long word = Long.reverseBytes(LittleEndian.getLong(array, from));
+      return word & (-1L << (Byte.SIZE * Math.max(0, Long.BYTES - (to - from))));
+    }
+    long word = 0;
+    for (int i = from; i < to; i++) {
+      word |= (array[i] & 0xFFL) << (Byte.SIZE * (Long.BYTES - 1 - (i - from)));
+    }
+    return word;
   }
 
   byte[] key() {
@@ -127,8 +169,7 @@ final class TreeNode {
   }
 
   long time() {
-    in.position(restOffset);
-    return in.readZigzag();
+    return new ByteReader(bytes).reset(bytes, restOffset, end).readZigzag();
   }
 
   ByteReader value() {

@@ -52,7 +52,7 @@ public final class Views {
   }
 
   private <T> Iterator<T> iterate(Function<PartTree.Found, T> decoder) {
-    PartTree.Cursor cursor = tree.new Cursor(LOWEST_KEY);
+    PartTree.Cursor cursor = tree.new Cursor();
     return new Iterator<>() {
       private PartTree.@Nullable Found ahead;
 

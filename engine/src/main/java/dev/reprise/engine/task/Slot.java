@@ -54,15 +54,14 @@ final class Slot {
 
   SlotParts parts() {
     if (parts == null) {
-      select();
-      parts = new SlotParts(state);
+      parts = new SlotParts(state, this::select);
     }
     return parts;
   }
 
   /** Opens the {@code index}th key of those last prefetched. */
   void open(int index, byte[] keys, int offset, int length, long hash) {
-    if (parts != null || !prefetched.open(index, keys, offset, length, hash, stored)) {
+    if (!prefetched.open(index, keys, offset, length, hash, stored)) {
       open(keys, offset, length, hash);
       return;
     }
@@ -88,6 +87,9 @@ final class Slot {
     keyHash = hash;
     changed = false;
     selected = false;
+    if (parts != null) {
+      parts.nextId = 0;
+    }
   }
 
   private void select() {
@@ -148,9 +150,9 @@ final class Slot {
     return Fingerprints.ofState(keyHash, value, wake);
   }
 
-  /** Call it before {@link #commit}. A value is not all of the state once parts are in use. */
+  /** Call it before {@link #commit}. A value is not all of the state once the key has parts. */
   void note(SegmentNotes notes, long event) {
-    if (notes.wantsAnchor(keyHash) && parts == null) {
+    if (notes.wantsAnchor(keyHash) && (parts == null || parts.nextId == 0)) {
       notes.anchor(event, storedWake, wasPresent ? stored() : null);
     }
   }

@@ -3,7 +3,6 @@ package dev.reprise.engine.task;
 import dev.reprise.engine.collection.Parts;
 import dev.reprise.engine.record.Keys;
 import dev.reprise.engine.state.KeyedState;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +13,10 @@ final class SlotParts implements Parts {
   private static final int MOST_REMEMBERED = 32;
 
   private final KeyedState state;
-  private final Map<Long, byte[]> read = new HashMap<>();
+  private final Runnable selectKey;
+  private final long[] readIds = new long[MOST_REMEMBERED];
+  private final byte[][] read = new byte[MOST_REMEMBERED][];
+  private int readCount;
 
   /** In the order of first change. Null stands for removal. */
   private Map<Long, byte @Nullable []> changed = new LinkedHashMap<>();
@@ -24,22 +26,27 @@ final class SlotParts implements Parts {
   /** Kept in the key's value, by the logic that uses the parts. */
   long nextId;
 
-  SlotParts(KeyedState state) {
+  /** {@code selectKey} makes the key current in the state. Only an event with parts needs that. */
+  SlotParts(KeyedState state, Runnable selectKey) {
+    this.selectKey = selectKey;
     this.state = state;
   }
 
   @Override
   public byte[] read(long id) {
-    byte[] bytes = changed.get(id);
+    byte[] bytes = changed.isEmpty() ? null : changed.get(id);
     return bytes != null ? bytes : stored(id);
   }
 
   private byte[] stored(long id) {
-    byte[] bytes = read.get(id);
-    if (bytes != null) {
-      return bytes;
+    for (int i = 0; i < readCount; i++) {
+      if (readIds[i] == id) {
+        return read[i];
+      }
     }
+    byte[] bytes;
     try {
+      selectKey.run();
       bytes = state.readPart(id);
       if (bytes == null) {
         throw new IllegalStateException("part " + id + " of the key's state is missing");
@@ -48,20 +55,21 @@ final class SlotParts implements Parts {
       failure = e;
       throw e;
     }
-    if (read.size() == MOST_REMEMBERED) {
-      read.clear();
-    }
-    read.put(id, bytes);
+    readCount %= MOST_REMEMBERED;
+    readIds[readCount] = id;
+    read[readCount++] = bytes;
     return bytes;
   }
 
   @Override
   public void write(long id, byte[] bytes) {
+    selectKey.run();
     changed.put(id, bytes);
   }
 
   @Override
   public void remove(long id) {
+    selectKey.run();
     changed.put(id, null);
   }
 
@@ -79,6 +87,9 @@ final class SlotParts implements Parts {
 
   /** A hash of the event's changes. */
   long hash() {
+    if (changed.isEmpty()) {
+      return 0;
+    }
     long hash = 0;
     for (var change : changed.entrySet()) {
       byte[] bytes = change.getValue();
@@ -90,7 +101,7 @@ final class SlotParts implements Parts {
 
   /** Forgets the changes of an event that failed. */
   void discard() {
-    read.clear();
+    readCount = 0;
     changed.clear();
     RuntimeException unread = failure;
     failure = null;
@@ -101,7 +112,7 @@ final class SlotParts implements Parts {
 
   void commit() {
     checkReads();
-    read.clear();
+    readCount = 0;
     if (!changed.isEmpty()) {
       changed.forEach(state::writePart);
       changed = new LinkedHashMap<>();

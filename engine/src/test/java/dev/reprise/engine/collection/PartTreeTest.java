@@ -61,7 +61,7 @@ class PartTreeTest {
   void matchesASortedMap(long seed, int keys, int keyBytes, int valueBytes) {
     var random = new Random(seed);
     var model = new TreeMap<byte[], Written>(Arrays::compareUnsigned);
-    PartTree.Cursor cursor = tree.new Cursor(new byte[0]);
+    PartTree.Cursor cursor = tree.new Cursor();
     byte[] last = null;
     for (int step = 0; step < 40_000; step++) {
       var source = new Random(random.nextInt(keys) * 0x9E3779B97F4A7C15L);
@@ -85,7 +85,7 @@ class PartTreeTest {
         assertArrayEquals(
             expected == null ? null : expected.getKey(), found == null ? null : found.key());
         last = found == null ? null : found.key();
-        cursor = found == null ? tree.new Cursor(new byte[0]) : cursor;
+        cursor = found == null ? tree.new Cursor() : cursor;
       } else if (choice < 19_960) {
         var stored = new ByteWriter();
         tree.write(stored);
