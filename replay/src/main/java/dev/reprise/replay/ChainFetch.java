@@ -97,7 +97,13 @@ final class ChainFetch {
     archive.checkCommitted(selection.id(), start.attempt(), start.epoch());
     this.first = archive.capture(start.epoch(), start.operator());
     this.plan = first.plan();
-    this.window = new ChainWindow(archive, first, selection, event != null, limits);
+    this.window =
+        new ChainWindow(
+            archive,
+            first,
+            selection,
+            event != null && selection.width() != Selection.Chain.Width.LINE,
+            limits);
     this.dropped = new DroppedLines(window, plan);
   }
 
@@ -125,7 +131,10 @@ final class ChainFetch {
         for (long epoch : here.outputs.keySet()) {
           findSenders(task, epoch, here);
         }
-        follow(task, here, slicer.write(task, here.events, part));
+        follow(
+            task,
+            here,
+            slicer.write(task, here.events, selection.width() == Selection.Chain.Width.LINE, part));
         if (selection.width() == Selection.Chain.Width.CHEAP) {
           dropped.note(task, here.events);
         }

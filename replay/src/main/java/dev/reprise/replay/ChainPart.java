@@ -36,10 +36,15 @@ record ChainPart(
   private static final int AT_ONCE = 12;
 
   /** The segments of one epoch that may have the keys. */
-  private record Candidates(long epoch, List<Integer> segments, long cost) {}
+  private record Candidates(long epoch, List<Integer> segments, long cost, boolean whole) {}
 
-  /** Returns the records that the part has, in order. */
-  List<ChainFetch.Seen> write(Plan.Task task, Set<ChainFetch.Seen> wanted, Path file)
+  /**
+   * Returns the records that the part has, in order.
+   *
+   * @param stopsEarly whether to end soon after the last wanted event
+   */
+  List<ChainFetch.Seen> write(
+      Plan.Task task, Set<ChainFetch.Seen> wanted, boolean stopsEarly, Path file)
       throws IOException, CannotVerify {
     String operator = task.operator().name();
     Set<Bytes> keys = wanted.stream().map(ChainFetch.Seen::key).collect(toSet());
@@ -49,6 +54,18 @@ record ChainPart(
       window.limit(tooCostly(operator));
       leadingTo(task, wanted.iterator().next(), file);
       return List.of();
+    }
+    if (stopsEarly) {
+      long number =
+          wanted.stream()
+              .filter(it -> it.epoch() == last)
+              .mapToLong(ChainFetch.Seen::number)
+              .max()
+              .orElseThrow();
+      int end = new SliceReader(window.capture(last), task).segmentOfEvent(number);
+      own =
+          new Candidates(
+              last, own.segments.stream().filter(it -> it <= end).toList(), own.cost, false);
     }
     var epochs = new ArrayDeque<>(List.of(own));
     long first = wanted.stream().mapToLong(ChainFetch.Seen::epoch).min().orElseThrow();
@@ -63,7 +80,7 @@ record ChainPart(
     extend(
         task,
         keys,
-        LongStream.iterate(last + 1, it -> it + 1),
+        stopsEarly ? LongStream.empty() : LongStream.iterate(last + 1, it -> it + 1),
         Long.MAX_VALUE,
         spent,
         epochs::addLast);
@@ -113,7 +130,8 @@ record ChainPart(
     return new Candidates(
         epoch,
         List.copyOf(segments),
-        window.isCheap(epoch) ? 0 : segments.stream().mapToLong(reader::bytes).sum());
+        window.isCheap(epoch) ? 0 : segments.stream().mapToLong(reader::bytes).sum(),
+        true);
   }
 
   private void leadingTo(Plan.Task task, ChainFetch.Seen event, Path file)
@@ -152,7 +170,7 @@ record ChainPart(
               .forEach(it -> records.add(ChainFetch.Seen.of(epoch.epoch, it)));
           progress.counted("reading " + task + ", epoch", epoch.epoch, epochs.getLast().epoch);
         }
-        slice.add(List.of(reader.end()));
+        slice.add(epoch.whole ? List.of(reader.end()) : List.of());
         slice.close(Frame.Closing.EARLY);
       }
       out.addAll(cells.get());

@@ -104,6 +104,7 @@ final class ChainWindow {
 
   private boolean sameAsFocus(Version version) {
     return version.submission().code().equals(focus.version().submission().code())
+        && version.submission().parameters().equals(focus.version().submission().parameters())
         && version.width() == focus.version().width();
   }
 

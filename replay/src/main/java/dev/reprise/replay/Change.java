@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
-import dev.reprise.engine.log.LogEntry;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -77,7 +76,7 @@ public record Change(
                   new Divergence.Side(null, was, ""), new Divergence.Side(null, is, "")));
     }
 
-    boolean isOutput() {
+    private boolean isOutput() {
       return !of.equals(STATE) && !of.equals(INPUT);
     }
 
@@ -116,7 +115,7 @@ public record Change(
     if (was != null && is != null && !was.event().input().equals(is.event().input())) {
       addIfDifferent(INPUT, was.input(), is.input(), items);
     }
-    if (was == null || is == null || !sameOutputs(was, is)) {
+    if (pair.outputsDiffer(_ -> true)) {
       Map<String, List<String>> before = outputs(was);
       Map<String, List<String>> after = outputs(is);
       Stream.concat(before.keySet().stream(), after.keySet().stream())
@@ -146,13 +145,6 @@ public record Change(
             event.input(),
             Kind.of(was, is),
             items);
-  }
-
-  /** A quick test, which spares most events being printed. */
-  private static boolean sameOutputs(Handled was, Handled is) {
-    List<LogEntry.Output> outputs = was.event().outputs();
-    return outputs.equals(is.event().outputs())
-        && outputs.stream().allMatch(it -> was.route(it).target().equals(is.route(it).target()));
   }
 
   private static Map<String, List<String>> outputs(@Nullable Handled event) {

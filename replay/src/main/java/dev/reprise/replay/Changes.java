@@ -25,7 +25,7 @@ public final class Changes {
   /** Hears each event of a part that two runs handled differently, in order. */
   @FunctionalInterface
   interface Listener {
-    void changed(int part, Pairing.Pair pair, Change change);
+    void changed(int part, Pairing.Pair pair);
   }
 
   private Changes() {}
@@ -51,7 +51,7 @@ public final class Changes {
                 answers.givenTo(code),
                 scratch,
                 progress,
-                (_, _, change) -> each.accept(tally.add(change))));
+                (_, pair) -> tally.add(pair).ifPresent(each)));
       }
       return tally.build();
     } catch (IOException | RuntimeException e) {
@@ -76,9 +76,9 @@ public final class Changes {
       Progress progress,
       Listener listener)
       throws IOException, CannotVerify {
-    record Found(Pairing.Pair pair, Change change) {}
+
     var pairing = new Pairing();
-    List<Found> found = new ArrayList<>();
+    List<Pairing.Pair> found = new ArrayList<>();
     long events = 0;
     try (var after =
             new Rerun(
@@ -92,15 +92,14 @@ public final class Changes {
         pairs.addAll(round.endsEpoch() && after.failure() == null ? pairing.rest() : List.of());
         for (Pairing.Pair pair : pairs) {
           events += pair.was() == null ? 0 : 1;
-          Change change = Change.of(pair);
-          if (change != null) {
-            found.add(new Found(pair, change));
+          if (pair.differs()) {
+            found.add(pair);
           }
         }
         if (round.endsEpoch() || after.failure() != null || found.size() > HELD_BACK) {
           int part = round.part();
-          found.sort(Comparator.comparingLong(it -> it.pair.order()));
-          found.forEach(it -> listener.changed(part, it.pair, it.change));
+          found.sort(Comparator.comparingLong(Pairing.Pair::order));
+          found.forEach(it -> listener.changed(part, it));
           found.clear();
         }
         progress.counted("comparing events", events, parts.events());

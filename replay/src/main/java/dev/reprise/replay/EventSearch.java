@@ -28,7 +28,7 @@ record EventSearch(Archive archive, Finder.Query query, Needle needle) {
           .<Finder.Scan>map(lookup -> wanted -> ofKey(lookup, wanted))
           .toList();
     }
-    Capture capture = Capture.read(archive, epoch);
+    Capture capture = Capture.logsOnly(archive, epoch);
     return capture.plan().tasks().stream()
         .filter(
             task -> searches(task.operator()) && epoch.operators().contains(task.operator().name()))

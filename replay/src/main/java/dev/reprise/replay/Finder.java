@@ -38,6 +38,7 @@ public final class Finder {
   /** Small epochs are searched together, so that their reads overlap. */
   private static final int SCANS_A_BATCH = 1024;
 
+  private static final long SMALL_EPOCH_BYTES = 1 << 20;
   private static final long BYTES_AT_ONCE = 128 << 20;
   private static final int LEAST_SCANS_AT_ONCE = 8;
   private static final int MOST_SCANS_AT_ONCE = 64;
@@ -201,10 +202,20 @@ public final class Finder {
   private int searchOutput(List<Epoch> epochs) throws IOException {
     long bytes = epochs.stream().mapToLong(epoch -> epoch.sizes().outputBytes()).sum();
     try (var output = new CommittedOutput(archive)) {
-      if (bytes > BYTES_TO_READ_THROUGH && query.text.startsWith("{") && query.text.endsWith("}")) {
+      if (bytes > BYTES_TO_READ_THROUGH
+          && !epochs.stream().allMatch(Finder::isSmall)
+          && query.text.startsWith("{")
+          && query.text.endsWith("}")) {
         List<Epoch> listed = epochs.stream().filter(it -> !it.operators().isEmpty()).toList();
         int searched =
-            search(listed, epoch -> scans(epoch, output.mayHave(epoch, query.text)), _ -> 0, true);
+            search(
+                listed,
+                epoch ->
+                    scans(
+                        epoch,
+                        isSmall(epoch) ? output.all(epoch) : output.mayHave(epoch, query.text)),
+                _ -> 0,
+                true);
         if (matches > 0) {
           notes.add(
               "The index had this whole line, so the search ended there; to read all the output,"
@@ -216,6 +227,11 @@ public final class Finder {
       return search(
           epochs, epoch -> scans(epoch, output.all(epoch)), Epoch.Sizes::outputBytes, false);
     }
+  }
+
+  /** Whether reading an epoch's output through takes less than asking its logs' indexes. */
+  private static boolean isSmall(Epoch epoch) {
+    return epoch.sizes().outputBytes() < SMALL_EPOCH_BYTES;
   }
 
   /**

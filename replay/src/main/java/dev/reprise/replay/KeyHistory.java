@@ -3,6 +3,7 @@ package dev.reprise.replay;
 import static java.util.stream.Collectors.joining;
 
 import dev.reprise.engine.bytes.Malformed;
+import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
@@ -70,7 +71,7 @@ public record KeyHistory(String pipeline, String key, List<Moment> events, List<
       int searched = 0;
       for (boolean whole = true; whole && hits.hasNext(); ) {
         for (Hit hit : hits.next().reversed()) {
-          whole = whole && prepend(pipeline, hit, query.limit, events, jars, scratch);
+          whole = whole && prepend(archive, hit, query.limit, events, jars, scratch);
         }
         progress.counted("searching epochs", ++searched, epochs.size());
         if (!whole) {
@@ -110,27 +111,34 @@ public record KeyHistory(String pipeline, String key, List<Moment> events, List<
 
   /** Puts an epoch's events before those found so far, and returns whether that was all of them. */
   private static boolean prepend(
-      String pipeline, Hit hit, int limit, Deque<Moment> events, Jars jars, Scratch scratch)
+      Archive archive, Hit hit, int limit, Deque<Moment> events, Jars jars, Scratch scratch)
       throws IOException, CannotVerify {
     KeyLookup lookup = hit.lookup;
-    Capture capture = lookup.capture();
+    Capture capture = Capture.read(archive, lookup.capture().epoch());
     long number = hit.last.events().getLast().number();
     var focus = new Contents.Focus(EventId.of(capture, lookup.task(), number).toString(), number);
     Path file = scratch.file(".bundle");
     Contents contents =
         new SliceFetch(
-                pipeline, lookup.task().operator().name(), List.of(capture), Progress.NONE, null)
-            .leadingTo(lookup.reader(), hit.last, focus, jars.of(capture), scratch, file);
-    int room = limit - events.size();
-    try (Parts parts = Parts.open(List.of(file));
-        var rerun =
-            new Rerun(
-                parts,
+                archive.pipeline(),
+                lookup.task().operator().name(),
+                List.of(capture),
+                Progress.NONE,
+                null)
+            .leadingTo(
+                new SliceReader(capture, lookup.task()),
+                hit.last,
+                focus,
                 jars.of(capture),
                 scratch,
-                Math.max(
-                    0, contents.events() - Math.max(room, SliceFetch.EVENTS_BEFORE_AN_OUTPUT)))) {
-      List<Handled> own = rerun.narrate().stream().filter(Handled::hasState).toList();
+                file);
+    int room = limit - events.size();
+    try (Bundle bundle = Bundle.open(file)) {
+      List<Handled> own =
+          Rerun.narrate(bundle, SliceFetch.EVENTS_BEFORE_AN_OUTPUT, jars.of(capture), scratch)
+              .stream()
+              .filter(Handled::hasState)
+              .toList();
       own.reversed().stream().limit(room).forEach(it -> events.addFirst(it.moment()));
       return own.size() <= room
           && contents.cut() == Contents.Cut.WHOLE_EPOCHS

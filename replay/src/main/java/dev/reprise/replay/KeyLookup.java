@@ -64,7 +64,7 @@ record KeyLookup(
   /** The lookups in each captured operator that can have the key, or in the named one. */
   static List<KeyLookup> all(Archive archive, Epoch epoch, @Nullable String operator, String typed)
       throws IOException {
-    Capture capture = Capture.read(archive, epoch);
+    Capture capture = Capture.logsOnly(archive, epoch);
     List<KeyLookup> lookups = new ArrayList<>();
     for (Plan.Operator each : capture.plan().operators()) {
       if (epoch.operators().contains(each.name())

@@ -2,6 +2,7 @@ package dev.reprise.replay;
 
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Counts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,6 +17,8 @@ import java.util.List;
  */
 public record Lineage(
     String id, List<Cause> causes, List<Moment> consequences, List<String> notes) {
+  private static final int EVENTS_A_PART = 50_000;
+
   /**
    * One event on the way.
    *
@@ -35,9 +38,18 @@ public record Lineage(
     try (Bundle bundle = Bundle.open(chain);
         var scratch = new Scratch();
         Parts parts = Parts.of(bundle, scratch);
-        PipelineCode code = Code.of(bundle, scratch);
-        var rerun = new Rerun(parts, code, scratch, Rerun.ALL_STATES)) {
-      return new Tracer(rerun.narrate(), bundle.contents()).trace();
+        PipelineCode code = Code.of(bundle, scratch)) {
+      List<Handled> events = new ArrayList<>();
+      List<String> notes = new ArrayList<>();
+      for (Bundle part : parts.all()) {
+        events.addAll(Rerun.narrate(part, EVENTS_A_PART, code, scratch));
+        if (part.contents().events() > EVENTS_A_PART) {
+          notes.add(
+              "Only the last %s of %s were looked at."
+                  .formatted(Counts.of(EVENTS_A_PART, "event"), part.contents().operator()));
+        }
+      }
+      return new Tracer(events, bundle.contents()).trace(notes);
     } catch (IOException | RuntimeException e) {
       throw new CannotVerify(e);
     }

@@ -1,5 +1,7 @@
 package dev.reprise.replay;
 
+import dev.reprise.engine.log.LogEntry;
+import dev.reprise.store.manifest.Plan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Pairs the events of two runs of one epoch. Either may have events that the other lacks. */
@@ -18,6 +21,34 @@ final class Pairing {
     /** Production's side, if it has one. */
     Handled either() {
       return Objects.requireNonNull(was == null ? is : was);
+    }
+
+    /** Whether any byte of the event, its outputs or its state differs. It prints nothing. */
+    boolean differs() {
+      return was == null
+          || is == null
+          || !was.event().input().equals(is.event().input())
+          || was.event().fingerprint() != is.event().fingerprint()
+          || (was.after() != null && !was.after().equals(is.after()))
+          || outputsDiffer(_ -> true);
+    }
+
+    /** Whether the bytes differ that went by some routes. */
+    boolean outputsDiffer(Predicate<Plan.Route> routes) {
+      return !sent(was, routes).equals(sent(is, routes));
+    }
+
+    private static List<Object> sent(@Nullable Handled event, Predicate<Plan.Route> routes) {
+      List<Object> sent = new ArrayList<>();
+      for (LogEntry.Output output :
+          event == null ? List.<LogEntry.Output>of() : event.event().outputs()) {
+        Plan.Route route = Objects.requireNonNull(event).route(output);
+        if (routes.test(route)) {
+          sent.add(route.target());
+          sent.add(output.records());
+        }
+      }
+      return sent;
     }
 
     /** Sorts an epoch's events. One that production lacks has the number of production's next. */

@@ -29,6 +29,7 @@ final class Rerun implements AutoCloseable {
   /** For {@code unwatched}, when no state is wanted. */
   static final long NO_STATES = Long.MAX_VALUE;
 
+  /** For {@code unwatched}, when every state is. */
   static final long ALL_STATES = -1;
 
   /**
@@ -231,17 +232,21 @@ final class Rerun implements AutoCloseable {
     return verifier == null ? null : verifier.failure();
   }
 
-  /** Runs to the end, and returns production's events with the states that this code reproduces. */
-  List<Handled> narrate() throws IOException, CannotVerify {
+  /** About the last {@code count} events of one part, with the states that the code reproduces. */
+  static List<Handled> narrate(
+      Bundle part, long count, Supplier<PipelineDefinition> production, Scratch scratch)
+      throws IOException, CannotVerify {
     List<Handled> events = new ArrayList<>();
-    for (Round round; (round = next()) != null; ) {
-      if (unwatched == ALL_STATES) {
-        events.addAll(round.withStates());
+    try (Parts alone = Parts.of(part, scratch);
+        var rerun =
+            new Rerun(alone, production, scratch, Math.max(0, part.contents().events() - count))) {
+      for (Round round; (round = rerun.next()) != null; ) {
+        events.addAll(rerun.unwatched == ALL_STATES ? round.withStates() : List.of());
       }
-    }
-    EventFailed failure = failure();
-    if (failure != null) {
-      throw new CannotVerify("production's code does not replay: it throws " + failure.thrown());
+      EventFailed failure = rerun.failure();
+      if (failure != null) {
+        throw new CannotVerify("production's code does not replay: it throws " + failure.thrown());
+      }
     }
     return events;
   }

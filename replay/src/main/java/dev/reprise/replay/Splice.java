@@ -11,6 +11,8 @@ import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -216,46 +218,59 @@ final class Splice {
     return replacing;
   }
 
+  /** An added record, and the first and last step that it may come before on its channel. */
+  private record Waiting(Edit edit, long time, int earliest, int latest) {}
+
   /** The added records, by the index of the step that they come before. */
   private static Map<Integer, List<Edit>> place(
       List<Step> steps, List<Edit> due, @Nullable Edit[] replacing) {
+    Collection<Queue<Waiting>> channels = waiting(due, replacing);
+    Map<Integer, List<Edit>> added = new HashMap<>();
+    for (int at = 0; at <= steps.size() && !channels.isEmpty(); ) {
+      int next = at;
+      List<Queue<Waiting>> ready =
+          channels.stream().filter(it -> it.element().earliest <= next).toList();
+      if (ready.stream()
+          .map(Queue::element)
+          .anyMatch(it -> it.latest <= next || isLater(steps.get(next), it.time))) {
+        // One must enter here, and so must any of another channel that is earlier than it.
+        Queue<Waiting> first =
+            Collections.min(ready, Comparator.comparingLong(it -> it.element().time));
+        added.computeIfAbsent(at, _ -> new ArrayList<>()).add(first.remove().edit);
+        channels.removeIf(Queue::isEmpty);
+      } else {
+        at++;
+      }
+    }
+    return added;
+  }
+
+  /** Each channel's added records, in order. */
+  private static Collection<Queue<Waiting>> waiting(List<Edit> due, @Nullable Edit[] replacing) {
     var places = new IdentityHashMap<@Nullable Edit, Integer>();
     for (int i = 0; i < replacing.length; i++) {
       places.put(replacing[i], i);
     }
     Map<Integer, Integer> limit = new HashMap<>();
-    var latest = new IdentityHashMap<Edit, Integer>();
-    for (Edit edit : due.reversed()) {
-      latest.put(
-          edit, limit.merge(edit.channel, places.getOrDefault(edit, steps.size()), Math::min));
+    int[] latest = new int[due.size()];
+    for (int i = due.size() - 1; i >= 0; i--) {
+      latest[i] =
+          limit.merge(
+              due.get(i).channel, places.getOrDefault(due.get(i), replacing.length), Math::min);
     }
-    Map<Integer, Integer> earliest = new HashMap<>();
-    Map<Integer, List<Edit>> added = new HashMap<>();
-    for (Edit edit : due) {
-      int at = earliest.getOrDefault(edit.channel, 0);
+    limit.clear();
+    Map<Integer, Queue<Waiting>> channels = new TreeMap<>();
+    for (int i = 0; i < due.size(); i++) {
+      Edit edit = due.get(i);
+      int earliest = limit.merge(edit.channel, places.getOrDefault(edit, -1) + 1, Math::max);
       if (edit.was == null) {
         long time = Event.first(Objects.requireNonNull(edit.is)).time();
-        while (at < Objects.requireNonNull(latest.get(edit)) && !isLater(steps.get(at), time)) {
-          at++;
-        }
-        added.computeIfAbsent(at, _ -> new ArrayList<>()).add(edit);
+        channels
+            .computeIfAbsent(edit.channel, _ -> new ArrayDeque<>())
+            .add(new Waiting(edit, time, earliest, latest[i]));
       }
-      earliest.put(edit.channel, Math.max(at, places.getOrDefault(edit, -1) + 1));
     }
-    added.values().forEach(Splice::interleave);
-    return added;
-  }
-
-  /** Records of several channels that meet in one place go by event time, each channel in order. */
-  private static void interleave(List<Edit> some) {
-    Map<Integer, Long> reached = new HashMap<>();
-    var times = new IdentityHashMap<Edit, Long>();
-    some.forEach(it ->
-        times.put(
-            it,
-            reached.merge(
-                it.channel, Event.first(Objects.requireNonNull(it.is)).time(), Math::max)));
-    some.sort(Comparator.comparing(it -> Objects.requireNonNull(times.get(it))));
+    return channels.values();
   }
 
   private static boolean isLater(Step step, long time) {

@@ -37,19 +37,16 @@ final class Suspects implements Changes.Listener {
   }
 
   @Override
-  public void changed(int part, Pairing.Pair pair, Change change) {
+  public void changed(int part, Pairing.Pair pair) {
     Handled event = pair.either();
-    boolean outputs = change.items().stream().anyMatch(Change.Item::isOutput);
+
     if (event.event().kind() != Event.Kind.LINE && !event.hasState()) {
       return; // Every change to a table is kept.
     }
     first.putIfAbsent(Evidence.STATE, all.size());
-    if (outputs) {
+    if (pair.outputsDiffer(_ -> true)) {
       first.putIfAbsent(Evidence.OUTPUT, all.size());
-      if (event.writes().operator().ports().stream()
-          .anyMatch(port ->
-              port.sink()
-                  && change.items().stream().anyMatch(it -> it.of().equals(port.target())))) {
+      if (pair.outputsDiffer(route -> route.consumer() == null)) {
         first.putIfAbsent(Evidence.SINK, all.size());
       }
       if (pair.was() != null && event.id().equals(focus)) {

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -98,7 +99,12 @@ public record Tally(
       this.focusId = fetchedFor == null ? null : EventId.of(fetchedFor).toString();
     }
 
-    synchronized Change add(Change change) {
+    /** Empty if the two sides' bytes differ only because a type has changed. */
+    Optional<Change> add(Pairing.Pair pair) {
+      return Optional.ofNullable(Change.of(pair)).map(this::add);
+    }
+
+    private synchronized Change add(Change change) {
       changed++;
       focus =
           change.presence() != Change.Kind.ADDED && change.id().equals(focusId) ? change : focus;

@@ -21,14 +21,14 @@ record Tracer(List<Handled> events, Contents contents) {
   /** A state with more fields than this has only its newest writes listed. */
   private static final int MOST_WRITES = 8;
 
-  Lineage trace() throws CannotVerify {
+  Lineage trace(List<String> notes) throws CannotVerify {
     Contents.Focus focus = Objects.requireNonNull(contents.output());
     EventId id = EventId.of(focus);
     int start = last(events.size(), it -> it.id().equals(id));
     if (start < 0) {
       throw new CannotVerify("the bundle lacks " + id);
     }
-    List<String> notes = new ArrayList<>();
+
     List<Lineage.Cause> causes = new ArrayList<>();
     for (int at = start; at >= 0; at = cause(at, notes)) {
       causes.add(new Lineage.Cause(events.get(at).moment(), writes(at)));

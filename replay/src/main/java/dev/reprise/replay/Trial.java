@@ -132,8 +132,7 @@ public record Trial(
         Progress.NONE);
     try (Parts parts = Parts.open(List.of(file))) {
       tally.ran(
-          Changes.compare(
-              parts, null, code, scratch, Progress.NONE, (_, _, change) -> tally.add(change)));
+          Changes.compare(parts, null, code, scratch, Progress.NONE, (_, pair) -> tally.add(pair)));
     } finally {
       Files.delete(file);
     }

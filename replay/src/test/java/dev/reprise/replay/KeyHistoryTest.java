@@ -1,12 +1,15 @@
 package dev.reprise.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.store.Json;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -88,5 +91,27 @@ class KeyHistoryTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> read("in", "x", 5))
         .withMessageContaining("ledger has values of type string");
+  }
+
+  @Test
+  void aMomentInAGapOrBeforeAllCapturesSaysSoAndOffersTheNearest() throws Exception {
+    Finder.Summary inGap = findNear(Recording.EPOCH_MILLIS * 3 / 2);
+    assertThat(inGap.matches()).isZero();
+    assertThat(inGap.notes().getFirst())
+        .contains(
+            "is in epoch 2, which is a gap", "shed", "Nearest captures: epoch 1", "and epoch 3");
+
+    assertThatExceptionOfType(CannotVerify.class)
+        .isThrownBy(() -> findNear(-Recording.EPOCH_MILLIS))
+        .withMessageContaining("the pipeline was not running. Nearest captures: epoch 1");
+  }
+
+  private static Finder.Summary findNear(long millis) throws CannotVerify {
+    var span = Span.around(Instant.ofEpochMilli(millis), Span.AROUND);
+    return Finder.find(
+        run.store,
+        Recording.NAME,
+        new Finder.Query("", Map.of(), "x", false, null, span, 9),
+        _ -> {});
   }
 }

@@ -18,6 +18,12 @@ class MomentsTest {
   @CsvSource({
     "now, 2027-01-05T04:00:00Z",
     "20m ago, 2027-01-05T03:40:00Z",
+    "1h 20m ago, 2027-01-05T02:40:00Z",
+    "20 minutes ago, 2027-01-05T03:40:00Z",
+    "3am Europe/London, 2027-01-05T03:00:00Z",
+    "12:30 am, 2027-01-04T23:30:00Z",
+    "3:00 America/New_York, 2027-01-04T08:00:00Z",
+    "yesterday 03:00, 2027-01-04T02:00:00Z",
     "2d ago, 2027-01-03T04:00:00Z",
     "3:00, 2027-01-05T02:00:00Z",
     "23:30:15, 2027-01-04T22:30:15Z",
@@ -31,7 +37,17 @@ class MomentsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "yesterday", "25:00", "03:00 Atlantis", "2027-13-01 03:00"})
+  @ValueSource(
+      strings = {
+        "",
+        "yesterday",
+        "25:00",
+        "13pm",
+        "3",
+        "2 months ago",
+        "03:00 Atlantis",
+        "2027-13-01 03:00"
+      })
   void refusesAnythingElseWithExamples(String typed) {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> Moments.parse(typed, CLOCK))

@@ -54,6 +54,11 @@ class RemoteTest {
           .isEqualTo(Replay.run(run.fetch(selection), null, null));
       assertThat(fetched.events()).isPositive();
     }
+    var key = new KeyHistory.Query("ledger", "a3", Span.ALL, 5);
+    assertThat(remote.history(key, Progress.NONE))
+        .isEqualTo(KeyHistory.read(run.store, Recording.NAME, key, Progress.NONE));
+    var chain = new Selection.Chain(found.getLast().id(), null, Selection.Chain.Width.LINE);
+    assertThat(remote.trace(chain, Progress.NONE)).isEqualTo(Lineage.of(run.fetch(chain)));
   }
 
   @Test

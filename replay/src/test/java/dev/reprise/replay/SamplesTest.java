@@ -68,6 +68,8 @@ class SamplesTest {
     List<Finder.Match> found = new ArrayList<>();
     Finder.find(store, Recording.NAME, new Finder.Query(line, null, 1), found::add);
     assertThat(printed(fetch(store, new Selection.Output(found.getFirst().id())))).contains(line);
+    var chain = new Selection.Chain(found.getFirst().id(), null, Selection.Chain.Width.LINE);
+    assertThat(printed(fetch(store, chain))).contains(line);
   }
 
   private Path fetch(Store store, Selection selection) throws CannotVerify {

@@ -20,7 +20,7 @@ import java.util.List;
  *         | offset: varint | length: varint | CRC32C: i32 | kind: u8 | raw length: varint
  * </pre>
  *
- * @param marks encoded {@link Mark}s; none for a source without a sink, which is only read whole
+ * @param marks encoded {@link Mark}s; 0.1.0 wrote none for a source without a sink
  */
 public record LogIndex(List<Block> blocks, Bytes marks) {
   public enum Kind {

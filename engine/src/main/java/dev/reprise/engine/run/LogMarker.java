@@ -21,14 +21,24 @@ final class LogMarker {
   private final Shipper shipper;
   private final BooleanSupplier behind;
   private final long[] received;
+  private final boolean noted;
   private @Nullable SegmentNotes notes;
   private long segments;
   private long filters;
   private long events;
   private long nextMarkAt;
 
-  /** Starts the first segment, after the log's header. */
-  LogMarker(LogWriter log, Task task, Shipper shipper, int channels, BooleanSupplier behind) {
+  /**
+   * Starts the first segment, after the log's header. Without {@code noted} there are only marks.
+   */
+  LogMarker(
+      LogWriter log,
+      Task task,
+      Shipper shipper,
+      int channels,
+      boolean noted,
+      BooleanSupplier behind) {
+    this.noted = noted;
     this.log = log;
     this.task = task;
     this.shipper = shipper;
@@ -55,7 +65,9 @@ final class LogMarker {
     boolean anchored = ++segments % SegmentNotes.ANCHOR_PERIOD == 0;
     int routes = task.outbox().routes().size();
     notes =
-        filtered || anchored ? new SegmentNotes(routes, filtered, anchored ? segments : 0) : null;
+        noted && (filtered || anchored)
+            ? new SegmentNotes(routes, filtered, anchored ? segments : 0)
+            : null;
     task.outbox().takeNotes(notes);
     nextMarkAt = log.length() + ChunkPool.CHUNK_BYTES;
   }

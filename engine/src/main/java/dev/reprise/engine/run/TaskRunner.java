@@ -243,12 +243,12 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     }
     eventsBefore = events;
     task.outbox().beginEpoch(log != null);
-    // Only a key or a sink's line is ever looked up in a log.
-    if (log != null
-        && (operator.keySchema() != null || operator.ports().stream().anyMatch(Plan.Port::sink))) {
-      marker =
-          new LogMarker(
-              log, task, shipper, owner.assignment.plan().channels(self).size(), owner::behind);
+    if (log != null) {
+      // Only a key or a sink's line is ever looked up in a log.
+      boolean noted =
+          operator.keySchema() != null || operator.ports().stream().anyMatch(Plan.Port::sink);
+      int channels = owner.assignment.plan().channels(self).size();
+      marker = new LogMarker(log, task, shipper, channels, noted, owner::behind);
     }
   }
 

@@ -42,6 +42,19 @@ public record Capture(
         archive.store(), epoch, version, logs.get(), before, starting.get(), closing);
   }
 
+  /** For a search, which reads neither state nor outputs, and so is spared the snapshots. */
+  public static Capture logsOnly(Archive archive, Epoch epoch) throws IOException {
+    Version version = archive.history().version(epoch.attempt());
+    return new Capture(
+        archive.store(),
+        epoch,
+        version,
+        archive.manifest().capture(epoch).logs(),
+        version.plan(),
+        List.of(),
+        List.of());
+  }
+
   public Plan plan() {
     return version.plan();
   }

@@ -14,7 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Makes the marks of a source's log that was stored without any, by reading it through. */
+/** Makes the marks of a source's log that 0.1.0 stored without any, by reading it through. */
 final class SourceMarks {
   private static final int SEGMENT_BYTES = 256 << 10;
 

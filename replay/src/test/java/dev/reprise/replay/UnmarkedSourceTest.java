@@ -1,0 +1,72 @@
+package dev.reprise.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.engine.log.LogIndex;
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.sample.EveryOperator;
+import dev.reprise.replay.stored.Archive;
+import dev.reprise.replay.stored.Capture;
+import dev.reprise.replay.stored.SliceReader;
+import dev.reprise.store.Checked;
+import dev.reprise.store.Extent;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.TaskLog;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Release 0.1.0 wrote no marks in the log of a source without a sink. */
+class UnmarkedSourceTest {
+  @Test
+  void eventsAndTheirOutputsAreFoundAsInAMarkedLog(@TempDir Path dir) throws Exception {
+    try (var run = new Recording(dir, 1, EveryOperator.class).start(1, Set.of("in", "judge"))) {
+      run.feed(9000, 500).commit().stop();
+      Capture marked = Archive.open(run.store, Recording.NAME).capture(1, "in");
+      Plan.Task source = marked.plan().tasks("in").getFirst();
+      var expected = new SliceReader(marked, source);
+      var actual = new SliceReader(withoutMarks(marked, source), source);
+
+      for (long event = 0; event < 9000; event += 997) {
+        assertThat(withEvents(actual.ofEvent(event)))
+            .hasSize(1)
+            .isEqualTo(withEvents(expected.ofEvent(event)));
+      }
+    }
+  }
+
+  private static List<Step> withEvents(SliceReader.Segment segment) throws IOException {
+    return segment.steps().stream().filter(step -> step.events() > 0).toList();
+  }
+
+  private static Capture withoutMarks(Capture capture, Plan.Task task) throws IOException {
+    TaskLog log = capture.log(task);
+    byte[] index =
+        new LogIndex(
+                LogIndex.decode(Checked.read(capture.store(), log.index())).blocks(), Bytes.EMPTY)
+            .encode();
+    capture.store().put("index", ByteBuffer.wrap(index));
+    var logs = new ArrayList<>(capture.logs());
+    logs.set(
+        logs.indexOf(log),
+        new TaskLog(
+            log.operator(),
+            log.task(),
+            new Extent("index", 0, index.length, Checked.crc32c(index)),
+            log.rawBytes()));
+    return new Capture(
+        capture.store(),
+        capture.epoch(),
+        capture.version(),
+        logs,
+        capture.startingPlan(),
+        capture.starting(),
+        capture.closing());
+  }
+}
