@@ -22,14 +22,14 @@ public final class Background {
 
   private Background() {}
 
-  /** Says how to tell that tasks are queueing for the cores. */
+  /** Says how to tell that a burst of tasks is queueing for the cores. */
   public static void yieldTo(BooleanSupplier waiting) {
     tasksWaiting = waiting;
   }
 
   /**
-   * Offers the core to others if this thread's turn is over. While tasks are queueing, it stays
-   * away for four times as long as it ran, so it keeps a fifth of a saturated core. Call it every
+   * Offers the core to others if this thread's turn is over. While tasks are in a burst, it stays
+   * away for four times as long as it ran, so it keeps a fifth of a core at least. Call it every
    * few hundred microseconds.
    */
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.

@@ -34,7 +34,8 @@ public final class Recording {
   private static final int CHUNKS_AN_OBJECT = 32;
 
   /**
-   * An object costs the same calls at any size, so a stream that fills one quickly makes it more.
+   * An object costs the same calls at any size, so a stream that fills one quickly makes it more,
+   * unless the store is behind: a write that has begun can not give way to a checkpoint.
    */
   private static final int MOST_CHUNKS_AN_OBJECT = 256;
 
@@ -119,7 +120,8 @@ public final class Recording {
     boolean hurry = gathering > SHORT_OF_MEMORY;
     boolean soonFull =
         System.nanoTime() - handedOverAt < GATHERING_NANOS
-            && recorder.chunks.share(unpacked.size()) < LARGEST_OBJECT_SHARE;
+            && recorder.chunks.share(unpacked.size()) < LARGEST_OBJECT_SHARE
+            && recorder.uploading.get() < 2 * MOST_CHUNKS_AN_OBJECT;
     int enough =
         hurry ? LEAST_CHUNKS_AN_OBJECT : soonFull ? MOST_CHUNKS_AN_OBJECT : CHUNKS_AN_OBJECT;
     if (unpacked.size() >= enough) {

@@ -62,7 +62,7 @@ final class Carriers {
   }
 
   static {
-    Background.yieldTo(READY::any);
+    Background.yieldTo(READY::inABurst);
   }
 
   private Carriers() {}

@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 final class ReadyTasks {
   static final long PATIENCE_NANOS = 5_000_000;
 
+  private static final long BURST_NANOS = 500_000_000;
+
   private record Turn(Home home, Runnable work, long since) {}
 
   private final class Home implements Executor {
@@ -34,6 +36,8 @@ final class ReadyTasks {
   private final Semaphore waiting = new Semaphore(0);
   private final AtomicInteger homes = new AtomicInteger();
 
+  private volatile long emptyAt;
+
   ReadyTasks(int cores, LongSupplier nanos) {
     this.queues = Stream.<Queue<Turn>>generate(ConcurrentLinkedQueue::new).limit(cores).toList();
     this.clock = nanos;
@@ -44,12 +48,18 @@ final class ReadyTasks {
     return new Home();
   }
 
-  boolean any() {
-    return waiting.availablePermits() > 0;
+  /**
+   * Whether tasks are queueing, and were not a moment ago. A lasting queue has no latency to save.
+   */
+  boolean inABurst() {
+    return waiting.availablePermits() > 0 && clock.getAsLong() - emptyAt < BURST_NANOS;
   }
 
   Runnable take(int core) throws InterruptedException {
-    waiting.acquire();
+    if (!waiting.tryAcquire()) {
+      waiting.acquire();
+      emptyAt = clock.getAsLong();
+    }
     while (true) {
       Turn turn = queues.get(choose(core)).poll();
       if (turn != null) {

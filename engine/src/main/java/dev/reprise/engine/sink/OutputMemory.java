@@ -39,11 +39,14 @@ public final class OutputMemory {
     return whole * ChunkPool.CHUNK_BYTES - ChunkPool.CHUNK_BYTES / 4;
   }
 
-  /** Waits for room to upload a part, and returns whether the next is likely to wait. */
+  /**
+   * Waits for room to upload a part, and returns whether so little is left that logs should give
+   * way.
+   */
   boolean beginUpload(int count) throws InterruptedException {
     uploading.acquire(Math.min(count, halfChunks));
     gathering.addAndGet(-count);
-    return uploading.availablePermits() < count;
+    return uploading.availablePermits() < Math.max(count, halfChunks / 2);
   }
 
   void uploaded(List<ByteBuffer> part) {
