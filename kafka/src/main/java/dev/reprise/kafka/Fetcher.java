@@ -1,74 +1,128 @@
 package dev.reprise.kafka;
 
 import java.io.IOException;
-import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import java.util.Optional;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
 
-/** A task's one consumer, which fills its partitions' queues. It runs on the task's thread. */
+/** Fetches batches for a task's partitions from their leaders. It runs on the task's thread. */
 final class Fetcher implements AutoCloseable {
-  /** However many partitions are quiet, the consumer is polled for them no more often. */
+  /** However many partitions are quiet, the connections are polled for them no more often. */
   private static final long QUIET_POLL_NANOS = 1_000_000;
 
-  private static final Duration BACKLOG_WAIT = Duration.ofMillis(5);
+  private static final int QUIET_WAIT_MILLIS = 200;
 
-  private final Consumer<byte[], byte[]> consumer;
-  private final Map<TopicPartition, PartitionReader> readers = new HashMap<>();
+  /** A fetch that waits on quiet partitions holds up the next one for those with a backlog. */
+  private static final int BUSY_WAIT_MILLIS = 5;
+
+  private record Asked(long nanos, Map<TopicPartition, PartitionReader> readers) {}
+
+  final Shelf shelf;
+  private final Wire wire;
+  private final IsolationLevel isolation;
+  private final int maxBytes;
+  private final int maxPartitionBytes;
+  private final List<PartitionReader> readers = new ArrayList<>();
+
+  /** By the broker's id. */
+  private final Map<String, Asked> asked = new HashMap<>();
+
   private long polledAt = System.nanoTime();
 
-  Fetcher(Settings settings) {
-    consumer = settings.consumer(Map.of());
+  Fetcher(Settings settings, IsolationLevel isolation) {
+    this.isolation = isolation;
+    this.maxBytes = settings.number("fetch.max.bytes", 2 << 20);
+    this.maxPartitionBytes = settings.number("max.partition.fetch.bytes", 256 << 10);
+    this.shelf = new Shelf(maxPartitionBytes);
+    this.wire = new Wire(settings);
   }
 
   void add(PartitionReader reader) {
-    readers.put(reader.partition, reader);
-    consumer.assign(readers.keySet());
-    consumer.seek(reader.partition, reader.cursor().offset());
-  }
-
-  /** Whether the broker had more of the partition when it last answered. */
-  boolean hasBacklog(TopicPartition partition) {
-    return consumer.currentLag(partition).orElse(1) > 0;
+    readers.add(reader);
   }
 
   /** Takes what has arrived, and asks for more of each partition that has little in hand. */
-  void poll(boolean wait, long now) throws IOException {
+  void poll(Map<TopicPartition, Topics.Place> places, boolean wait, long now) throws IOException {
     if (!wait && now - polledAt < QUIET_POLL_NANOS) {
       return;
     }
     polledAt = now;
-    for (PartitionReader reader : readers.values()) {
-      if (reader.wantsMore()) {
-        consumer.resume(List.of(reader.partition));
-      } else {
-        consumer.pause(List.of(reader.partition));
+    ask(places, now);
+    take(wire.poll(wait ? BUSY_WAIT_MILLIS : 0), now);
+    if (ask(places, now)) {
+      take(wire.poll(0), now);
+    }
+  }
+
+  private boolean ask(Map<TopicPartition, Topics.Place> places, long now) {
+    // A batch beyond the limits comes only for the first partition that has any, so they take
+    // turns.
+    readers.sort(Comparator.comparingLong(reader -> reader.fetchedAt() - now));
+    Map<Node, Map<TopicPartition, PartitionReader>> wanted = new HashMap<>();
+    for (PartitionReader reader : readers) {
+      Node leader = Objects.requireNonNull(places.get(reader.partition)).leader();
+      if (leader != null && !asked.containsKey(leader.idString()) && reader.mayAsk(now)) {
+        wanted.computeIfAbsent(leader, _ -> new LinkedHashMap<>()).put(reader.partition, reader);
       }
     }
-    ConsumerRecords<byte[], byte[]> records;
-    try {
-      records = consumer.poll(wait ? BACKLOG_WAIT : Duration.ZERO);
-    } catch (OffsetOutOfRangeException e) {
-      throw new IOException(
-          "Kafka no longer has the records at %s, which the pipeline has yet to read. To go on without them, give the input auto.offset.reset=earliest"
-              .formatted(e.offsetOutOfRangePartitions()),
-          e);
+    wanted.keySet().removeIf(leader -> !wire.ready(leader));
+    wanted.forEach((leader, some) -> ask(leader, some, now));
+    return !wanted.isEmpty();
+  }
+
+  private void ask(Node leader, Map<TopicPartition, PartitionReader> some, long now) {
+    Map<TopicPartition, FetchRequest.PartitionData> from = new LinkedHashMap<>();
+    some.forEach((partition, reader) ->
+        from.put(
+            partition,
+            new FetchRequest.PartitionData(
+                reader.topicId,
+                reader.ask(),
+                FetchRequest.INVALID_LOG_START_OFFSET,
+                maxPartitionBytes,
+                Optional.empty())));
+    boolean named = some.values().stream().anyMatch(each -> each.topicId.equals(Uuid.ZERO_UUID));
+    short version = named ? 12 : ApiKeys.FETCH.latestVersion(false);
+    int wait = some.size() == readers.size() ? QUIET_WAIT_MILLIS : BUSY_WAIT_MILLIS;
+    wire.send(
+        leader,
+        FetchRequest.Builder.forConsumer(version, wait, 1, from)
+            .isolationLevel(isolation)
+            .setMaxBytes(maxBytes));
+    asked.put(leader.idString(), new Asked(now, some));
+  }
+
+  private void take(List<ClientResponse> answers, long now) throws IOException {
+    for (ClientResponse answer : answers) {
+      Asked question = Objects.requireNonNull(asked.remove(answer.destination()));
+      if (answer.responseBody() instanceof FetchResponse fetched) {
+        Map<Uuid, String> names = new HashMap<>();
+        question.readers.forEach((place, reader) -> names.put(reader.topicId, place.topic()));
+        for (var each :
+            fetched.responseData(names, answer.requestHeader().apiVersion()).entrySet()) {
+          Objects.requireNonNull(question.readers.remove(each.getKey()))
+              .answered(each.getValue(), isolation, question.nanos, now);
+        }
+      }
+      question.readers.values().forEach(reader -> reader.unanswered(now));
     }
-    records
-        .nextOffsets()
-        .forEach((partition, next) ->
-            Objects.requireNonNull(readers.get(partition))
-                .fetched(records.records(partition), next.offset(), now));
   }
 
   @Override
   public void close() {
-    consumer.close(CloseOptions.timeout(Duration.ZERO));
+    wire.close();
   }
 }

@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** One topic. Committed output goes through a few {@link Lane}s side by side. */
@@ -33,34 +34,38 @@ final class KafkaSink implements Sink {
   private final Settings settings;
   private final String name;
   private final String topic;
+  private final Lane.Options options;
+  private final Topics topics;
   private final Map<Integer, Lane> lanes = new ConcurrentHashMap<>();
   private @Nullable Producer<byte[], byte[]> direct;
 
   KafkaSink(Address address) {
-    settings = new Settings(address, List.of("prefix"));
+    settings =
+        new Settings(
+            address, List.of("prefix", "batch.size", "compression.type", "transaction.timeout.ms"));
     if (settings.topics.size() > 1) {
       throw new IllegalArgumentException(address.name() + " can go to only one topic");
     }
     name = address.name();
     topic = settings.topics.getFirst();
+    options = Lane.Options.of(settings);
+    topics = new Topics(settings);
   }
 
   @Override
   public void check() throws IOException {
-    try (var topics = new Topics(settings)) {
-      topics.await(topics.partitions());
-    }
-    settings.producer(Map.of()).close(Duration.ZERO);
+    topics.await(topics.partitions());
   }
 
   @Override
   public void publish(Output output) throws IOException {
+    var places = topics.await(topics.partitions());
     List<Callable<Boolean>> work = new ArrayList<>();
     output.parts().stream()
         .collect(groupingBy(part -> part.task() % LANES))
         .forEach((number, parts) ->
             work.add(() -> {
-              lane(output.publisher(), number).publish(output.epoch(), parts);
+              lane(output.publisher(), number, places).publish(output.epoch(), parts, places);
               return true;
             }));
     try (var threads = Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory())) {
@@ -79,14 +84,20 @@ final class KafkaSink implements Sink {
     return new IOException("writing to %s at %s".formatted(topic, settings.brokers()), cause);
   }
 
-  private Lane lane(String publisher, int number) {
+  private Lane lane(String publisher, int number, Map<TopicPartition, Topics.Place> places)
+      throws IOException {
     String id =
         String.join("-", settings.option("prefix", "reprise"), publisher, name, "" + number);
-    return lanes.computeIfAbsent(number, _ -> new Lane(settings, topic, id));
+    Lane lane = lanes.get(number);
+    if (lane == null) {
+      lane = new Lane(settings, options, topics, places, id);
+      lanes.put(number, lane);
+    }
+    return lane;
   }
 
   @SuppressWarnings("NullAway") // Kafka takes a null key or value, and does not say so.
-  static ProducerRecord<byte[], byte[]> record(String topic, String id, Message message) {
+  private ProducerRecord<byte[], byte[]> record(String id, Message message) {
     Long timestamp = message.timestamp() < 0 ? null : message.timestamp();
     var record = new ProducerRecord<>(topic, null, timestamp, message.key(), message.value());
     for (Message.Header header : message.headers()) {
@@ -98,14 +109,22 @@ final class KafkaSink implements Sink {
 
   @Override
   public Writer writer() {
-    Producer<byte[], byte[]> producer = settings.producer(Map.of());
+    Producer<byte[], byte[]> producer =
+        settings.producer(
+            Map.of(
+                "batch.size",
+                options.batchBytes(),
+                "compression.type",
+                options.compression().type().name,
+                "max.block.ms",
+                20_000));
     direct = producer;
     var failure = new AtomicReference<@Nullable Exception>();
     Callback answered = (_, thrown) -> failure.compareAndSet(null, thrown);
     return new Writer() {
       @Override
       public void accept(String id, Message message) throws IOException {
-        var _ = producer.send(record(topic, id, message), answered);
+        var _ = producer.send(record(id, message), answered);
         check();
       }
 
@@ -126,6 +145,7 @@ final class KafkaSink implements Sink {
   @Override
   public void close() {
     lanes.values().forEach(Lane::close);
+    topics.close();
     if (direct != null) {
       direct.close(Duration.ZERO);
     }

@@ -22,6 +22,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,30 +36,45 @@ final class KafkaSource implements Source {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
   private static final long SURVEY_NANOS = 1_000_000_000;
 
+  private static final List<String> OPTIONS =
+      List.of(
+          "start",
+          "follow",
+          "group",
+          "isolation.level",
+          "auto.offset.reset",
+          "fetch.max.bytes",
+          "max.partition.fetch.bytes");
+
+  /** For decompressing. */
+  final BufferSupplier buffers = BufferSupplier.create();
+
   private final Settings settings;
   private final boolean bounded;
+  private final boolean skipsLosses;
+  private final IsolationLevel isolation;
   private final String group;
+  private final Fetcher fetcher;
   private final Topics topics;
-  private final List<PartitionReader> readers = new ArrayList<>();
-  private Map<TopicPartition, String> topicIds;
-  private @Nullable KafkaFuture<Map<TopicPartition, String>> survey;
+  private final Map<TopicPartition, Uuid> opened = new HashMap<>();
+  private Map<TopicPartition, Topics.Place> places;
+  private @Nullable KafkaFuture<Map<TopicPartition, Topics.Place>> survey;
   private long surveyedAt = System.nanoTime();
-  private @Nullable Fetcher fetcher;
   private KafkaFuture<Void> toldGroup = KafkaFuture.completedFuture(null);
 
   KafkaSource(Address address) throws IOException {
-    settings = new Settings(address, List.of("start", "follow", "group"));
-    String follow = settings.option("follow", "true");
-    if (!follow.matches("true|false")) {
-      throw new IllegalArgumentException("follow takes true or false");
-    }
-    bounded = follow.equals("false");
+    settings = new Settings(address, OPTIONS);
+    bounded = settings.choice("follow", "true", "false").equals("false");
+    skipsLosses = settings.choice("auto.offset.reset", "none", "earliest").equals("earliest");
+    String level = settings.choice("isolation.level", "read_committed", "read_uncommitted");
+    isolation = IsolationLevel.valueOf(level.toUpperCase(Locale.ROOT));
     group = settings.option("group", "reprise-" + address.pipeline() + "-" + address.name());
+    fetcher = new Fetcher(settings, isolation);
     topics = new Topics(settings);
     try {
-      topicIds = topics.await(topics.partitions());
+      places = topics.await(topics.partitions());
     } catch (IOException e) {
-      topics.close();
+      close();
       throw e;
     }
   }
@@ -69,12 +86,8 @@ final class KafkaSource implements Source {
 
   @Override
   public List<Partition> plan() throws IOException {
-    new Fetcher(settings).close(); // Refuses a bad setting now, rather than in every attempt.
-    String isolation = settings.setting("isolation.level", "read_committed");
-    Collection<TopicPartition> all = topicIds.keySet();
-    Map<TopicPartition, Long> ends =
-        topics.offsets(
-            all, OffsetSpec.latest(), IsolationLevel.valueOf(isolation.toUpperCase(Locale.ROOT)));
+    Collection<TopicPartition> all = places.keySet();
+    Map<TopicPartition, Long> ends = topics.offsets(all, OffsetSpec.latest(), isolation);
     Map<TopicPartition, Long> starts = new HashMap<>(ends);
     String start = settings.option("start", "earliest");
     switch (start) {
@@ -88,18 +101,19 @@ final class KafkaSource implements Source {
       default -> starts.putAll(topics.offsets(all, at(start), READ_UNCOMMITTED));
     }
     List<Partition> partitions = new ArrayList<>();
-    topicIds.forEach((partition, id) ->
+    places.forEach((partition, place) ->
         partitions.add(
             new Partition(
                 partition.toString(),
-                new Cursor(Objects.requireNonNull(starts.get(partition)), id),
+                new Cursor(
+                    Objects.requireNonNull(starts.get(partition)), place.topicId().toString()),
                 Objects.requireNonNull(ends.get(partition)))));
     return partitions;
   }
 
   private Map<TopicPartition, Long> offsetsOfGroup() throws IOException {
     Map<TopicPartition, Long> offsets = topics.offsetsOf(group);
-    if (topicIds.keySet().stream().noneMatch(offsets::containsKey)) {
+    if (places.keySet().stream().noneMatch(offsets::containsKey)) {
       throw new IllegalArgumentException(
           "start=group, but the group %s has no offsets in %s".formatted(group, settings.topics));
     }
@@ -118,47 +132,58 @@ final class KafkaSource implements Source {
   @Override
   public List<String> discover() throws IOException {
     survey(System.nanoTime());
-    return topicIds.keySet().stream().map(TopicPartition::toString).toList();
+    return places.keySet().stream().map(TopicPartition::toString).toList();
   }
 
-  /** Asks for the partitions and their ends once a second, and never waits for the answers. */
-  void survey(long now) throws IOException {
+  /** Asks for the partitions and their leaders once a second, and never waits for the answer. */
+  private void survey(long now) throws IOException {
     if (survey != null && survey.isDone()) {
-      topicIds = topics.await(survey);
+      places = topics.await(survey);
       survey = null;
-      for (PartitionReader reader : readers) {
-        checkSameTopic(reader.partition, reader.cursor());
+      for (var each : opened.entrySet()) {
+        checkSameTopic(each.getKey(), each.getValue().toString());
       }
     }
     if (survey == null && now - surveyedAt >= SURVEY_NANOS) {
       surveyedAt = now;
       survey = topics.partitions();
-      // Up to the high watermark: records in an open transaction are still to come.
-      var own = readers.stream().map(reader -> reader.partition).toList();
-      var ends = topics.askOffsets(own, OffsetSpec.latest(), READ_UNCOMMITTED);
-      for (PartitionReader reader : readers) {
-        var _ =
-            ends.partitionResult(reader.partition)
-                .whenComplete((end, _) -> {
-                  if (end != null) {
-                    reader.endedAt(end.offset(), now);
-                  }
-                });
-      }
     }
+  }
+
+  /** See {@link Fetcher#poll}. */
+  void poll(boolean wait, long now) throws IOException {
+    survey(now);
+    fetcher.poll(places, wait, now);
+  }
+
+  /** Where to go on from an offset that the broker does not have. */
+  long afterLoss(TopicPartition partition, long offset) throws IOException {
+    long first =
+        topics
+            .offsets(List.of(partition), OffsetSpec.earliest(), isolation)
+            .getOrDefault(partition, 0L);
+    if (offset >= first) {
+      throw new IOException(
+          "%s now ends before offset %d, where the pipeline is: Kafka has lost records"
+              .formatted(partition, offset));
+    }
+    if (!skipsLosses) {
+      throw new IOException(
+          "Kafka has deleted offsets %d to %d of %s, which were not yet read. To go on without them, upgrade the pipeline with auto.offset.reset=earliest in this input's URL"
+              .formatted(offset, first - 1, partition));
+    }
+    LOG.warn("Going on without offsets {} to {} of {}", offset, first - 1, partition);
+    return first;
   }
 
   @Override
   public Reader open(Partition named, Cursor from) throws IOException {
     TopicPartition partition = parse(named.name());
-    String id = checkSameTopic(partition, from);
-    if (fetcher == null) {
-      fetcher = new Fetcher(settings);
-    }
-    long end = bounded ? named.end() : Long.MAX_VALUE;
-    var reader = new PartitionReader(this, fetcher, partition, new Cursor(from.offset(), id), end);
+    Uuid id = checkSameTopic(partition, from.note());
+    long stop = bounded ? named.end() : Long.MAX_VALUE;
+    var reader = new PartitionReader(this, fetcher.shelf, partition, id, from.offset(), stop);
     fetcher.add(reader);
-    readers.add(reader);
+    opened.put(partition, id);
     return reader;
   }
 
@@ -167,14 +192,14 @@ final class KafkaSource implements Source {
     return new TopicPartition(name.substring(0, dash), Integer.parseInt(name.substring(dash + 1)));
   }
 
-  private String checkSameTopic(TopicPartition partition, Cursor at) throws IOException {
-    String id = topicIds.get(partition);
-    if (id == null || (!at.note().isEmpty() && !at.note().equals(id))) {
+  private Uuid checkSameTopic(TopicPartition partition, String knownId) throws IOException {
+    Topics.Place place = places.get(partition);
+    if (place == null || (!knownId.isEmpty() && !knownId.equals(place.topicId().toString()))) {
       throw new IOException(
           "%s is not the partition that the pipeline read: its topic was deleted and made again, or this is another cluster. Submit a new pipeline"
               .formatted(partition));
     }
-    return id;
+    return place.topicId();
   }
 
   @Override
@@ -197,10 +222,8 @@ final class KafkaSource implements Source {
 
   @Override
   public void close() {
-    try (topics) {
-      if (fetcher != null) {
-        fetcher.close();
-      }
+    try (topics;
+        fetcher) {
       toldGroup.get(1, TimeUnit.SECONDS);
     } catch (ExecutionException | TimeoutException e) {
       LOG.debug("The last offsets did not reach the consumer group");

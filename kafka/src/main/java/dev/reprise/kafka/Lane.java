@@ -1,19 +1,22 @@
 package dev.reprise.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.Sink;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
-import org.jspecify.annotations.Nullable;
+import org.apache.kafka.common.compress.Compression;
 
 /**
  * Publishes a sequence of records exactly once, whoever else tries to and whatever fails.
@@ -27,104 +30,162 @@ import org.jspecify.annotations.Nullable;
  * <p>After any failure, the lane must be closed.
  */
 final class Lane implements AutoCloseable {
-  private static final int RECORDS_BETWEEN_CLOCKS = 64;
+  /** The settings of an output, checked. */
+  record Options(int batchBytes, Duration transactionTimeout, Compression compression) {
+    static Options of(Settings settings) {
+      return new Options(
+          settings.number("batch.size", 256 << 10),
+          Duration.ofMillis(settings.number("transaction.timeout.ms", 60_000)),
+          Compression.of(settings.option("compression.type", "none")).build());
+    }
+  }
 
-  private final Settings settings;
-  private final String id;
+  /** What is sent before any answer is waited for. */
+  private static final int ROUND_BYTES = 2 << 20;
+
+  private final Options options;
   private final TopicPartition markerPlace;
-  private final Producer<byte[], byte[]> producer;
-
-  /** Short transactions can't time out, however large the epoch or slow the link. */
-  private final long transactionNanos;
-
-  private @Nullable ConsumerGroupMetadata group;
+  private final Transactions producer;
+  private final List<Batch> batches = new ArrayList<>();
+  private Map<TopicPartition, Topics.Place> places;
   private long markedEpoch;
   private long markedRecords;
 
-  /** The place in the epoch of the next record. */
+  private long epoch;
+
+  /** How many of the epoch's records are published, or in the transaction or a batch. */
   private long next;
 
+  private int roundBytes;
+  private long roundMillis;
   private boolean open;
   private long openedAt;
 
+  /** Records with no key fill one partition's batch after another. */
+  private int turn = ThreadLocalRandom.current().nextInt();
+
   /** {@code id} is both the transactional id and the marker's group. */
-  Lane(Settings settings, String topic, String id) {
-    this.settings = settings;
-    this.id = id;
-    this.markerPlace = new TopicPartition(topic, 0);
-    this.producer = settings.producer(Map.of("transactional.id", id));
-    long timeoutMillis = Long.parseLong(settings.setting("transaction.timeout.ms", "60000"));
-    this.transactionNanos = Duration.ofMillis(timeoutMillis).toNanos() / 10;
+  Lane(
+      Settings settings,
+      Options options,
+      Topics topics,
+      Map<TopicPartition, Topics.Place> places,
+      String id)
+      throws IOException {
+    this.options = options;
+    this.places = places;
+    this.markerPlace = new TopicPartition(settings.topics.getFirst(), 0);
+    Node broker =
+        places.values().stream()
+            .map(Topics.Place::leader)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElseThrow(() -> new IOException("no partition has a leader"));
+    this.producer =
+        new Transactions(
+            settings,
+            id,
+            markerPlace.topic(),
+            broker,
+            options.transactionTimeout,
+            options.compression);
+    try {
+      OffsetAndMetadata marker = topics.settledOffset(id, markerPlace);
+      if (marker != null) {
+        markedEpoch = marker.offset();
+        markedRecords = Long.parseLong(marker.metadata());
+      }
+    } catch (IOException | RuntimeException e) {
+      producer.close();
+      throw e;
+    }
   }
 
-  void publish(long epoch, List<Sink.Part> parts) throws IOException {
-    if (group == null) {
-      fenceAndReadMarker();
-    }
-    if (epoch < markedEpoch) {
+  void publish(long newEpoch, List<Sink.Part> parts, Map<TopicPartition, Topics.Place> newPlaces)
+      throws IOException {
+    if (newEpoch < markedEpoch) {
       return;
+    }
+    epoch = newEpoch;
+    places = newPlaces;
+    while (batches.size() < places.size()) {
+      batches.add(new Batch());
     }
     long published = epoch == markedEpoch ? markedRecords : 0;
     next = 0;
+    roundMillis = System.currentTimeMillis();
     for (Sink.Part part : parts) {
       if (next + part.records() <= published) {
         next += part.records();
         continue;
       }
-      part.readInto((outputId, message) -> {
-        if (next++ >= published) {
-          send(epoch, outputId, message);
+      part.readInto((id, message) -> {
+        if (next >= published) {
+          add(id.getBytes(UTF_8), message);
         }
+        next++;
       });
     }
+    sendRound();
     if (open) {
-      commit(epoch);
+      commit();
     }
   }
 
-  private void fenceAndReadMarker() throws IOException {
-    producer.initTransactions();
-    try (var consumer = settings.consumer(Map.of("group.id", id))) {
-      // This waits for any offsets of a transaction that is still being ended.
-      OffsetAndMetadata marker = consumer.committed(Set.of(markerPlace)).get(markerPlace);
-      if (marker != null) {
-        markedEpoch = marker.offset();
-        markedRecords = Long.parseLong(marker.metadata());
+  private void add(byte[] id, Message message) throws IOException {
+    if (roundBytes >= ROUND_BYTES || !tryAdd(id, message)) {
+      sendRound();
+      // Short transactions can't time out, however large the epoch.
+      if (System.nanoTime() - openedAt > options.transactionTimeout.toNanos() / 10) {
+        commit();
       }
-      group = consumer.groupMetadata();
-    } catch (TimeoutException e) {
-      throw new IOException(
-          "the offset of group %s can't be read. If the brokers are up, a transaction may be hanging: see kafka-transactions.sh find-hanging"
-              .formatted(id),
-          e);
+      tryAdd(id, message);
     }
   }
 
-  private void send(long epoch, String outputId, Message message) {
-    if (!open) {
-      producer.beginTransaction();
+  /** Never false if the batches are empty. */
+  private boolean tryAdd(byte[] id, Message message) {
+    long timestamp = message.timestamp() < 0 ? roundMillis : message.timestamp();
+    byte[] key = message.key();
+    int partition =
+        key == null
+            ? Math.floorMod(turn, places.size())
+            : BuiltInPartitioner.partitionForKey(key, places.size());
+    int bytes = batches.get(partition).add(id, message, timestamp, options.batchBytes);
+    if (bytes == 0 && key == null) {
+      Batch following = batches.get(Math.floorMod(++turn, places.size()));
+      bytes = following.add(id, message, timestamp, options.batchBytes);
+    }
+    roundBytes += bytes;
+    return bytes > 0;
+  }
+
+  private void sendRound() throws IOException {
+    Map<Integer, Batch> filled = new HashMap<>();
+    for (int partition = 0; partition < batches.size(); partition++) {
+      if (!batches.get(partition).isEmpty()) {
+        filled.put(partition, batches.get(partition));
+      }
+    }
+    if (!filled.isEmpty()) {
+      openedAt = open ? openedAt : System.nanoTime();
       open = true;
-      openedAt = System.nanoTime();
+      producer.send(filled, places);
     }
-    // If a send fails, so does the commit.
-    var _ = producer.send(KafkaSink.record(markerPlace.topic(), outputId, message));
-    if (next % RECORDS_BETWEEN_CLOCKS == 0 && System.nanoTime() - openedAt > transactionNanos) {
-      commit(epoch);
-    }
+    roundBytes = 0;
+    roundMillis = System.currentTimeMillis();
   }
 
-  private void commit(long epoch) {
-    producer.sendOffsetsToTransaction(
-        Map.of(markerPlace, new OffsetAndMetadata(epoch, Long.toString(next))),
-        Objects.requireNonNull(group));
-    producer.commitTransaction();
+  private void commit() throws IOException {
+    producer.commit(markerPlace, new OffsetAndMetadata(epoch, Long.toString(next)));
     open = false;
     markedEpoch = epoch;
     markedRecords = next;
+    turn++;
   }
 
   @Override
   public void close() {
-    producer.close(Duration.ZERO);
+    producer.close();
   }
 }

@@ -5,20 +5,38 @@ import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.api.connect.Source.Status;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.Queue;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
+import java.util.Set;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.CloseableIterator;
 import org.jspecify.annotations.Nullable;
 
-/** One partition, and the records of it that have been fetched but not yet read. */
+/** One partition, and its batches that have been fetched but not yet read. */
 final class PartitionReader implements Source.Reader {
   private static final int READ_BYTES = 64 << 10;
-  private static final int AHEAD_BYTES = 256 << 10;
-  private static final int RECORD_OVERHEAD_BYTES = 32;
+  private static final int AHEAD_BYTES = 128 << 10;
+  private static final long RETRY_NANOS = 100_000_000;
 
   /** How long the task waits for a backlog that does not come before it reads other partitions. */
   private static final long PATIENCE_NANOS = 1_000_000_000;
@@ -26,103 +44,198 @@ final class PartitionReader implements Source.Reader {
   /** How long a broker's word on where the partition ends holds. */
   private static final long FRESH_NANOS = 3_000_000_000L;
 
-  private record End(long offset, long nanos) {}
+  /** What goes back on the shelf once its last batch has been read. */
+  private record Borrowed(ByteBuffer bytes, RecordBatch last) {}
 
   final TopicPartition partition;
+  final Uuid topicId;
   private final KafkaSource source;
-  private final Fetcher fetcher;
-  private final String topicId;
+  private final String note;
   private final long stop;
-  private final Queue<ConsumerRecord<byte[], byte[]>> queue = new ArrayDeque<>();
+  private final Shelf shelf;
+  private final Deque<RecordBatch> batches = new ArrayDeque<>();
+  private final Queue<Borrowed> borrowed = new ArrayDeque<>();
+  private @Nullable CloseableIterator<org.apache.kafka.common.record.internal.Record> records;
   private long queuedBytes;
   private long offset;
 
-  /** After the last record fetched, and any markers and aborted records that follow it. */
+  /** After the last batch fetched, be it of records, of aborted records or of a marker. */
   private long fetchedTo;
 
-  private long movedAt = System.nanoTime();
-  private volatile @Nullable End end;
+  private long fetchedAt = System.nanoTime();
+  private long movedAt = fetchedAt;
+  private long retryAt = fetchedAt;
+  private boolean asking;
+
+  /** How far it could be read when the broker last said, and where it then ended. */
+  private long readable = Long.MAX_VALUE;
+
+  private long highWatermark = Long.MAX_VALUE;
+  private long saidAt;
 
   PartitionReader(
-      KafkaSource source, Fetcher fetcher, TopicPartition partition, Cursor from, long stop) {
+      KafkaSource source,
+      Shelf shelf,
+      TopicPartition partition,
+      Uuid topicId,
+      long from,
+      long stop) {
     this.source = source;
-    this.fetcher = fetcher;
+    this.shelf = shelf;
     this.partition = partition;
-    this.topicId = from.note();
+    this.topicId = topicId;
+    this.note = topicId.toString();
     this.stop = stop;
-    this.offset = this.fetchedTo = from.offset();
+    this.offset = from;
+    this.fetchedTo = from;
   }
 
   @Override
   public Cursor cursor() {
-    return new Cursor(offset, topicId);
+    return new Cursor(offset, note);
   }
 
-  boolean wantsMore() {
+  long fetchedAt() {
+    return fetchedAt;
+  }
+
+  private boolean wantsMore() {
     return queuedBytes < AHEAD_BYTES && fetchedTo < stop;
   }
 
-  void fetched(List<ConsumerRecord<byte[], byte[]>> records, long next, long now) {
-    for (ConsumerRecord<byte[], byte[]> record : records) {
-      if (record.offset() < stop) {
-        queue.add(record);
-        queuedBytes += bytes(record);
-      }
-    }
-    fetchedTo = Math.min(next, stop);
-    movedAt = now;
+  boolean mayAsk(long now) {
+    return wantsMore() && !asking && now - retryAt >= 0;
   }
 
-  /** Says, from any thread, where the partition ended at that time or later. */
-  void endedAt(long endOffset, long nanos) {
-    end = new End(endOffset, nanos);
+  /** Returns the offset to fetch from. One of the next two methods must follow. */
+  long ask() {
+    asking = true;
+    return fetchedTo;
+  }
+
+  void unanswered(long now) {
+    asking = false;
+    retryAt = now + RETRY_NANOS;
+  }
+
+  void answered(
+      FetchResponseData.PartitionData answer, IsolationLevel isolation, long askedAt, long now)
+      throws IOException {
+    Errors error = Errors.forCode(answer.errorCode());
+    if (error != Errors.NONE) {
+      unanswered(now);
+      if (error == Errors.OFFSET_OUT_OF_RANGE) {
+        fetchedTo = source.afterLoss(partition, fetchedTo);
+      } else if (!(error.exception() instanceof RetriableException)) {
+        throw new IOException("reading " + partition, error.exception());
+      }
+      return;
+    }
+    asking = false;
+    saidAt = askedAt;
+    highWatermark = answer.highWatermark();
+    readable =
+        isolation == IsolationLevel.READ_COMMITTED ? answer.lastStableOffset() : highWatermark;
+    ByteBuffer bytes = ((MemoryRecords) FetchResponse.recordsOrFail(answer)).buffer();
+    ByteBuffer copy = shelf.copyOf(bytes);
+    int before = batches.size();
+    queue(
+        MemoryRecords.readableRecords(copy),
+        Objects.requireNonNullElse(answer.abortedTransactions(), List.of()),
+        now);
+    if (batches.size() > before) {
+      borrowed.add(new Borrowed(copy, batches.getLast()));
+    }
+  }
+
+  /** A producer's batches are aborted from the first offset that the broker names to its marker. */
+  private void queue(MemoryRecords fetched, List<AbortedTransaction> aborted, long now) {
+    var ahead = new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
+    ahead.addAll(aborted);
+    Set<Long> aborting = new HashSet<>();
+    for (RecordBatch batch : fetched.batches()) {
+      batch.ensureValid();
+      while (!ahead.isEmpty() && ahead.element().firstOffset() <= batch.lastOffset()) {
+        aborting.add(ahead.remove().producerId());
+      }
+      if (batch.isControlBatch()) {
+        var marker = batch.iterator();
+        if (marker.hasNext()
+            && ControlRecordType.parse(marker.next().key()) == ControlRecordType.ABORT) {
+          aborting.remove(batch.producerId());
+        }
+      } else if (!batch.isTransactional() || !aborting.contains(batch.producerId())) {
+        batches.add(batch);
+        queuedBytes += batch.sizeInBytes();
+      }
+      fetchedTo = Math.max(fetchedTo, Math.min(batch.nextOffset(), stop));
+      fetchedAt = movedAt = now;
+    }
   }
 
   @Override
   public Status read(int limit, Source.Receiver into) throws IOException {
     long now = System.nanoTime();
-    source.survey(now);
     if (wantsMore()) {
-      fetcher.poll(queue.isEmpty() && expectsMore(now), now);
+      source.poll(batches.isEmpty() && expectsMore(now), now);
     }
-    long leave = queuedBytes - READ_BYTES;
-    for (int count = 0; count < limit && queuedBytes > leave && !queue.isEmpty(); count++) {
-      ConsumerRecord<byte[], byte[]> record = queue.remove();
-      queuedBytes -= bytes(record);
-      into.message(record.offset(), message(record));
-      offset = record.offset() + 1;
-      movedAt = now;
-    }
-    if (!queue.isEmpty()) {
-      return Status.MORE;
+    for (int count = 0, bytes = 0; !batches.isEmpty(); ) {
+      if (records == null) {
+        records = batches.element().streamingIterator(source.buffers);
+      }
+      if (!records.hasNext()) {
+        records.close();
+        records = null;
+        dropBatch();
+      } else if (count == limit || bytes >= READ_BYTES) {
+        movedAt = now;
+        return Status.MORE;
+      } else {
+        var record = records.next();
+        // A batch comes whole, even if it starts before the cursor or ends after the stop.
+        if (record.offset() >= offset && record.offset() < stop) {
+          into.message(record.offset(), message(record));
+          offset = record.offset() + 1;
+          count++;
+          bytes += record.sizeInBytes();
+        }
+      }
     }
     offset = fetchedTo;
     if (offset >= stop) {
       return Status.ENDED;
     }
-    End seen = end;
     if (expectsMore(now)) {
       return Status.MORE;
     }
-    return seen != null && offset >= seen.offset && now - seen.nanos < FRESH_NANOS
+    // Up to the high watermark: the records of an open transaction are still to come.
+    return offset >= highWatermark && now - saidAt < FRESH_NANOS
         ? Status.CAUGHT_UP
         : Status.WAITING;
   }
 
+  @SuppressWarnings("ReferenceEquality")
+  private void dropBatch() {
+    RecordBatch batch = batches.remove();
+    queuedBytes -= batch.sizeInBytes();
+    if (borrowed.element().last == batch) {
+      shelf.giveBack(borrowed.remove().bytes);
+    }
+  }
+
   private boolean expectsMore(long now) {
-    return now - movedAt < PATIENCE_NANOS && fetcher.hasBacklog(partition);
+    return fetchedTo < readable && now - movedAt < PATIENCE_NANOS;
   }
 
-  private static int bytes(ConsumerRecord<?, ?> record) {
-    return record.serializedKeySize() + record.serializedValueSize() + RECORD_OVERHEAD_BYTES;
-  }
-
-  private static Message message(ConsumerRecord<byte[], byte[]> record) {
-    List<Message.Header> headers = List.of();
+  private static Message message(org.apache.kafka.common.record.internal.Record record) {
+    List<Message.Header> headers = record.headers().length == 0 ? List.of() : new ArrayList<>();
     for (Header header : record.headers()) {
-      headers = headers.isEmpty() ? new ArrayList<>() : headers;
       headers.add(new Message.Header(header.key(), header.value()));
     }
-    return new Message(record.key(), record.value(), headers, record.timestamp());
+    return new Message(
+        Utils.toNullableArray(record.key()),
+        Utils.toNullableArray(record.value()),
+        headers,
+        record.timestamp());
   }
 }

@@ -8,19 +8,26 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
-import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.jspecify.annotations.Nullable;
 
 /** Asks the brokers about a URL's topics. */
 final class Topics implements AutoCloseable {
@@ -33,34 +40,37 @@ final class Topics implements AutoCloseable {
   }
 
   /**
-   * Each partition in order, with its topic's id, which a new topic of that name would not have.
+   * Where a partition is.
+   *
+   * @param topicId which a new topic of the same name would not have
    */
-  KafkaFuture<Map<TopicPartition, String>> partitions() {
+  record Place(Uuid topicId, @Nullable Node leader) {}
+
+  /** Every partition, in order. */
+  KafkaFuture<Map<TopicPartition, Place>> partitions() {
     return admin.describeTopics(settings.topics).allTopicNames().thenApply(this::partitions);
   }
 
-  private Map<TopicPartition, String> partitions(Map<String, TopicDescription> topics) {
-    Map<TopicPartition, String> ids = new LinkedHashMap<>();
-    for (TopicDescription topic : settings.topics.stream().map(topics::get).toList()) {
-      for (int partition = 0; partition < topic.partitions().size(); partition++) {
-        ids.put(new TopicPartition(topic.name(), partition), topic.topicId().toString());
+  private Map<TopicPartition, Place> partitions(Map<String, TopicDescription> topics) {
+    Map<TopicPartition, Place> places = new LinkedHashMap<>();
+    for (String name : settings.topics) {
+      TopicDescription topic = Objects.requireNonNull(topics.get(name));
+      for (TopicPartitionInfo each : topic.partitions()) {
+        Node leader = each.leader() == null || each.leader().isEmpty() ? null : each.leader();
+        places.put(new TopicPartition(name, each.partition()), new Place(topic.topicId(), leader));
       }
     }
-    return ids;
-  }
-
-  ListOffsetsResult askOffsets(
-      Collection<TopicPartition> partitions, OffsetSpec spec, IsolationLevel isolation) {
-    return admin.listOffsets(
-        partitions.stream().collect(toMap(partition -> partition, _ -> spec)),
-        new ListOffsetsOptions(isolation));
+    return places;
   }
 
   /** Leaves out a partition that has no such offset. */
   Map<TopicPartition, Long> offsets(
       Collection<TopicPartition> partitions, OffsetSpec spec, IsolationLevel isolation)
       throws IOException {
-    return await(askOffsets(partitions, spec, isolation).all()).entrySet().stream()
+    var question = partitions.stream().collect(toMap(partition -> partition, _ -> spec));
+    return await(admin.listOffsets(question, new ListOffsetsOptions(isolation)).all())
+        .entrySet()
+        .stream()
         .filter(each -> each.getValue().offset() >= 0)
         .collect(toMap(Map.Entry::getKey, each -> each.getValue().offset()));
   }
@@ -74,6 +84,25 @@ final class Topics implements AutoCloseable {
           }
         });
     return offsets;
+  }
+
+  /** Waits until no transaction that is still being ended could change the offset. */
+  @Nullable OffsetAndMetadata settledOffset(String group, TopicPartition partition)
+      throws IOException {
+    var one = new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(partition));
+    var stable = new ListConsumerGroupOffsetsOptions().requireStable(true);
+    // A partition whose offset is still in doubt is left out; one that has none maps to null.
+    var offsets =
+        await(
+            admin
+                .listConsumerGroupOffsets(Map.of(group, one), stable)
+                .partitionsToOffsetAndMetadata(group));
+    if (!offsets.containsKey(partition)) {
+      throw new IOException(
+          "the offset of group %s is in doubt. If that lasts, a transaction is hanging: see kafka-transactions.sh find-hanging"
+              .formatted(group));
+    }
+    return offsets.get(partition);
   }
 
   KafkaFuture<Void> setOffsets(String group, Map<TopicPartition, OffsetAndMetadata> offsets) {

@@ -7,8 +7,7 @@ import dev.reprise.engine.connect.Connectors;
 import dev.reprise.engine.log.Mark;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.Keys;
-import dev.reprise.store.Checked;
-import dev.reprise.store.Damaged;
+import dev.reprise.engine.sink.StagedOutput;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
@@ -19,7 +18,6 @@ import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,8 +46,6 @@ public final class CommittedOutput implements AutoCloseable {
   }
 
   private static final int FEW_SEGMENTS = 4;
-  private static final int MEGABYTE = 1 << 20;
-  private static final int MAX_PART_BYTES = 1 << 30;
 
   private final Archive archive;
   private final Map<String, Store> folders = new HashMap<>();
@@ -134,7 +130,7 @@ public final class CommittedOutput implements AutoCloseable {
     StagedPart part = task.staged().get(place);
     StoredObject object = part.object();
     try {
-      return read(archive.store(), object, buffer);
+      return StagedOutput.read(archive.store(), object, buffer);
     } catch (NoSuchFileException e) {
       var outputs = archive.history().version(epoch.attempt()).submission().outputs();
       String url = Objects.requireNonNull(outputs.get(part.output()));
@@ -142,22 +138,9 @@ public final class CommittedOutput implements AutoCloseable {
         throw e;
       }
       String name = Layout.published(archive.pipeline(), epoch, task, place);
-      return read(folder(url), new StoredObject(name, object.length(), object.crc32c()), buffer);
+      return StagedOutput.read(
+          folder(url), new StoredObject(name, object.length(), object.crc32c()), buffer);
     }
-  }
-
-  private static Bytes read(Store store, StoredObject object, ByteWriter buffer)
-      throws IOException {
-    if (object.length() < 0 || object.length() > MAX_PART_BYTES) {
-      throw new Damaged(object.name() + " can't be " + object.length() + " bytes long");
-    }
-    int length = (int) object.length();
-    byte[] array = buffer.reserve(Math.ceilDiv(length, MEGABYTE) * MEGABYTE);
-    Checked.checkLength(object, store.read(object.name(), 0, ByteBuffer.wrap(array, 0, length)));
-    if (Checked.crc32c(array, 0, length) != object.crc32c()) {
-      throw StagedPieces.damaged(object);
-    }
-    return new Bytes(array, 0, length);
   }
 
   private synchronized Store folder(String url) throws IOException {

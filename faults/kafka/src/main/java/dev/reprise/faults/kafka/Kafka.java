@@ -26,10 +26,16 @@ import org.apache.kafka.common.serialization.StringSerializer;
 public final class Kafka implements AutoCloseable {
   private final Map<String, Object> settings;
   private final Admin admin;
+  private final short replicas;
 
-  public Kafka(Broker broker) {
+  /** Returns once every broker is up. */
+  public Kafka(Brokers broker) throws ExecutionException, InterruptedException {
+    replicas = (short) broker.count();
     settings = Map.of("bootstrap.servers", broker.address(), "enable.metrics.push", false);
     admin = Admin.create(settings);
+    while (admin.describeCluster().nodes().get().size() < replicas) {
+      Thread.sleep(20);
+    }
   }
 
   public Admin admin() {
@@ -37,7 +43,7 @@ public final class Kafka implements AutoCloseable {
   }
 
   public void create(String topic, int partitions) throws ExecutionException, InterruptedException {
-    admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 1))).all().get();
+    admin.createTopics(List.of(new NewTopic(topic, partitions, replicas))).all().get();
     // A batch sent before its partition has a leader can be overtaken by the next, and is then
     // lost.
     Map<TopicPartition, OffsetSpec> ends = new HashMap<>();
@@ -100,9 +106,14 @@ public final class Kafka implements AutoCloseable {
     return new String(record.headers().lastHeader("reprise-id").value(), UTF_8);
   }
 
-  public boolean hasOpenTransaction() throws ExecutionException, InterruptedException {
+  /** False too if a broker does not say. */
+  public boolean hasOpenTransaction() throws InterruptedException {
     var open = new ListTransactionsOptions().filterStates(List.of(TransactionState.ONGOING));
-    return !admin.listTransactions(open).all().get().isEmpty();
+    try {
+      return !admin.listTransactions(open.timeoutMs(1000)).all().get().isEmpty();
+    } catch (ExecutionException e) {
+      return false;
+    }
   }
 
   @Override

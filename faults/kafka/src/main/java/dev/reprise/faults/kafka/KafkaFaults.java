@@ -47,12 +47,12 @@ final class KafkaFaults {
     BROKER_DOWN_PAST_THE_TIMEOUT
   }
 
-  private final Broker broker;
+  private final Brokers broker;
   private final Kafka kafka;
   private final Cluster cluster;
   private final Random random;
 
-  private KafkaFaults(Broker broker, Kafka kafka, Cluster cluster, long seed) {
+  private KafkaFaults(Brokers broker, Kafka kafka, Cluster cluster, long seed) {
     this.broker = broker;
     this.kafka = kafka;
     this.cluster = cluster;
@@ -62,13 +62,14 @@ final class KafkaFaults {
   static boolean run(Options options) throws Exception {
     int scans = options.get("scans", 600_000, Integer::parseInt);
     int seconds = options.get("seconds", 120, Integer::parseInt);
+    int brokers = options.get("brokers", 1, Integer::parseInt);
     long seed = options.get("seed", 1L, Long::parseLong);
     Path dir = options.emptyFolder("dir").toAbsolutePath();
     options.done();
     Path in = dir.resolve("in");
     Generator.generate(
         in, "--scans", "" + scans, "--scans-per-event-second", "50", "--seed", "" + seed);
-    try (var broker = new Broker(dir.resolve("broker"));
+    try (var broker = new Brokers(dir.resolve("broker"), brokers);
         var kafka = new Kafka(broker);
         var cluster = new Cluster(new Cluster.Shape(3, null, false, List.of(), List.of()), dir)) {
       cluster.startNodes();
@@ -142,9 +143,9 @@ final class KafkaFaults {
         await(history -> history.published() > at + 1);
         leader.resume();
       }
-      case RESTART_BROKER_IN_TRANSACTION -> broker.kill();
+      case RESTART_BROKER_IN_TRANSACTION -> broker.kill(random.nextInt(broker.count()));
       case BROKER_DOWN_PAST_THE_TIMEOUT -> {
-        broker.kill();
+        broker.kill(random.nextInt(broker.count()));
         Thread.sleep(TRANSACTION_TIMEOUT.multipliedBy(1 + random.nextInt(6)).plusSeconds(1));
       }
     }
@@ -184,7 +185,7 @@ final class KafkaFaults {
     }
     topics.deleteOutputs();
     kafka.admin().deleteTopics(List.of(ParcelTopics.INPUT)).all().get();
-    broker.kill();
+    broker.close();
     cluster.killNodes();
 
     Cli cli = cluster.cli();

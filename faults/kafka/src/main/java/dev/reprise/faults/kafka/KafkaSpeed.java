@@ -48,7 +48,7 @@ final class KafkaSpeed {
     Path work = options.get("work", dir, Path::of).toAbsolutePath().resolve("run");
     options.done();
     boolean right = true;
-    try (var broker = new Broker(dir.resolve("broker"), "taskset", "-c", brokerCores);
+    try (var broker = new Brokers(dir.resolve("broker"), 1, "taskset", "-c", brokerCores);
         var kafka = new Kafka(broker)) {
       var topics = new ParcelTopics(broker, kafka, in);
       topics.load(compression);
@@ -98,7 +98,7 @@ final class KafkaSpeed {
     }
   }
 
-  private String flink(Broker broker, Path work) throws IOException, InterruptedException {
+  private String flink(Brokers broker, Path work) throws IOException, InterruptedException {
     var command =
         new ProcessBuilder(
             "taskset",

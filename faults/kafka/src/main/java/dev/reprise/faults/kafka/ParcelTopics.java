@@ -24,11 +24,11 @@ final class ParcelTopics {
 
   private static final int OUTPUT_PARTITIONS = 8;
 
-  private final Broker broker;
+  private final Brokers broker;
   private final Kafka kafka;
   private final Path in;
 
-  ParcelTopics(Broker broker, Kafka kafka, Path in) {
+  ParcelTopics(Brokers broker, Kafka kafka, Path in) {
     this.broker = broker;
     this.kafka = kafka;
     this.in = in;

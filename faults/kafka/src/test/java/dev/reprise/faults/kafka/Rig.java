@@ -24,7 +24,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 final class Rig implements AutoCloseable {
   final Path secrets;
   final Cluster cluster;
-  final Broker broker;
+  final Brokers broker;
   final Kafka kafka;
   final ClusterClient client;
   final Producer<String, String> producer;
@@ -35,7 +35,7 @@ final class Rig implements AutoCloseable {
     List<String> wrapper = List.of("env", "REPRISE_SECRETS=" + secrets);
     cluster = new Cluster(new Cluster.Shape(1, null, false, wrapper, List.of()), dir.resolve("c"));
     cluster.startNodes();
-    broker = new Broker(dir.resolve("broker"));
+    broker = new Brokers(dir.resolve("broker"), 1);
     kafka = new Kafka(broker);
     producer = kafka.producer(Map.of());
     jar = LedgerJar.write(dir.resolve("pipelines.jar"), Pipelines.class);

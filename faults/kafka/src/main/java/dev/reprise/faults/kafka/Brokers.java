@@ -1,5 +1,7 @@
 package dev.reprise.faults.kafka;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.reprise.faults.rig.Machine;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -8,34 +10,46 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Kafka broker and its controller, each a process, run from this one's class path. It listens on
- * loopback twice: in the clear, and with TLS and SASL/SCRAM. It keeps its ports and data across
- * restarts.
+ * Kafka's brokers and their controller, each a process run from this one's class path. A broker
+ * listens on loopback twice: in the clear, and with TLS and SASL/SCRAM. It keeps its ports and data
+ * across restarts.
  */
-public final class Broker implements AutoCloseable {
+public final class Brokers implements AutoCloseable {
   private static final String STORE_PASSWORD = "broker-store";
   private static final String QUICK = "-XX:TieredStopAtLevel=1";
   private static final Duration SESSION = Duration.ofSeconds(3);
 
   private final Path dir;
   private final List<String> java = new ArrayList<>();
-  private final String address = "127.0.0.1:" + Machine.freePort();
-  private final String secureAddress = "127.0.0.1:" + Machine.freePort();
+  private final List<Server> servers = new ArrayList<>();
   private final Process controller;
-  private volatile @Nullable Process process;
-  private volatile Instant killedAt = Instant.EPOCH;
+
+  private final class Server {
+    final String name = "broker-" + servers.size();
+    final int id = servers.size() + 1;
+    final String address = "127.0.0.1:" + Machine.freePort();
+    final String secureAddress = "127.0.0.1:" + Machine.freePort();
+    volatile @Nullable Process process;
+    volatile Instant killedAt = Instant.EPOCH;
+
+    Server() throws IOException {}
+  }
 
   /**
-   * Starts a broker whose data and log are in {@code dir}. Clients wait until it is up.
+   * Starts brokers whose data and logs are in {@code dir}. Clients wait until they are up.
    *
-   * @param launcher words to put before the command, such as {@code taskset -c 4-7}
+   * @param count each has a replica of every partition
+   * @param launcher words to put before each command, such as {@code taskset -c 4-7}
    */
-  public Broker(Path dir, String... launcher) throws IOException, InterruptedException {
+  public Brokers(Path dir, int count, String... launcher) throws IOException, InterruptedException {
     this.dir = Files.createDirectories(dir);
     java.addAll(List.of(launcher));
     java.addAll(List.of(tool("java"), "-Xmx768m", "-XX:+UseSerialGC", "-XX:-UsePerfData"));
@@ -43,13 +57,21 @@ public final class Broker implements AutoCloseable {
     java.addAll(List.of("-cp", System.getProperty("java.class.path")));
     String quorum = "127.0.0.1:" + Machine.freePort();
     String cluster = "--cluster-id=" + Uuid.randomUuid();
-    Files.writeString(
-        settings("controller"),
-        settings("controller", 2, quorum) + "listeners=CONTROLLER://" + quorum);
-    Files.writeString(settings("broker"), settings("broker", 1, quorum) + brokerSettings());
+    Map<String, String> settings = new HashMap<>();
+    settings.put(
+        "controller",
+        settings("controller", "controller", 0, quorum) + "listeners=CONTROLLER://" + quorum);
+    while (servers.size() < count) {
+      var server = new Server();
+      servers.add(server);
+      settings.put(
+          server.name,
+          settings("broker", server.name, server.id, quorum) + settings(server, count));
+    }
     List<Process> formats = new ArrayList<>();
-    for (String role : List.of("controller", "broker")) {
-      formats.add(run(role, QUICK, "kafka.tools.StorageTool", "format", cluster, "-c"));
+    for (var each : settings.entrySet()) {
+      Files.writeString(settingsFile(each.getKey()), each.getValue());
+      formats.add(run(each.getKey(), QUICK, "kafka.tools.StorageTool", "format", cluster, "-c"));
     }
     keytool("-genkeypair", "-keyalg", "EC", "-dname", "CN=broker", "-ext", "san=ip:127.0.0.1");
     keytool("-exportcert", "-rfc", "-file", certificate().toString());
@@ -63,45 +85,46 @@ public final class Broker implements AutoCloseable {
     start();
   }
 
-  private String settings(String role, int id, String quorum) {
+  private String settings(String role, String name, int id, String quorum) {
     return """
-    process.roles=%1$s
-    node.id=%2$d
-    log.dirs=%3$s/%1$s
-    controller.quorum.voters=2@%4$s
+    process.roles=%s
+    node.id=%d
+    log.dirs=%s
+    controller.quorum.voters=0@%s
     controller.listener.names=CONTROLLER
     listener.security.protocol.map=PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL,CONTROLLER:PLAINTEXT
-    broker.session.timeout.ms=%5$d
+    broker.session.timeout.ms=%d
     broker.heartbeat.interval.ms=200
+    leader.imbalance.check.interval.seconds=5
     """
-        .formatted(role, id, dir, quorum, SESSION.toMillis());
+        .formatted(role, id, dir.resolve(name), quorum, SESSION.toMillis());
   }
 
-  private String brokerSettings() {
+  private String settings(Server server, int count) {
     return """
-    listeners=PLAINTEXT://%s,SASL_SSL://%s
+    listeners=PLAINTEXT://%1$s,SASL_SSL://%2$s
     sasl.enabled.mechanisms=SCRAM-SHA-256
     listener.name.sasl_ssl.scram-sha-256.sasl.jaas.config=org.apache.kafka.common.security.scram.ScramLoginModule required;
-    ssl.keystore.location=%s/broker.p12
-    ssl.keystore.password=%s
+    ssl.keystore.location=%3$s/broker.p12
+    ssl.keystore.password=%4$s
     log.index.size.max.bytes=1048576
     log.cleaner.dedupe.buffer.size=4194304
     log.segment.delete.delay.ms=500
     auto.create.topics.enable=false
     socket.send.buffer.bytes=-1
     socket.receive.buffer.bytes=-1
-    offsets.topic.replication.factor=1
-    offsets.topic.num.partitions=1
-    transaction.state.log.replication.factor=1
+    offsets.topic.replication.factor=%5$d
+    offsets.topic.num.partitions=%5$d
+    transaction.state.log.replication.factor=%5$d
     transaction.state.log.min.isr=1
-    transaction.state.log.num.partitions=1
+    transaction.state.log.num.partitions=%5$d
     transaction.abort.timed.out.transaction.cleanup.interval.ms=500
     """
-        .formatted(address, secureAddress, dir, STORE_PASSWORD);
+        .formatted(server.address, server.secureAddress, dir, STORE_PASSWORD, count);
   }
 
-  private Path settings(String role) {
-    return dir.resolve(role + ".properties");
+  private Path settingsFile(String name) {
+    return dir.resolve(name + ".properties");
   }
 
   private static String tool(String name) {
@@ -115,23 +138,27 @@ public final class Broker implements AutoCloseable {
     Machine.run(command.toArray(String[]::new));
   }
 
-  /** Runs the words, followed by the role's settings. */
+  /** Runs the words, followed by that process's settings. */
   private Process run(String role, String... words) throws IOException {
     List<String> command = new ArrayList<>(java);
     command.addAll(List.of(words));
-    command.add(settings(role).toString());
+    command.add(settingsFile(role).toString());
     return new ProcessBuilder(command)
         .redirectErrorStream(true)
         .redirectOutput(Redirect.appendTo(dir.resolve(role + ".log").toFile()))
         .start();
   }
 
+  public int count() {
+    return servers.size();
+  }
+
   public String address() {
-    return address;
+    return servers.stream().map(server -> server.address).collect(joining(","));
   }
 
   public String secureAddress() {
-    return secureAddress;
+    return servers.getFirst().secureAddress;
   }
 
   /** What a client of {@link #secureAddress} must trust, as PEM. */
@@ -140,33 +167,36 @@ public final class Broker implements AutoCloseable {
   }
 
   public String url(String topic) {
-    return "kafka://" + address + "/" + topic;
+    return "kafka://" + address() + "/" + topic;
   }
 
   /**
-   * Does nothing to a broker that is running. One that was killed first waits to be fenced: if that
-   * happens as it starts, Kafka can drop a commit's markers (see journal/kafka-sink.md).
+   * Starts each broker that is down. One that was killed first waits to be fenced: if that happens
+   * as it starts, Kafka can drop a commit's markers (see journal/kafka-sink.md).
    */
   public void start() throws IOException, InterruptedException {
-    if (process == null) {
-      Thread.sleep(Duration.between(Instant.now(), killedAt.plus(SESSION)));
-      process = run("broker", "kafka.Kafka");
+    for (Server server : servers) {
+      if (server.process == null) {
+        Thread.sleep(Duration.between(Instant.now(), server.killedAt.plus(SESSION)));
+        server.process = run(server.name, "kafka.Kafka");
+      }
     }
   }
 
   /** SIGKILL. The controller lives on. */
-  public void kill() {
-    Process current = process;
-    process = null;
+  public void kill(int number) {
+    Server server = servers.get(number);
+    Process current = server.process;
+    server.process = null;
     if (current != null) {
       current.destroyForcibly().onExit().join();
-      killedAt = Instant.now();
+      server.killedAt = Instant.now();
     }
   }
 
   @Override
   public void close() {
-    kill();
+    IntStream.range(0, count()).forEach(this::kill);
     controller.destroyForcibly().onExit().join();
   }
 }
