@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.reprise.api.PipelineDefinition;
 import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -125,6 +127,22 @@ class IncidentTest {
                           eta));
                 })
             .writeTo("estimates");
+  }
+
+  @Test
+  void resourcesAreFoundByTheirCompiledCopiesWhateverTheWorkingFolder(@TempDir Path project)
+      throws Exception {
+    Path sources = Files.createDirectories(project.resolve("src/test/resources"));
+    Path compiled = Files.createDirectories(project.resolve("out/test"));
+    Files.createFile(sources.resolve("a b.bundle"));
+    Files.createFile(compiled.resolve("a b.bundle"));
+    ClassLoader own = Thread.currentThread().getContextClassLoader();
+    try (var ide = new URLClassLoader(new URL[] {compiled.toUri().toURL()})) {
+      Thread.currentThread().setContextClassLoader(ide);
+      assertThat(Resources.folderOf("a b.bundle")).isEqualTo(sources);
+    } finally {
+      Thread.currentThread().setContextClassLoader(own);
+    }
   }
 
   @Test

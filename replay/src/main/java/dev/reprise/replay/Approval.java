@@ -2,7 +2,6 @@ package dev.reprise.replay;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.reprise.replay.Divergence.Side;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -35,7 +34,7 @@ public final class Approval {
     String is = line < actual.size() ? actual.get(line) : "nothing";
     var text = new StringBuilder("line " + (line + 1) + " differs");
     text.append("\n  approved: ").append(was).append("\n  actual:   ").append(is);
-    for (var field : Divergence.fields(new Side(null, was, ""), new Side(null, is, ""))) {
+    for (var field : Divergence.fields(was, is)) {
       text.append(
           "\n  %s: approved %s, actual %s"
               .formatted(field.path(), field.production(), field.replay()));

@@ -70,10 +70,7 @@ public record Change(
           of,
           was,
           is,
-          was == null || is == null
-              ? List.of()
-              : Divergence.fields(
-                  new Divergence.Side(null, was, ""), new Divergence.Side(null, is, "")));
+          was == null || is == null ? List.of() : Divergence.fields(was, is));
     }
 
     private boolean isOutput() {

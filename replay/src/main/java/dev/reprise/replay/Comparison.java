@@ -11,7 +11,6 @@ import dev.reprise.replay.Divergence.Side;
 import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Counts;
 import dev.reprise.replay.bundle.Event;
-import dev.reprise.replay.bundle.Items;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.store.manifest.Plan;
 import java.util.List;
@@ -166,9 +165,11 @@ final class Comparison {
    */
   @Nullable Divergence crash(Step recorded, Contents.Thrown was, Player.Played played) {
     if (played.failure() == null) {
-      Bytes input = new Items(recorded.inputs(), recorded.kind() == Event.Kind.LINE).next();
-      var event = new Event(recorded.firstEvent(), recorded.kind(), input, List.of(), 0);
-      return at(event, Kind.EXCEPTION, Side.words("threw " + was), Side.words("did not throw"));
+      return at(
+          Event.unfinished(recorded),
+          Kind.EXCEPTION,
+          Side.words("threw " + was),
+          Side.words("did not throw"));
     }
     Throwable is = played.failure().thrown();
     return is.getClass().getName().equals(was.type())

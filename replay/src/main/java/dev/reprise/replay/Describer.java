@@ -169,6 +169,8 @@ final class Describer {
   }
 
   private static String line(Bytes line) {
-    return new String(line.array(), line.from(), line.length(), UTF_8).stripTrailing();
+    String text = new String(line.array(), line.from(), line.length(), UTF_8);
+    return text.substring(
+        0, text.length() - (text.endsWith("\r\n") ? 2 : text.endsWith("\n") ? 1 : 0));
   }
 }

@@ -48,7 +48,7 @@ record Disguise(Pseudonyms pseudonyms, Scratch scratch) {
           bundle.contents().crash() == null
               ? Rerecording.of(joined, production, how, scratch)
               : joined;
-      checkNoneLeft(result, pseudonyms, scratch);
+      checkNoneLeft(result, pseudonyms, new Pseudonyms(fields), scratch);
       return result;
     }
   }
@@ -67,16 +67,18 @@ record Disguise(Pseudonyms pseudonyms, Scratch scratch) {
     }
   }
 
-  private static void checkNoneLeft(Path file, Pseudonyms pseudonyms, Scratch scratch)
+  private static void checkNoneLeft(
+      Path file, Pseudonyms pseudonyms, Pseudonyms left, Scratch scratch)
       throws IOException, CannotVerify {
+    Listing.show(file, null, json -> note(json, left));
     try (Bundle bundle = Bundle.open(file);
         Parts parts = Parts.of(bundle, scratch)) {
       for (Bundle part : parts.all()) {
-        if (part.anyFrame(pseudonyms::leaks)) {
+        if (left.sharesAValueWith(pseudonyms) || part.anyFrame(pseudonyms::leaks)) {
           throw new CannotVerify(
               "a value of those fields is also where it can't be replaced: in a list or map of the"
-                  + " state, a broadcast table, a parameter, a schema or the code. Name fewer"
-                  + " fields, or review the data and keep it as it is");
+                  + " state, a line of CSV, a broadcast table, a parameter, a schema or the code."
+                  + " Name fewer fields, or review the data and keep it as it is");
         }
       }
     }
@@ -192,6 +194,10 @@ record Disguise(Pseudonyms pseudonyms, Scratch scratch) {
   /** A line stays byte for byte as it was, unless something in it is replaced. */
   private Bytes text(Bytes bytes) {
     String text = new String(bytes.array(), bytes.from(), bytes.length(), UTF_8);
+    Bytes message = MessageTrees.rewrite(text, this::text);
+    if (message != null) {
+      return message;
+    }
     JsonNode was = Trees.of(text);
     JsonNode is = pseudonyms.replace(was);
     if (is.equals(was)) {

@@ -2,9 +2,6 @@ package dev.reprise.replay;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.reprise.store.Json;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -75,19 +72,20 @@ public record Divergence(
 
   /** The fields in which two sides differ, or none unless both are JSON. */
   static List<Field> fields(@Nullable Side production, @Nullable Side replay) {
-    List<Field> fields = new ArrayList<>();
-    if (production != null && replay != null && production.bytes != null && replay.bytes != null) {
-      try {
-        compare("", tree(production.text), tree(replay.text), fields);
-      } catch (IOException notJson) {
-        return List.of();
-      }
-    }
-    return fields;
+    return production != null && replay != null && production.bytes != null && replay.bytes != null
+        ? fields(production.text, replay.text)
+        : List.of();
   }
 
-  private static JsonNode tree(String json) throws IOException {
-    return Json.parse(json.getBytes(StandardCharsets.UTF_8), JsonNode.class);
+  /** The fields in which two texts differ, or none unless both are JSON or messages. */
+  static List<Field> fields(String production, String replay) {
+    List<Field> fields = new ArrayList<>();
+    JsonNode was = Trees.of(production);
+    JsonNode is = Trees.of(replay);
+    if (!production.equals(was.textValue()) && !replay.equals(is.textValue())) {
+      compare("", was, is, fields);
+    }
+    return fields;
   }
 
   private static void compare(

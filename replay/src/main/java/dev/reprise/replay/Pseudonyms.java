@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Gives each value of some fields a random stand-in of the same shape: digits for digits, and
@@ -124,6 +125,14 @@ final class Pseudonyms {
           replaced.contains(original) ? replaced.replace(original, standIn(original)) : replaced;
     }
     return replaced;
+  }
+
+  /** Whether a value that was noted here is one that {@code originals} should have replaced. */
+  boolean sharesAValueWith(Pseudonyms originals) {
+    return Stream.concat(
+            texts.stream().filter(originals.texts::contains),
+            numbers.stream().filter(originals.numbers::contains))
+        .anyMatch(it -> !originals.standIn(it).equals(it));
   }
 
   /** Whether any of the texts is still in some bytes. */

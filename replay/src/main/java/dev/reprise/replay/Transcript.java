@@ -56,7 +56,12 @@ public record Transcript(
     public String toString() {
       // An output's name has only letters, digits, '-' and '_'.
       return "{%s\"epoch\":%s,\"event\":%s,\"to\":\"%s\",\"record\":%s}"
-          .formatted(from == null ? "" : "\"from\":\"" + from + "\",", epoch, event, to, json);
+          .formatted(
+              from == null ? "" : "\"from\":\"" + from + "\",",
+              epoch,
+              event,
+              to,
+              Trees.asJson(json));
     }
   }
 

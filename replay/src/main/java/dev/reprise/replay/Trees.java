@@ -12,6 +12,7 @@ import dev.reprise.engine.record.Bytes;
 import dev.reprise.store.Json;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** Users' records as JSON trees, with their numbers exact. */
 final class Trees {
@@ -23,18 +24,29 @@ final class Trees {
 
   private Trees() {}
 
-  /** Text that is not JSON, such as a line of CSV, becomes one string. */
+  /**
+   * A broker's message becomes an object, and other text that is not JSON, such as CSV, a string.
+   */
   static JsonNode of(String text) {
     try {
       JsonNode tree = READER.readTree(text);
       return tree.isMissingNode() ? TextNode.valueOf(text) : tree;
     } catch (JsonProcessingException notJson) {
-      return TextNode.valueOf(text);
+      return Objects.requireNonNullElseGet(MessageTrees.of(text), () -> TextNode.valueOf(text));
     }
   }
 
   static JsonNode of(Bytes text) {
     return of(new String(text.array(), text.from(), text.length(), UTF_8));
+  }
+
+  /** A line as it is if it is JSON, and otherwise its tree. */
+  static String asJson(String line) {
+    if (line.startsWith("{")) {
+      return line;
+    }
+    JsonNode tree = of(line);
+    return line.equals(tree.textValue()) || tree.isObject() ? tree.toString() : line;
   }
 
   /** Whether two names are those of one field, as {@code hopsLeft} and {@code hops_left} are. */
