@@ -29,8 +29,8 @@ final class BackgroundAudit implements Sampling, AutoCloseable {
   private static final int RECENT_EPOCHS = 4;
 
   interface Runner {
-    /** Gives up once {@code busy}. */
-    List<Sampled> sample(String pipeline, long epoch, BooleanSupplier busy)
+    /** Gives up once {@code busy}, and returns null. */
+    @Nullable List<Sampled> sample(String pipeline, long epoch, BooleanSupplier busy)
         throws IOException, InterruptedException;
   }
 
@@ -111,13 +111,20 @@ final class BackgroundAudit implements Sampling, AutoCloseable {
       pipeline = Objects.requireNonNull(pipelines.get(next.getKey()));
     }
     try {
-      for (Sampled sample : runner.sample(next.getKey(), next.getValue(), busy)) {
-        note(next.getKey(), pipeline, sample);
+      List<Sampled> samples = runner.sample(next.getKey(), next.getValue(), busy);
+      if (samples == null) {
+        putBack(next.getKey(), next.getValue());
+      } else {
+        samples.forEach(sample -> note(next.getKey(), pipeline, sample));
       }
     } catch (IOException e) {
       LOG.warn(
           "Epoch {} of {} could not be sampled: {}", next.getValue(), next.getKey(), e.toString());
     }
+  }
+
+  private synchronized void putBack(String name, long epoch) {
+    waiting.putIfAbsent(name, epoch);
   }
 
   private synchronized void note(String name, Pipeline pipeline, Sampled sample) {

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a sample in a JVM of its own, at the lowest priority. There the pipeline's code can't take
@@ -38,7 +39,7 @@ record SampleProcess(String store, Path dir) implements BackgroundAudit.Runner {
           "--enable-native-access=ALL-UNNAMED");
 
   @Override
-  public List<Sampled> sample(String pipeline, long epoch, BooleanSupplier busy)
+  public @Nullable List<Sampled> sample(String pipeline, long epoch, BooleanSupplier busy)
       throws IOException, InterruptedException {
     Path folder = dir.resolve("audit");
     FileTrees.delete(folder);
@@ -55,7 +56,7 @@ record SampleProcess(String store, Path dir) implements BackgroundAudit.Runner {
     try {
       for (Duration left = LONGEST; !process.waitFor(POLL); left = left.minus(POLL)) {
         if (left.isNegative() || busy.getAsBoolean()) {
-          return List.of();
+          return null;
         }
       }
       if (process.exitValue() != 0) {
