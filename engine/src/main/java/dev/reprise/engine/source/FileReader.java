@@ -27,7 +27,10 @@ final class FileReader implements Source.Reader {
   /** In the buffer, the tail of what was read ends here, and the new bytes follow it. */
   private static final int START = ReadSoFar.MAX_TAIL_BYTES;
 
-  /** A followed file that has been quiet this long is read only when the listing shows a change. */
+  /**
+   * A followed file that is remote, or has been quiet this long, is read only when the listing
+   * shows a change.
+   */
   private static final long QUIET_NANOS = 10_000_000_000L;
 
   /** Holds the reading of followed files for a second time to 10 MB a second for each task. */
@@ -36,6 +39,7 @@ final class FileReader implements Source.Reader {
   private final FolderSource source;
   private final Store folder;
   private final String name;
+  private final Lookahead ahead;
   private final long length;
   private final @Nullable FramedFile framed;
   private volatile ReadSoFar read;
@@ -55,6 +59,7 @@ final class FileReader implements Source.Reader {
     this.source = source;
     this.folder = source.folder;
     this.name = file.name();
+    this.ahead = new Lookahead(folder, name);
     this.length = file.end();
     this.framed = source.framed(name);
     this.read = ReadSoFar.of(from);
@@ -81,13 +86,14 @@ final class FileReader implements Source.Reader {
     Status status = readLines(length - read.offset(), maxLines, into);
     if (status == Status.ENDED) {
       checkAll(0);
+      source.ended();
     }
     return status;
   }
 
   private Status follow(int maxLines, Source.Receiver into) throws IOException {
     long now = System.nanoTime();
-    if (now - grewAt > QUIET_NANOS && lengthSeen >= 0 && seemsUnchanged(now)) {
+    if ((source.remote || now - grewAt > QUIET_NANOS) && lengthSeen >= 0 && seemsUnchanged(now)) {
       return Status.CAUGHT_UP;
     }
     lookedAt = now;
@@ -104,8 +110,25 @@ final class FileReader implements Source.Reader {
                 .formatted(name, folder.url()),
             e);
       }
+      checkNotRenamed();
+      source.ended();
       gone = true;
       return Status.GONE;
+    }
+  }
+
+  /** Under its new name it would be a new file, and be read a second time. */
+  private void checkNotRenamed() throws IOException {
+    String stem = name.replaceFirst("\\.[^/]*$", "") + ".";
+    for (var other : source.list().lengths().entrySet()) {
+      long left = other.getValue() - read.offset();
+      if (read.offset() > read.from()
+          && (left == 0 || (left > 0 && (other.getKey() + ".").startsWith(stem)))
+          && read.isStillIn(folder, other.getKey(), 0)) {
+        throw new IOException(
+            "%s in %s seems to have been renamed %s, which would be read again: rename it back. A file that is being written needs a name that starts with '.' or '_'"
+                .formatted(name, folder.url(), other.getKey()));
+      }
     }
   }
 
@@ -189,7 +212,7 @@ final class FileReader implements Source.Reader {
     ReadSoFar from = read;
     int tail = from.tailBytes();
     var into = ByteBuffer.wrap(buffer, START - tail, tail + wanted);
-    int got = folder.read(name, from.offset() - tail, into) - tail;
+    int got = ahead.read(from.offset() - tail, into, source.pieceBytes()) - tail;
     if (got < 0 || Checked.crc32c(buffer, START - tail, tail) != from.tailCrc32c()) {
       throw changed();
     }
@@ -205,10 +228,13 @@ final class FileReader implements Source.Reader {
   boolean patrol() throws IOException {
     try {
       checkAll(PATROL_PAUSE_NANOS);
-    } catch (NoSuchFileException e) {
-      return !gone;
+    } catch (IOException e) {
+      // The reader deals with a missing file, and another may since have taken its name.
+      if (!gone && !(e instanceof NoSuchFileException)) {
+        throw e;
+      }
     }
-    return true;
+    return !gone;
   }
 
   private void checkAll(long pauseNanos) throws IOException {

@@ -3,6 +3,7 @@ package dev.reprise.engine.source;
 import dev.reprise.api.connect.Source;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.format.Framing;
+import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Encoding;
 import java.io.IOException;
@@ -20,10 +21,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FolderSource implements Source {
   private static final int MAX_FILES = 10_000;
+  private static final int LOOKAHEAD_BYTES = 32 << 20;
+  private static final int MAX_PIECE_BYTES = 4 << 20;
   private static final Pattern HIDDEN = Pattern.compile("(^|/)[._]");
 
   final Store folder;
   final boolean follow;
+  final boolean remote;
   private final @Nullable Encoding encoding;
   private final ByteWriter framedLines = new ByteWriter();
 
@@ -34,6 +38,7 @@ public final class FolderSource implements Source {
   private final Rounds lister = new Rounds(this::list, 30);
   private final Rounds patrol = new Rounds(this::patrol, 0);
   private volatile @Nullable Listing listing;
+  private int unfinished;
 
   /** The files' lengths by name, as they were at {@code nanos} or later. */
   record Listing(long nanos, Map<String, Long> lengths) {}
@@ -43,6 +48,7 @@ public final class FolderSource implements Source {
     this.encoding = encoding;
     this.folder = folder;
     this.follow = follow;
+    this.remote = !(folder instanceof DirectoryStore);
   }
 
   @Override
@@ -76,7 +82,7 @@ public final class FolderSource implements Source {
     return List.copyOf(last.lengths().keySet());
   }
 
-  private Listing list() throws IOException {
+  Listing list() throws IOException {
     long nanos = System.nanoTime();
     Map<String, Long> lengths = new TreeMap<>();
     for (Store.Listed file : folder.list("", "")) {
@@ -103,6 +109,7 @@ public final class FolderSource implements Source {
 
   @Override
   public Reader open(Partition partition, Cursor from) {
+    unfinished++;
     var file = new FileReader(this, partition, from);
     if (follow) {
       toPatrol.add(file);
@@ -115,6 +122,16 @@ public final class FolderSource implements Source {
     return encoding == null
         ? null
         : new FramedFile(Framing.of(encoding), folder, file, framedLines);
+  }
+
+  void ended() {
+    unfinished--;
+  }
+
+  /** Each file's share of the memory for reading ahead. */
+  int pieceBytes() {
+    int share = Integer.highestOneBit(LOOKAHEAD_BYTES / Math.max(1, unfinished));
+    return remote ? Math.min(share, MAX_PIECE_BYTES) : 0;
   }
 
   /** An array of at least this length, whose contents are not kept. */

@@ -112,6 +112,18 @@ class ChangedInputTest {
   }
 
   @Test
+  void aFollowedFileThatIsRenamedIsNotReadTwice() throws Exception {
+    Path file = Files.write(in.resolve("day.tmp"), lines(100, 10));
+    try (var run = new LocalPipeline(COPY, in + "?follow=true").start(2)) {
+      commitAtLeast(10, run);
+      Files.move(file, in.resolve("day.jsonl"));
+
+      assertThat(run.await(Report.Failed.class).exception()).contains("renamed day.jsonl");
+      assertThat(run.start(1).await(Report.Failed.class).exception()).contains("renamed");
+    }
+  }
+
+  @Test
   void aFollowedLineIsReadOnceItIsWhole() throws Exception {
     Path file = Files.writeString(in.resolve("log"), "{\"n\":100}\n{\"n\":1");
     try (var run = new LocalPipeline(COPY, in + "?follow=true").start(1)) {
