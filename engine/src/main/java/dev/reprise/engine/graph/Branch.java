@@ -1,5 +1,6 @@
 package dev.reprise.engine.graph;
 
+import dev.reprise.api.Either;
 import dev.reprise.api.Emitter;
 import dev.reprise.api.Flow;
 import dev.reprise.api.Format;
@@ -61,6 +62,11 @@ record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points) imp
 
   @Override
   public void writeTo(String output, Format<? super T> format) {
+    if (type.equals(Either.class)) {
+      throw new IllegalArgumentException(
+          "can't write records of two connected flows to %s: map them to one type first, as in lateTo(late -> late.map(...).writeTo(...))"
+              .formatted(output));
+    }
     Formats.writer(format, type); // Refuses an unsupported type now, rather than on a node.
     var port = new Plan.Port(true, output, Formats.describe(format, type, output));
     for (Point point : points) {

@@ -107,4 +107,19 @@ class BroadcastTest {
           .hasMessageContaining("no copy of latest: pass it to reading");
     }
   }
+
+  @Test
+  void aTableThatOutgrowsItsLimitIsRefused() {
+    PipelineDefinition code =
+        pipeline -> {
+          var events = Script.read(pipeline, "a").keyBy(Event::key);
+          var large = events.broadcast("large", byte[].class, (_, _) -> new byte[14 << 20]);
+          events.reading(large).operator("reader");
+        };
+    try (var test = TestPipeline.of(() -> code).parallelism(1)) {
+      List.of("a", "b", "c", "d", "a").forEach(key -> test.send("a", new Event(0, key, 0)).run());
+      assertThatThrownBy(() -> test.send("a", new Event(0, "e", 0)).run())
+          .hasMessageContaining("large has outgrown 64 MB");
+    }
+  }
 }

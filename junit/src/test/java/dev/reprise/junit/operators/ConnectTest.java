@@ -3,12 +3,16 @@ package dev.reprise.junit.operators;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.reprise.api.Aggregate;
 import dev.reprise.api.Either;
+import dev.reprise.api.Flow;
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.api.Windows;
 import dev.reprise.junit.TestPipeline;
 import dev.reprise.junit.operators.Script.Event;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +97,40 @@ class ConnectTest {
         };
     try (var test = TestPipeline.of(() -> code)) {
       assertThatThrownBy(test::run).hasMessageContaining("just before process, not before connect");
+    }
+  }
+
+  private static PipelineDefinition coGrouped(Consumer<Flow<Either<Event, Event>>> late) {
+    return pipeline ->
+        Script.read(pipeline, "a")
+            .keyBy(Event::key)
+            .connect(Script.read(pipeline, "b").keyBy(Event::key))
+            .window(Windows.tumbling(Duration.ofMillis(10)))
+            .lateTo(late)
+            .aggregate(
+                "both",
+                Long.class,
+                Aggregate.sum(it -> it instanceof Either.Left ? 1 : 100),
+                (_, _, sum) -> sum)
+            .writeTo("out");
+  }
+
+  @Test
+  void aWindowTakesBothInputsAndItsLateRecordsMustBeMappedToOneType() {
+    try (var test =
+        TestPipeline.of(
+            () -> coGrouped(late -> late.map(String.class, Object::toString).writeTo("late")))) {
+      test.send("a", new Event(1, "k", 1), new Event(2, "k", 2)).send("b", new Event(3, "k", 3));
+      test.advanceWatermark("a", 9).advanceWatermark("b", 9).send("b", new Event(4, "k", 4));
+
+      assertThat(test.lines("out")).containsExactly("102");
+      assertThat(test.output("late", String.class))
+          .singleElement()
+          .asString()
+          .contains("Right", "id=4");
+    }
+    try (var test = TestPipeline.of(() -> coGrouped(late -> late.writeTo("late")))) {
+      assertThatThrownBy(test::run).hasMessageContaining("map them to one type first");
     }
   }
 }
