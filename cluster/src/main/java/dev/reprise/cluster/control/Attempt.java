@@ -83,6 +83,7 @@ final class Attempt {
   private long stopBy = Long.MAX_VALUE;
 
   private @Nullable Barrier barrier;
+  private long lastEpoch;
   private long openEpoch;
   private long openedAtWall;
   private long closedStartWall;
@@ -206,7 +207,9 @@ final class Attempt {
 
   /** Moves on as far as {@code history} allows. A barrier waits unless {@code mayEndEpoch}. */
   void step(History history, boolean mayEndEpoch) {
-    recordings.committed(history.lastEpoch());
+    // An epoch that restores other snapshots has the number of this attempt's open one.
+    lastEpoch = history.attempt() == number ? history.lastEpoch() : lastEpoch;
+    recordings.committed(lastEpoch);
     boolean committed = history.lastEpoch() == openEpoch - 1;
     if (history.stopped()) {
       retire(STOPPED, true);
@@ -228,7 +231,7 @@ final class Attempt {
     } else if (phase == Phase.RUNNING && committed && mayEndEpoch) {
       considerBarrier(history);
     }
-    if (phase == Phase.CLOSING && recordings.decided(history.lastEpoch())) {
+    if (phase == Phase.CLOSING && recordings.decided(lastEpoch)) {
       stop();
     }
   }

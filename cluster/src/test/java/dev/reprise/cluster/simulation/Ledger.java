@@ -56,6 +56,9 @@ final class Ledger {
   private long replaced;
   private boolean stopped;
 
+  /** The epoch that went back to earlier snapshots, if one did. */
+  private Entry.EpochCommitted restore;
+
   /** When tasks of a new attempt last started, in simulated time. */
   long startedAt;
 
@@ -101,14 +104,22 @@ final class Ledger {
     fence = change.fence();
     History before = history();
     histories.add(before.after(change));
+    boolean restores =
+        change.entries().stream()
+            .anyMatch(entry ->
+                entry instanceof Entry.AttemptStarted it
+                    && it.reason().startsWith("it was restored"));
     for (Entry entry : change.entries()) {
       switch (entry) {
         case Entry.Upgraded _ -> replaced = history().version().firstAttempt() - 1;
         case Entry.Stopped _ -> stopped = true;
         case Entry.Resumed _ -> stopped = false;
         case Entry.AttemptStarted started ->
-            check(!stopped, "a stopped pipeline starts no attempt", started);
-        case Entry.EpochCommitted commit -> committed(commit);
+            check(!stopped || restores, "a stopped pipeline starts no attempt", started);
+        case Entry.EpochCommitted commit -> {
+          committed(commit);
+          restore = restores ? commit : restore;
+        }
         case Entry.CaptureListed capture -> listed(capture);
         case Entry.Gap gap -> epoch(gap.epoch()).open = false;
         case Entry.Published done ->
@@ -125,7 +136,7 @@ final class Ledger {
     History now = history();
     long wall = world.earliestClock() + 2 * world.clockErrorMillis;
     // No epoch before the one in its name refers to an object.
-    long born = Layout.parseData(name).orElseThrow().epoch();
+    long born = Math.max(1, Layout.parseData(name).orElseThrow().epoch());
     for (long number = born; number <= epochs.size(); number++) {
       Committed epoch = epoch(number);
       if (epoch.fetchableUntil > wall) {
@@ -235,6 +246,10 @@ final class Ledger {
     Map<Integer, TreeMap<Long, Long>> ranges = new TreeMap<>();
     for (var file : world.output.list(pipeline + "-", "")) {
       String[] words = new String(world.output.get(file.name()), US_ASCII).split(" ", -1);
+      if (takenBack(
+          epochOfFile.get(file.name()), Integer.parseInt(words[0]), Long.parseLong(words[1]))) {
+        continue;
+      }
       Long other =
           ranges
               .computeIfAbsent(Integer.parseInt(words[0]), _ -> new TreeMap<>())
@@ -254,6 +269,20 @@ final class Ledger {
           "no output is lost",
           partition);
     }
+  }
+
+  /** Whether a restore has had this output written again, which must then be exactly once. */
+  private boolean takenBack(long epoch, int partition, long from) {
+    return restore != null
+        && epoch < restore.epoch()
+        && restore.snapshots().stream()
+            .flatMap(task -> task.positions().stream())
+            .anyMatch(at -> at.partition() == partition && at.lines() <= from);
+  }
+
+  /** The history as of one of the last few commits. */
+  History someTimeAgo() {
+    return histories.get(Math.max(1, histories.size() - 1 - world.time.random.nextInt(12)));
   }
 
   private void committed(Entry.EpochCommitted commit) {

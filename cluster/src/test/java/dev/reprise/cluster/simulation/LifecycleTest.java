@@ -85,6 +85,23 @@ class LifecycleTest {
     assertThat(rig.timeUntil(() -> !rig.world.shared.has(jar))).isBetween(5_000L, 40_000L);
   }
 
+  @Test
+  void goingBackWaitsForNoCaptureAndItsCopiesAreCollected() {
+    Ledger ledger = rig.start("p", 2, new Retention(20_000, Retention.NO_BUDGET));
+    rig.time.run(10_000);
+    Request.Origin origin = Versions.copy(rig.world, ledger.history(), "back");
+    rig.time.run(10_000);
+    long asked = rig.time.now();
+
+    rig.status(Versions.next(ledger.history(), "back", false, origin));
+
+    assertThat(rig.time.now() - asked).isLessThan(Rig.EPOCH_MILLIS / 2);
+    assertThat(ledger.history().snapshots()).isEqualTo(origin.snapshots());
+    var copies = TaskSnapshot.runs(origin.snapshots());
+    assertThat(copies).isNotEmpty();
+    rig.timeUntil(() -> copies.stream().noneMatch(run -> rig.world.shared.has(run.name())));
+  }
+
   private String refusal(Request request) {
     return ((Reply.Refused) rig.world.call(request)).why();
   }

@@ -12,7 +12,9 @@ import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Retention;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
@@ -33,6 +35,7 @@ final class Scenario {
   private final Timeline time;
   private final List<String> pipelines = new ArrayList<>();
   private int unanswered;
+  private final Set<String> rewound = new HashSet<>();
   private int upgrades;
 
   private Scenario(long seed) {
@@ -139,7 +142,13 @@ final class Scenario {
 
   private void upgrade(String name) {
     History seen = world.ledger(name).history();
-    Request.Upgrade upgrade = Versions.next(seen, "upgrade-" + ++upgrades, time.chance(0.5), null);
+    String id = "upgrade-" + ++upgrades;
+    History then = world.ledger(name).someTimeAgo();
+    // The ledger follows one step back for each pipeline.
+    boolean back =
+        time.chance(0.4) && !seen.ended() && !then.snapshots().isEmpty() && rewound.add(name);
+    Request.Upgrade upgrade =
+        Versions.next(seen, id, time.chance(0.5), back ? Versions.copy(world, then, id) : null);
     ask(
         upgrade,
         reply ->

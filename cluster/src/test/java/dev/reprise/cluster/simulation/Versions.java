@@ -6,14 +6,44 @@ import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Other versions of the simulated pipeline. */
 final class Versions {
   static final String EXTRA = "extra";
 
   private Versions() {}
+
+  /** Copies a history's snapshots as a client would, or returns null if they can't be. */
+  static Request.Origin copy(World world, History then, String id) {
+    String name = then.version().submission().name();
+    Map<StoredObject, StoredObject> copies = new HashMap<>();
+    for (StoredObject run : TaskSnapshot.runs(then.snapshots())) {
+      String copy = Layout.data(name, 0, 0, Layout.Kind.STATE, id + "-" + copies.size());
+      try {
+        if (!world.shared.has(run.name())) {
+          return null;
+        }
+        world.shared.put(copy, world.shared.get(run.name()));
+      } catch (IOException _) {
+        return null;
+      }
+      copies.put(run, new StoredObject(copy, run.length(), run.crc32c()));
+    }
+    return new Request.Origin(
+        "epoch " + then.lastEpoch(),
+        then.committed().plan(),
+        then.snapshots().stream()
+            .map(task ->
+                task.carriedOver(
+                    task.runs().stream().map(run -> run.in(copies.get(run.object()))).toList()))
+            .toList());
+  }
 
   /** An upgrade to a new jar, which has a third operator if {@code extra}. */
   static Request.Upgrade next(History seen, String id, boolean extra, Request.Origin origin) {
