@@ -79,7 +79,9 @@ final class Ledger {
 
   /** Whether this request ever made a version. */
   boolean made(String request) {
-    return histories.stream().skip(1).anyMatch(it -> it.version().request().equals(request));
+    return histories.stream()
+        .flatMap(it -> it.versions().stream())
+        .anyMatch(it -> it.request().equals(request));
   }
 
   List<Committed> epochs() {

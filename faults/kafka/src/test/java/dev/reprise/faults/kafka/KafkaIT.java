@@ -115,6 +115,30 @@ class KafkaIT {
     rig.client.cancel("txn");
   }
 
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void aBadMessageIsSetAsideByItsOffsetAndTheRestBecomeAvro() throws Exception {
+    rig.topics("bad", 1);
+    rig.kafka.create("bad-dead", 1);
+    rig.send("bad", 0, 1, 2);
+    rig.producer.send(new ProducerRecord<>("bad-in", "{\"n\":")).get();
+    rig.send("bad", 0, 2, 3);
+    rig.submit("bad", "avro", "?follow=false", "");
+    eventually(() -> rig.client.status("bad").crash() != null);
+
+    rig.client.setAside(
+        "bad",
+        Map.of("dead-letters", rig.broker.url("bad-dead")),
+        crash -> assertThat(crash.event()).contains("offset 1"));
+    rig.client.await("bad");
+
+    assertThat(rig.kafka.records("bad-out"))
+        .extracting(record -> record.value())
+        .containsExactly(new byte[] {2}, new byte[] {4});
+    assertThat(rig.values("bad-dead")).singleElement().asString().contains("\"position\":1,");
+    rig.cluster.cli().run("audit", "bad").orThrow();
+  }
+
   private static long offsetOf(String group, String topic) {
     var offsets = rig.kafka.admin().listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata();
     var at = offsets.toCompletionStage().toCompletableFuture().join().get(partition(topic));

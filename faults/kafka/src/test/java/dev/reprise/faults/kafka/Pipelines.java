@@ -32,6 +32,7 @@ public final class Pipelines implements PipelineDefinition {
   public void define(Pipeline pipeline) {
     switch (pipeline.parameter("kind")) {
       case "copy" -> pipeline.read("in", Item.class).untimed().writeTo("out");
+      case "avro" -> pipeline.read("in", Item.class).untimed().writeTo("out", Format.avro());
       case "count" ->
           pipeline
               .read("in", Item.class)
