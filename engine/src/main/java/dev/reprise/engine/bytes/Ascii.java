@@ -108,19 +108,20 @@ public final class Ascii {
       return false;
     }
     // The first and last words overlap, so that no length needs a loop over its last bytes.
-    if (length >= 4 && length <= 8) {
+    if (length >= 8) {
+      if (length <= 16) {
+        long head = getLong(from, 0);
+        long tail = getLong(from, length - 8);
+        putLong(to, at, head);
+        putLong(to, at + length - 8, tail);
+        return (json ? specialInJson(head) | specialInJson(tail) : unfit(head | tail, false)) == 0;
+      }
+    } else if (length >= 4) {
       int head = getInt(from, 0);
       int tail = getInt(from, length - 4);
       putInt(to, at, head);
       putInt(to, at + length - 4, tail);
-      return unfit((long) head << 32 | Integer.toUnsignedLong(tail), json) == 0;
-    }
-    if (length >= 8 && length <= 16) {
-      long head = getLong(from, 0);
-      long tail = getLong(from, length - 8);
-      putLong(to, at, head);
-      putLong(to, at + length - 8, tail);
-      return (unfit(head, json) | unfit(tail, json)) == 0;
+      return json ? specialInJson((long) head << 32 | Integer.toUnsignedLong(tail)) == 0 : ((head | tail) & 0x80808080) == 0;
     }
     return copyAnyLength(from, to, at, json);
   }

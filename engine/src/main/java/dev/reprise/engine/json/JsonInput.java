@@ -1,5 +1,6 @@
 package dev.reprise.engine.json;
 
+import dev.reprise.engine.bytes.Unchecked;
 import static dev.reprise.engine.bytes.LittleEndian.lowBytes;
 import static dev.reprise.engine.bytes.Unchecked.getLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -78,7 +79,7 @@ final class JsonInput {
 
   /** Skips white space, and returns the next byte. */
   int peek() {
-    int next = array[position];
+    int next = Unchecked.getByte(array, position);
     return next > ' ' ? next : skipSpace();
   }
 
@@ -91,7 +92,7 @@ final class JsonInput {
   }
 
   boolean take(char token) {
-    if (array[position] != token && peek() != token) {
+    if (Unchecked.getByte(array, position) != token && peek() != token) {
       return false;
     }
     position++;

@@ -1,5 +1,6 @@
 package dev.reprise.engine.json;
 
+import dev.reprise.engine.bytes.Unchecked;
 import static dev.reprise.engine.bytes.LittleEndian.HIGH_BITS;
 import static dev.reprise.engine.bytes.LittleEndian.ONES;
 import static dev.reprise.engine.bytes.Unchecked.getLong;
@@ -38,20 +39,25 @@ final class JsonNumbers {
     if ((word & 0xF0FF) == 0x3030 || (byte) notDigits != 0) { // A leading zero, or no digit.
       return -1;
     }
-    long high = 0;
-    if (notDigits == 0) {
-      high = eightDigits(word);
-      at += 8;
-      word = getLong(array, at);
-      notDigits = notDigits(word);
+    if (notDigits != 0) {
+      int count = Long.numberOfTrailingZeros(notDigits) >>> 3;
+      return endsAt(in, array, at + count) ? eightDigits(word << (-8 * count)) : -1;
     }
-    int bits = Long.numberOfTrailingZeros(notDigits) & ~7;
-    int after = (byte) (word >>> bits);
-    if (notDigits == 0 || after == '.' || (after | 0x20) == 'e') {
-      return -1;
+    long rest = getLong(array, at + 8);
+    int count = Long.numberOfTrailingZeros(notDigits(rest)) >>> 3;
+    return count < 8 && endsAt(in, array, at + 8 + count)
+        ? eightDigits(word) * POWERS[count] + eightDigits(rest << 8 << (56 - 8 * count))
+        : -1;
+  }
+
+  /** Moves to the end of some digits, unless a fraction or an exponent follows. */
+  private static boolean endsAt(JsonInput in, byte[] array, int end) {
+    int after = Unchecked.getByte(array, end);
+    if (after != ',' && (after == '.' || (after | 0x20) == 'e')) {
+      return false;
     }
-    in.position(at + (bits >>> 3));
-    return high * POWERS[bits >>> 3] + eightDigits(word << 8 << (56 - bits));
+    in.position(end);
+    return true;
   }
 
   private static long notDigits(long word) {

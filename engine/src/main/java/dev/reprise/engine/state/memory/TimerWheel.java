@@ -59,6 +59,9 @@ public final class TimerWheel {
   private long size;
   private long firstHash;
 
+  @SuppressWarnings("UnusedVariable") // Keeps loads alive whose purpose is to fill the cache.
+  private long touched;
+
   /** The table's entries are touched as their timers come near. */
   public TimerWheel(MemoryBudget.Account account, Table table) {
     this.account = account;
@@ -221,6 +224,7 @@ public final class TimerWheel {
   private void drain(long lastEnd, boolean sort) {
     for (long chunkEnd = lastEnd; chunkEnd != 0; ) {
       long chunk = (chunkEnd - 1) & -CHUNK_BYTES;
+      touch(chunk);
       for (long at = chunk + 16; at < chunkEnd; at += 16) {
         if (sort) {
           insert(Native.getLong(at), Native.getLong(at + 8));
@@ -231,6 +235,15 @@ public final class TimerWheel {
       chunkEnd = Native.getLong(chunk);
       free(chunk);
     }
+  }
+
+  /** A chunk was written long ago. This lets the misses of its lines overlap. */
+  private void touch(long chunk) {
+    long sum = 0;
+    for (int line = 0; line < CHUNK_BYTES; line += 64) {
+      sum += Native.getLong(chunk + line);
+    }
+    touched = sum;
   }
 
   private void insert(long time, long hash) {
