@@ -96,7 +96,7 @@ final class Words {
   }
 
   static String takeCode(long word, byte[] array, int at) {
-    return Ascii.ofWord(word >>> 8, ((int) word & 0xE) >>> 1);
+    return Ascii.ofWord(word >>> 8, ((int) word & 0xE) >>> 1, at);
   }
 
   static int widthOfCode(long word) {
