@@ -40,17 +40,6 @@ public final class Ascii {
     WRAP = wrap;
   }
 
-  /** A string of under eight bytes, and those bytes over its length. */
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Seen(long word, byte[] bytes) {}
-
-  /** Shared by all threads without a lock: whichever entry one sees is whole, and is compared. */
-  private static final Seen[] SEEN = new Seen[1 << 12];
-
-  static {
-    java.util.Arrays.fill(SEEN, new Seen(0, new byte[0]));
-  }
-
   private Ascii() {}
 
   /** Makes a string of bytes that are known to be ASCII. */
@@ -68,23 +57,17 @@ public final class Ascii {
   }
 
   /** As {@link #string}, for the first bytes of a word, which are fewer than eight. */
-  public static String ofWord(long word, int length, int offset) {
-    long key = (word << 8 << (56 - 8 * length)) | length;
-    int slot = (int) ((key * 0x9E3779B97F4A7C15L) >>> 52);
-    Seen seen = SEEN[slot];
-    return wrap(seen.word == key ? seen.bytes : unseen(key, word, slot, offset));
-  }
-
-  private static byte[] unseen(long key, long word, int slot, int offset) {
-    var bytes = new byte[(int) key & 7];
-    for (int i = 0; i < bytes.length; i++) {
-      bytes[i] = (byte) (word >>> (8 * i));
+  public static String ofWord(long word, int length) {
+    var bytes = new byte[length];
+    if (length >= 4) {
+      putInt(bytes, 0, (int) word);
+      putInt(bytes, length - 4, (int) (word >>> (8 * (length - 4))));
+    } else if (length > 0) {
+      bytes[0] = (byte) word;
+      bytes[length >> 1] = (byte) (word >>> (8 * (length >> 1)));
+      bytes[length - 1] = (byte) (word >>> (8 * (length - 1)));
     }
-    // Seldom, so that ids which never recur don't make processors fight over the table.
-    if (SEEN[slot].word == 0 || offset % 61 == 0) {
-      SEEN[slot] = new Seen(key, bytes);
-    }
-    return bytes;
+    return wrap(bytes);
   }
 
   private static String wrap(byte[] bytes) {
@@ -138,7 +121,9 @@ public final class Ascii {
       int tail = getInt(from, length - 4);
       putInt(to, at, head);
       putInt(to, at + length - 4, tail);
-      return json ? specialInJson((long) head << 32 | Integer.toUnsignedLong(tail)) == 0 : ((head | tail) & 0x80808080) == 0;
+      return json
+          ? specialInJson((long) head << 32 | Integer.toUnsignedLong(tail)) == 0
+          : ((head | tail) & 0x80808080) == 0;
     }
     return copyAnyLength(from, to, at, json);
   }

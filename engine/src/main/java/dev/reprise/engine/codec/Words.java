@@ -96,7 +96,7 @@ final class Words {
   }
 
   static String takeCode(long word, byte[] array, int at) {
-    return Ascii.ofWord(word >>> 8, ((int) word & 0xE) >>> 1, at);
+    return Ascii.ofWord(word >>> 8, ((int) word & 0xE) >>> 1);
   }
 
   static int widthOfCode(long word) {

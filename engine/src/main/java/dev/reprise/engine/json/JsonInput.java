@@ -1,10 +1,10 @@
 package dev.reprise.engine.json;
 
-import dev.reprise.engine.bytes.Unchecked;
 import static dev.reprise.engine.bytes.LittleEndian.lowBytes;
 import static dev.reprise.engine.bytes.Unchecked.getLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.engine.bytes.Unchecked;
 import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -1,6 +1,5 @@
 package dev.reprise.engine.json;
 
-import dev.reprise.engine.bytes.Unchecked;
 import static dev.reprise.engine.bytes.LittleEndian.HIGH_BITS;
 import static dev.reprise.engine.bytes.LittleEndian.ONES;
 import static dev.reprise.engine.bytes.Unchecked.getLong;
@@ -8,6 +7,7 @@ import static dev.reprise.engine.json.JsonInput.abbreviated;
 
 import com.fasterxml.jackson.core.io.NumberInput;
 import dev.reprise.engine.bytes.Ascii;
+import dev.reprise.engine.bytes.Unchecked;
 import java.math.BigDecimal;
 
 /** Reads JSON's numbers. Generated readers call these methods by name. */

@@ -20,7 +20,7 @@ final class JsonStrings {
     int length = Long.numberOfTrailingZeros(specialInJson(word)) >>> 3;
     if (length < 8 && (byte) (word >>> (8 * length)) == '"') {
       in.position(start + length + 1);
-      return Ascii.ofWord(word, length, start);
+      return Ascii.ofWord(word, length);
     }
     int end = plainEnd(array, start + length);
     if (getByte(array, end) != '"') {
