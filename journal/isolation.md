@@ -38,7 +38,8 @@ been simpler, but would stop the compiler from optimising users' loops.
 | **Stop them one by one and see what is freed** | Exact, and the node lives. It may restart innocents on the way. |
 
 A softly held array is the alarm: the JVM clears it only when it would otherwise throw. The calls above then pause all pipelines' code.
-The tightest hog had eaten up to 17 of 30 MB before the pause took hold, so the margin is real but not wide.
+That is a race: the tightest hog ate up to 17 of 30 MB before the pause took hold, and on a loaded machine it won one run in four. So loops
+that make calls, and methods that make arrays, also look at the alarm themselves, for two loads each time.
 
 Three things failed first. The set of doomed threads kept their class loader, and so the hoard, alive. The hog was let go before it had
 seen its doom. And it ranked below its neighbour as a suspect, because a task's first batch was metered as idle.

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,20 @@ final class S3Store implements Store {
   /** A node opens a store for each output and server, and a pool has a thread of its own. */
   private static final Map<Duration, SdkHttpClient> POOLS = new ConcurrentHashMap<>();
 
+  /** Likewise: each client would start five threads to time its requests. */
+  private static final ScheduledThreadPoolExecutor TIMEOUTS =
+      new ScheduledThreadPoolExecutor(
+          1,
+          Thread.ofPlatform()
+              .daemon()
+              .inheritInheritableThreadLocals(false)
+              .name("s3-timeouts")
+              .factory());
+
+  static {
+    TIMEOUTS.setRemoveOnCancelPolicy(true);
+  }
+
   private interface BodyReader<T> {
     T read(GetObjectResponse response, InputStream body) throws IOException;
   }
@@ -87,6 +102,7 @@ final class S3Store implements Store {
         S3Client.builder()
             .credentialsProvider(credentials)
             .httpClient(POOLS.computeIfAbsent(patience, S3Store::pool))
+            .overrideConfiguration(sdk -> sdk.scheduledExecutorService(TIMEOUTS))
             .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);

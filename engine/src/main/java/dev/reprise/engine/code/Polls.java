@@ -44,15 +44,17 @@ final class Polls {
   }
 
   private static void copy(CodeModel body, CodeBuilder code) {
-    if (body.elementStream().anyMatch(Polls::mayTakeLong)) {
-      poll(code);
+    boolean makesArrays = body.elementStream().anyMatch(Polls::makesArray);
+    boolean calls = body.elementStream().anyMatch(Polls::calls);
+    if (makesArrays || calls) {
+      poll(code, makesArrays);
     }
     Set<Label> passed = new HashSet<>();
     for (CodeElement element : body) {
       if (element instanceof LabelTarget target) {
         passed.add(target.label());
       } else if (element instanceof BranchInstruction jump && passed.contains(jump.target())) {
-        poll(code);
+        poll(code, makesArrays || calls);
       }
       if (!(element instanceof StackMapTableAttribute)) {
         code.with(element);
@@ -62,13 +64,16 @@ final class Polls {
         .ifPresent(maps -> code.with(StackMapTableAttribute.of(maps.entries())));
   }
 
-  private static boolean mayTakeLong(CodeElement element) {
+  private static boolean makesArray(CodeElement element) {
     return element instanceof NewPrimitiveArrayInstruction
-        || element instanceof NewReferenceArrayInstruction
-        || (element instanceof InvokeInstruction call && !call.name().equalsString("<init>"));
+        || element instanceof NewReferenceArrayInstruction;
   }
 
-  private static void poll(CodeBuilder code) {
-    code.invokestatic(POLL, "poll", ConstantDescs.MTD_void);
+  private static boolean calls(CodeElement element) {
+    return element instanceof InvokeInstruction call && !call.name().equalsString("<init>");
+  }
+
+  private static void poll(CodeBuilder code, boolean mayFillHeap) {
+    code.invokestatic(POLL, mayFillHeap ? "pollAndLook" : "poll", ConstantDescs.MTD_void);
   }
 }

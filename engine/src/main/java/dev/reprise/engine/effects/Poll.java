@@ -4,13 +4,13 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.MutableCallSite;
-import java.util.ArrayList;
-import java.util.List;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a node can get a word in while a pipeline's code runs. That code calls {@link #poll} in
- * each loop and before each piece of work. It compiles to nothing, and is recompiled when a check
- * is set.
+ * each loop and before each piece of work. It compiles to nothing, and is recompiled when armed.
  */
 public final class Poll {
   private static final MethodHandle NOTHING =
@@ -19,7 +19,10 @@ public final class Poll {
   private static final MethodHandle CALL = SITE.dynamicInvoker();
   private static final MethodHandle CHECKING = checking();
 
-  private static volatile List<Runnable> checks = List.of();
+  private static final Reference<?> SILENT = new WeakReference<>(Poll.class);
+
+  private static volatile Runnable check = () -> {};
+  private static Reference<?> alarm = SILENT;
 
   private Poll() {}
 
@@ -27,18 +30,37 @@ public final class Poll {
     CALL.invokeExact();
   }
 
-  /** Has every poll run {@code check}, which may block or throw, or stop doing so. */
-  public static synchronized void set(Runnable check, boolean on) {
-    List<Runnable> next = new ArrayList<>(checks);
-    if (on ? !next.contains(check) && next.add(check) : next.remove(check)) {
-      checks = next;
-      SITE.setTarget(next.isEmpty() ? NOTHING : CHECKING);
+  /** For where code may fill the heap in less time than it takes to arm the polls. */
+  public static void pollAndLook() throws Throwable {
+    if (alarmed()) {
+      check();
+    }
+    poll();
+  }
+
+  /** Sets what an armed poll runs, which may block or throw. */
+  public static void onPoll(Runnable action) {
+    check = action;
+  }
+
+  public static void arm(boolean armed) {
+    MethodHandle target = armed ? CHECKING : NOTHING;
+    if (!SITE.getTarget().equals(target)) {
+      SITE.setTarget(target);
     }
   }
 
-  @SuppressWarnings("UnusedMethod") // It is called through its handle.
+  /** The alarm goes off when the collector clears this reference. */
+  public static void alarm(@Nullable Reference<?> reference) {
+    alarm = reference == null ? SILENT : reference;
+  }
+
+  public static boolean alarmed() {
+    return alarm.refersTo(null);
+  }
+
   private static void check() {
-    checks.forEach(Runnable::run);
+    check.run();
   }
 
   private static MethodHandle checking() {

@@ -1,5 +1,6 @@
 package dev.reprise.engine.run;
 
+import dev.reprise.engine.effects.Poll;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.SoftReference;
@@ -56,6 +57,7 @@ final class HeapGuard {
   boolean runsOutWithin(long millis) throws InterruptedException {
     if (ballast == null && !running.isEmpty() && used() < ROOMY_BYTES) {
       ballast = new SoftReference<>(new byte[BALLAST_BYTES], cleared);
+      Poll.alarm(ballast);
     }
     // Looking at it keeps the JVM from clearing it for mere age.
     if ((ballast != null && ballast.get() == null) || cleared.remove(millis) != null) {

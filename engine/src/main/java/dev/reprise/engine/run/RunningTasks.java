@@ -78,11 +78,14 @@ final class RunningTasks implements Deployment {
 
   @Override
   public synchronized void start() {
-    String refusal = worker.watchdog.heap().refusal(pipeline());
+    if (started || closed) {
+      return;
+    }
+    started = true;
+    String refusal = Watchdog.ONE.admit(this);
     if (refusal != null) {
       fail(refusal);
-    } else if (!started && !closed) {
-      started = true;
+    } else {
       runners.forEach(TaskRunner::start);
     }
   }

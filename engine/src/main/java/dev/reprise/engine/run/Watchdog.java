@@ -5,6 +5,7 @@ import dev.reprise.engine.effects.Poll;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * <p>A task that never returns has its {@link Carriers carrier} replaced, and is thrown out of its
  * code once its attempt has ended. The {@link HeapGuard} runs on this thread too.
  */
-final class Watchdog implements AutoCloseable {
+final class Watchdog {
   private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
   private static final long TICK_MILLIS = 250;
 
@@ -23,44 +24,36 @@ final class Watchdog implements AutoCloseable {
 
   private static final int GRACE_TICKS = 4;
 
-  private final Set<RunningTasks> running;
+  /** The heap and the cores are the process's, so there is one for all its workers. */
+  static final Watchdog ONE = new Watchdog();
+
+  private final Set<RunningTasks> running = ConcurrentHashMap.newKeySet();
 
   /** By id, since a thread holds on to its pipeline's classes. */
   private final Set<Long> doomed = ConcurrentHashMap.newKeySet();
 
-  private final Runnable check = this::check;
-  private final HeapGuard heap;
-  private final Thread thread = Threads.shared("reprise-watchdog").newThread(this::run);
+  private final HeapGuard heap = new HeapGuard(running, this::stop);
   private volatile boolean paused;
 
-  Watchdog(Set<RunningTasks> running) {
-    this.running = running;
-    heap = new HeapGuard(running, this::stop);
-    // The first use loads classes, which can't be left until the heap is full.
-    Poll.set(check, false);
-    thread.start();
+  private Watchdog() {
+    Poll.onPoll(this::check);
+    Threads.shared("reprise-watchdog").newThread(this::run).start();
   }
 
-  HeapGuard heap() {
-    return heap;
-  }
-
-  @Override
-  public void close() {
-    thread.interrupt();
+  /** Watches the tasks until they have stopped, and returns why they may not start, or null. */
+  @Nullable String admit(RunningTasks tasks) {
+    running.add(tasks);
+    var _ = tasks.stopped().thenRun(() -> running.remove(tasks));
+    return heap.refusal(tasks.pipeline());
   }
 
   private void run() {
-    try {
-      while (true) {
-        try {
-          tick();
-        } catch (OutOfMemoryError _) {
-          // The next tick finds the ballast gone.
-        }
+    while (true) {
+      try {
+        tick();
+      } catch (OutOfMemoryError | InterruptedException _) {
+        // The next tick takes up whatever is left to do.
       }
-    } catch (InterruptedException _) {
-      Poll.set(check, false);
     }
   }
 
@@ -68,7 +61,8 @@ final class Watchdog implements AutoCloseable {
     if (heap.runsOutWithin(TICK_MILLIS)) {
       paused = true;
       try {
-        Poll.set(check, true);
+        Poll.alarm(null);
+        Poll.arm(true);
         heap.makeRoom();
       } finally {
         paused = false;
@@ -84,7 +78,7 @@ final class Watchdog implements AutoCloseable {
             "A task of {} is still running, outside the pipeline's own code", tasks.pipeline());
       }
     }
-    Poll.set(check, !doomed.isEmpty());
+    Poll.arm(!doomed.isEmpty());
     Carriers.relieve();
   }
 
@@ -98,7 +92,7 @@ final class Watchdog implements AutoCloseable {
     while (true) {
       if (doomed.contains(Thread.currentThread().threadId())) {
         throw new Stopped();
-      } else if (!paused) {
+      } else if (!paused && !Poll.alarmed()) {
         return;
       }
       LockSupport.parkNanos(10_000_000);

@@ -27,7 +27,6 @@ public final class Worker implements AutoCloseable {
   final OutputMemory output;
 
   final Set<RunningTasks> running = ConcurrentHashMap.newKeySet();
-  final Watchdog watchdog = new Watchdog(running);
 
   public Worker(Store store, @Nullable Path cacheDir, Limits limits) {
     this.state = new StateEngine(store, cacheDir, limits.stateBytes, limits.diskBytes);
@@ -62,7 +61,6 @@ public final class Worker implements AutoCloseable {
     var stopping = Set.copyOf(running);
     stopping.forEach(RunningTasks::close);
     stopping.forEach(tasks -> tasks.stopped().join());
-    watchdog.close();
     recorder.close();
     state.close();
     uploads.close();
