@@ -36,10 +36,6 @@ final class ForkCommand extends ControlCommand {
 
   @Override
   PipelineStatus ask(ClusterClient client) throws IOException {
-    PipelineStatus status = client.fork(name, fork, options.to(jar));
-    if (jar != null) {
-      CheckCommand.warn(jar);
-    }
-    return status;
+    return options.send(jar, change -> client.fork(name, fork, change));
   }
 }

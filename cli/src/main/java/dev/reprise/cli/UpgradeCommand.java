@@ -35,10 +35,6 @@ final class UpgradeCommand extends ControlCommand {
 
   @Override
   PipelineStatus ask(ClusterClient client) throws IOException {
-    PipelineStatus status = client.upgrade(name, options.to(jar));
-    if (jar != null) {
-      CheckCommand.warn(jar);
-    }
-    return status;
+    return options.send(jar, change -> client.upgrade(name, change));
   }
 }

@@ -3,6 +3,8 @@ package dev.reprise.cli;
 import static dev.reprise.cli.SubmitCommand.pairs;
 
 import dev.reprise.cluster.client.Upgrade;
+import dev.reprise.cluster.control.PipelineStatus;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,7 +58,20 @@ final class UpgradeOptions {
       description = "Allow output that was committed to be written again to the same place.")
   boolean republish;
 
-  Upgrade to(@Nullable Path jar) {
+  interface Request {
+    PipelineStatus send(Upgrade change) throws IOException;
+  }
+
+  /** Sends the change, and then says what in a new jar could keep it from replaying. */
+  PipelineStatus send(@Nullable Path jar, Request request) throws IOException {
+    PipelineStatus status = request.send(change(jar));
+    if (jar != null) {
+      CheckCommand.warn(jar);
+    }
+    return status;
+  }
+
+  private Upgrade change(@Nullable Path jar) {
     if (fromEpoch != null && fromEpoch < 1) {
       throw new IllegalArgumentException("epochs are counted from 1");
     }

@@ -1,0 +1,111 @@
+package dev.reprise.engine.run;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.api.Format;
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.engine.codec.Codecs;
+import dev.reprise.engine.record.Records;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.apache.avro.Schema;
+import org.apache.avro.file.CodecFactory;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecordBuilder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Files that take many reads, grow by parts of records, and are taken up again in the middle. */
+@Timeout(120)
+class FramedFilesTest {
+  private static final int ROWS = 20_000;
+
+  record Row(long n, String text) {}
+
+  @TempDir Path in;
+
+  private static PipelineDefinition numbers(Format<Object> format) {
+    return pipeline ->
+        pipeline
+            .read("in", Row.class, format)
+            .deadLettersTo("dead")
+            .untimed()
+            .map(Long.class, Row::n)
+            .writeTo("out");
+  }
+
+  @Test
+  void csv() throws Exception {
+    var file = new StringBuilder("text,n\r\n");
+    for (int n = 0; n < ROWS; n++) {
+      file.append(n % 3 == 0 ? "\"a\r\n\"\"b\"\",\n\"," : "plain,").append(n).append("\r\n");
+    }
+    readsEveryRowOnce(Format.csv(), file.toString().getBytes(UTF_8));
+  }
+
+  @Test
+  void avro() throws Exception {
+    Schema schema = Codecs.of(Row.class).schema();
+    var bytes = new ByteArrayOutputStream();
+    try (var file = new DataFileWriter<>(new GenericDatumWriter<>(schema))) {
+      file.setCodec(CodecFactory.nullCodec()).setSyncInterval(70_000).create(schema, bytes);
+      for (long n = 0; n < ROWS; n++) {
+        file.append(
+            new GenericRecordBuilder(schema).set("n", n).set("text", "x".repeat(20)).build());
+      }
+    }
+    readsEveryRowOnce(Format.avro(), bytes.toByteArray());
+  }
+
+  private void readsEveryRowOnce(Format<Object> format, byte[] file) throws Exception {
+    List<String> expected = IntStream.range(0, ROWS).mapToObj(Integer::toString).toList();
+    var random = new Random(1);
+    append(Arrays.copyOf(file, 3));
+    try (var run = new LocalPipeline(numbers(format), in + "?follow=true")) {
+      for (int at = 3, end; at < file.length; at = end) {
+        run.start(1).commit();
+        end = Math.min(file.length, at + random.nextInt(file.length / 4));
+        append(Arrays.copyOfRange(file, at, end));
+        Thread.sleep(50);
+        run.commit();
+      }
+      while (run.committed.getOrDefault("out", List.of()).size() < ROWS) {
+        run.commit();
+      }
+      assertThat(run.committed).containsOnlyKeys("out").containsEntry("out", expected);
+    }
+    try (var run = new LocalPipeline(numbers(format), in.toString()).start(1).finish()) {
+      assertThat(run.committed).containsOnlyKeys("out").containsEntry("out", expected);
+    }
+  }
+
+  @Test
+  void aLinePastTheLimitIsOneDeadLetter() throws Exception {
+    String row = "{\"n\":%d,\"text\":\"%s\"}\n";
+    String huge = row.formatted(2, "x".repeat(2 * Records.MAX_BYTES));
+    append((row.formatted(1, "") + huge + row.formatted(3, "")).getBytes(UTF_8));
+    try (var run = new LocalPipeline(numbers(Format.json()), in.toString()).start(1).finish()) {
+      assertThat(run.committed.get("out")).containsExactly("1", "3");
+      assertThat(run.committed.get("dead"))
+          .singleElement()
+          .asString()
+          .contains("\"position\":2,", "longer than the limit")
+          .hasSizeLessThan(2 << 20);
+    }
+  }
+
+  private void append(byte[] bytes) throws IOException {
+    Files.write(in.resolve("file"), bytes, CREATE, APPEND);
+  }
+}
