@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Calls for different keys overlap, though the code reads as if it waited: a task tries out the
  * records that are waiting, on a copy of their state, to learn their questions early. So a function
  * may run more than once for a record, with only the last run counting, and a question may be asked
- * more than once. It must change nothing.
+ * more than once, or needlessly. It must change nothing.
  */
 public interface Lookup<Q, A> {
   /**

@@ -23,12 +23,11 @@ public final class SlowLookups implements PipelineDefinition {
         pipeline
             .lookup("echo", Ask.class, Heard.class)
             .concurrency(Integer.parseInt(pipeline.parameter("concurrency")))
-            .calling(
-                ask -> {
-var heard = new Heard(ask, System.currentTimeMillis());
-                  Thread.sleep(10);
-                  return heard;
-                });
+            .calling(ask -> {
+              var heard = new Heard(ask, System.currentTimeMillis());
+              Thread.sleep(10);
+              return heard;
+            });
     pipeline
         .read("in", Event.class)
         .untimed()
@@ -39,10 +38,16 @@ var heard = new Heard(ask, System.currentTimeMillis());
             Result.class,
             (event, state, out) -> {
               long earlier = state.orElse(0L);
-              Heard heard = Objects.requireNonNull(echo.get(new Ask(event.id, fromState ? earlier : 0)));
+              Heard heard =
+                  Objects.requireNonNull(echo.get(new Ask(event.id, fromState ? earlier : 0)));
               state.set(earlier + 1);
               out.emit(
-                  new Result(heard.ask.id, event.key, fromState ? heard.ask.earlier : earlier, System.currentTimeMillis(), heard.at));
+                  new Result(
+                      heard.ask.id,
+                      event.key,
+                      fromState ? heard.ask.earlier : earlier,
+                      System.currentTimeMillis(),
+                      heard.at));
             })
         .writeTo("out");
   }

@@ -46,12 +46,22 @@ public final class Scout {
     }
   }
 
-  private record Try(Survey survey, LogEntry.Cause event) {}
+  private static final class Try {
+    final Survey survey;
+    final LogEntry.Cause event;
+    @Nullable Question guessed;
+
+    Try(Survey survey, LogEntry.Cause event) {
+      this.survey = survey;
+      this.event = event;
+    }
+  }
 
   /** Tries that must be made in order: one key's, or else a single one. */
   private static final class Lane {
     final @Nullable Bytes key;
     final Queue<Try> tries = new ArrayDeque<>(2);
+    final Queue<Try> unguessed = new ArrayDeque<>(2);
     final Map<Bytes, Draft.Copy> state = new HashMap<>(2);
     int events;
 
@@ -59,6 +69,9 @@ public final class Scout {
       this.key = key;
     }
   }
+
+  private static final double GUESSES_A_WAIT = 0.01;
+  private static final int MOST_GUESSES = 1024;
 
   private final LiveOutside live;
   private final @Nullable KeyedState real;
@@ -69,6 +82,9 @@ public final class Scout {
   private final Map<Bytes, Lane> lanes = new HashMap<>();
   private final Queue<Lane> runnable = new ConcurrentLinkedQueue<>();
   private int events;
+
+  /** How many calls may yet be started on a guess. */
+  private double guesses = 8;
 
   /**
    * Makes a task's scout.
@@ -171,7 +187,9 @@ public final class Scout {
     if (lane.tries.isEmpty()) {
       runnable.add(lane);
     }
-    lane.tries.add(new Try(survey, event));
+    var next = new Try(survey, event);
+    lane.tries.add(next);
+    lane.unguessed.add(next);
     lane.events++;
     survey.lanes.add(lane);
     survey.unfinished++;
@@ -181,17 +199,51 @@ public final class Scout {
   /** Makes the tries that can be made now. */
   public void advance() {
     for (Lane lane; (lane = runnable.poll()) != null; ) {
-      while (!lane.tries.isEmpty() && ended(lane, lane.tries.element())) {
-        lane.tries.remove().survey.unfinished--;
+      advance(lane);
+    }
+  }
+
+  private void advance(Lane lane) {
+    for (Try next; (next = lane.tries.peek()) != null; lane.tries.remove().survey.unfinished--) {
+      if (next.equals(lane.unguessed.peek())) {
+        lane.unguessed.remove();
+      }
+      CompletableFuture<Answer> awaited = run(lane, next, false);
+      if (awaited != null) {
+        var _ =
+            awaited.whenComplete((_, _) -> {
+              runnable.add(lane);
+              wake.run();
+            });
+        guess(lane);
+        return;
       }
     }
   }
 
-  private boolean ended(Lane lane, Try next) {
+  /**
+   * Tries the events behind one that waits, on the state from before it, so that a busy key is not
+   * held to one call at a time. Each call that this starts must be earned by an earlier right
+   * guess, so questions that depend on the state waste few.
+   */
+  private void guess(Lane lane) {
+    guesses = Math.min(guesses + GUESSES_A_WAIT, MOST_GUESSES);
+    while (guesses >= 1 && !lane.unguessed.isEmpty()) {
+      Try next = lane.unguessed.remove();
+      if (run(lane, next, true) != null) {
+        next.guessed = outside.question;
+        guesses--;
+      }
+    }
+  }
+
+  /** Returns the call that the event waits for, if it does. */
+  private @Nullable CompletableFuture<Answer> run(Lane lane, Try next, boolean guessing) {
     if (draft != null) {
       draft.use(lane.state, next.event instanceof LogEntry.Timers timer ? timer.key() : null);
+      draft.frozen = guessing;
     }
-    outside.survey = next.survey;
+    outside.trying = next;
     outside.awaited = null;
     outside.enter();
     try {
@@ -207,15 +259,7 @@ public final class Scout {
     for (int route = 0; route < task.outbox().routes().size(); route++) {
       task.outbox().buffer(route).clear();
     }
-    CompletableFuture<Answer> awaited = outside.awaited;
-    if (awaited != null) {
-      var _ =
-          awaited.whenComplete((_, _) -> {
-            runnable.add(lane);
-            wake.run();
-          });
-    }
-    return awaited == null;
+    return outside.awaited;
   }
 
   /** Gives a finished survey's calls to the real task, and returns how many events it had. */
@@ -231,7 +275,10 @@ public final class Scout {
   }
 
   private final class Trying extends Outside {
-    Survey survey = new Survey();
+    @SuppressWarnings("NullAway.Init") // It is set before each try.
+    Try trying;
+
+    @Nullable Question question;
     @Nullable CompletableFuture<Answer> awaited;
 
     @Override
@@ -255,7 +302,11 @@ public final class Scout {
       if (awaited != null) {
         throw new Pending();
       }
-      return survey.calls.computeIfAbsent(question, _ -> live.calls.start(lookup, question));
+      if (question.equals(trying.guessed)) {
+        trying.guessed = null;
+        guesses += 2;
+      }
+      return trying.survey.calls.computeIfAbsent(question, _ -> live.calls.start(lookup, question));
     }
 
     @Override
@@ -265,6 +316,7 @@ public final class Scout {
         return call.join();
       }
       awaited = call;
+      this.question = question;
       if (draft != null) {
         draft.frozen = true;
       }
