@@ -131,6 +131,6 @@ final class StatusText {
             Words.percent(gauge.busiest()),
             Words.percent(gauge.backPressured() / gauge.tasks()),
             Words.watermark(gauge.watermark()),
-            gauge.behind() ? ", has a backlog" : "");
+            gauge.behind() ? ", has a backlog" : gauge.idle() ? ", idle" : "");
   }
 }

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * @param watermark the lowest that they have emitted, which is {@code slowestTask}'s
  * @param stuckMillis the longest that one of them has been busy without finishing a batch
  * @param behind whether a source has a backlog
+ * @param idle whether the input of all is idle. Otherwise, the watermark leaves out those whose is
  */
 public record Gauge(
     String operator,
@@ -28,7 +29,8 @@ public record Gauge(
     long watermark,
     int slowestTask,
     long stuckMillis,
-    boolean behind) {
+    boolean behind,
+ boolean idle) {
 
   /** One gauge for each operator, in the order that they first appear. */
   public static List<Gauge> byOperator(Stream<Gauge> gauges) {
@@ -39,7 +41,8 @@ public record Gauge(
 
   private Gauge plus(Gauge other) {
     Gauge hotter = other.busiest > busiest ? other : this;
-    Gauge slower = other.watermark < watermark ? other : this;
+    boolean lower = other.watermark < watermark;
+    Gauge slower = (idle != other.idle ? idle : lower != idle) ? other : this;
     return new Gauge(
         operator,
         tasks + other.tasks,
@@ -52,6 +55,6 @@ public record Gauge(
         slower.watermark,
         slower.slowestTask,
         Math.max(stuckMillis, other.stuckMillis),
-        behind || other.behind);
+        behind || other.behind, idle && other.idle);
   }
 }

@@ -18,6 +18,7 @@ final class Meter {
   private long since;
   private long events;
   private long watermark = Long.MIN_VALUE;
+  private boolean idle;
   private Totals older;
   private Totals newer;
 
@@ -34,10 +35,11 @@ final class Meter {
   }
 
   /** Notes that a piece of work has ended. */
-  synchronized void stepped(long allEvents, long emittedWatermark, long now) {
+  synchronized void stepped(long allEvents, long emittedWatermark, boolean isIdle, long now) {
     begin(Activity.BUSY, now);
     events = allEvents;
     watermark = emittedWatermark;
+ idle = isIdle;
   }
 
   synchronized Gauge read(String operator, int task, boolean behind, long now) {
@@ -61,7 +63,7 @@ final class Meter {
         watermark,
         task,
         activity == Activity.BUSY ? Math.max(0, now - since) / 1_000_000 : 0,
-        behind);
+        behind, idle);
   }
 
   @SuppressWarnings("EnumOrdinal")

@@ -148,7 +148,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       }
       long sleep = step(now);
       now = System.nanoTime();
-      meter.stepped(events, task.emittedWatermark(), now);
+      meter.stepped(events, task.emittedWatermark(), idle(), now);
       if (!drained && task.emittedWatermark() == Long.MAX_VALUE) {
         drained = true;
         shipper.flush(now);

@@ -139,6 +139,25 @@ class KafkaIT {
     rig.cluster.cli().run("audit", "bad").orThrow();
   }
 
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void anUpgradeCarriesOnAndGoingBackPublishesAgain() throws Exception {
+    rig.topics("again", 1);
+    rig.send("again", 0, 0, 2);
+    rig.submit("again", "copy", "", "");
+    rig.awaitOutput("again", 2);
+    var cli = rig.cluster.cli();
+    String bounded = "in=" + rig.broker.url("again-in?follow=false");
+    assertThat(cli.run("upgrade", "again", "--in", bounded).err()).contains("can't carry on");
+    cli.run("upgrade", "again", "--parallelism", 3).orThrow();
+    rig.send("again", 0, 2, 3);
+    assertThat(rig.awaitOutput("again", 3)).isEqualTo(items(0, 3));
+
+    cli.run("upgrade", "again", "--from-epoch", 1, "--republish").orThrow();
+    assertThat(rig.awaitOutput("again", 6)).hasSize(6).endsWith(items(0, 3).toArray(String[]::new));
+    rig.client.cancel("again");
+  }
+
   private static long offsetOf(String group, String topic) {
     var offsets = rig.kafka.admin().listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata();
     var at = offsets.toCompletionStage().toCompletableFuture().join().get(partition(topic));
