@@ -125,7 +125,8 @@ final class ModelTasks implements Deployment {
     return tasks.stream()
         .filter(task -> load != null && task.operator().kind() == Plan.Kind.SOURCE)
         .map(task ->
-            new Gauge("read", 1, 0, 0, load, 0, load, task.index(), 0, 0, 0, node.world.behind, false))
+            new Gauge(
+                "read", 1, 0, 0, load, 0, load, task.index(), 0, 0, 0, node.world.behind, false))
         .toList();
   }
 

@@ -30,7 +30,7 @@ public record Gauge(
     int slowestTask,
     long stuckMillis,
     boolean behind,
- boolean idle) {
+    boolean idle) {
 
   /** One gauge for each operator, in the order that they first appear. */
   public static List<Gauge> byOperator(Stream<Gauge> gauges) {
@@ -55,6 +55,7 @@ public record Gauge(
         slower.watermark,
         slower.slowestTask,
         Math.max(stuckMillis, other.stuckMillis),
-        behind || other.behind, idle && other.idle);
+        behind || other.behind,
+        idle && other.idle);
   }
 }

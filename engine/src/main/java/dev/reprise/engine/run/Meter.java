@@ -39,7 +39,7 @@ final class Meter {
     begin(Activity.BUSY, now);
     events = allEvents;
     watermark = emittedWatermark;
- idle = isIdle;
+    idle = isIdle;
   }
 
   synchronized Gauge read(String operator, int task, boolean behind, long now) {
@@ -63,7 +63,8 @@ final class Meter {
         watermark,
         task,
         activity == Activity.BUSY ? Math.max(0, now - since) / 1_000_000 : 0,
-        behind, idle);
+        behind,
+        idle);
   }
 
   @SuppressWarnings("EnumOrdinal")

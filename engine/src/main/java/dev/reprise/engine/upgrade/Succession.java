@@ -82,7 +82,9 @@ public final class Succession {
   }
 
   private static Object input(String url) {
-    return Connectors.isFolder(url) ? FolderUrl.parse(url) : List.of(place(url), url.matches(".*[?&]follow=false(&.*)?"));
+    return Connectors.isFolder(url)
+        ? FolderUrl.parse(url)
+        : List.of(place(url), url.matches(".*[?&]follow=false(&.*)?"));
   }
 
   /** A URL without its options. */

@@ -42,7 +42,8 @@ class MeterTest {
     var idleAhead = new Gauge("a", 1, 0, 0, 0, 0, 0, 1, 9, 1, 0, false, true);
     var active = new Gauge("a", 1, 0, 0, 0, 0, 0, 2, 7, 2, 0, false, false);
 
-    assertThat(Gauge.byOperator(Stream.of(idle, active, idleAhead)).getFirst().watermark()).isEqualTo(7);
+    assertThat(Gauge.byOperator(Stream.of(idle, active, idleAhead)).getFirst().watermark())
+        .isEqualTo(7);
     assertThat(Gauge.byOperator(Stream.of(idle, idleAhead)).getFirst().watermark()).isEqualTo(9);
   }
 }

@@ -236,7 +236,7 @@ class KafkaIT {
   @Test
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
   void aBadUrlIsRefusedAtSubmit() throws Exception {
-    rig.topics("bad", 1);
+    rig.topics("url", 1);
     Map.of(
             "?start=soon", "start takes earliest",
             "?start=group", "has no offsets",
@@ -244,12 +244,12 @@ class KafkaIT {
             "?enable.auto.commit=true", "enable.auto.commit is not an option",
             "?fetch.max.bytes=lots", "fetch.max.bytes",
             "?client.id=${secret:absent}", "no secret called 'absent'",
-            "x", "has no topic bad-inx")
+            "x", "has no topic url-inx")
         .forEach((options, refusal) ->
-            assertThatThrownBy(() -> rig.submit("bad", "copy", options, ""))
+            assertThatThrownBy(() -> rig.submit("url", "copy", options, ""))
                 .hasMessageContainingAll("input 'in'", refusal));
-    assertThatThrownBy(() -> rig.submit("bad", "copy", "", "x"))
-        .hasMessageContainingAll("output 'out'", "has no topic bad-outx");
+    assertThatThrownBy(() -> rig.submit("url", "copy", "", "x"))
+        .hasMessageContainingAll("output 'out'", "has no topic url-outx");
   }
 
   @Test
