@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.reprise</groupId>
     <artifactId>reprise-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>reprise-kafka</artifactId>
   <description>The Kafka source and sink. Their tests need a broker, and are in faults/kafka.</description>
