@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.reprise.engine.bytes.ByteReader;
+import dev.reprise.engine.collection.TreeJson;
 import dev.reprise.engine.json.SchemaJson;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.record.Bytes;
@@ -29,6 +30,8 @@ final class Describer {
   private final List<Plan.Route> routes;
   private final Map<Bytes, Plan.Operator> tables = new HashMap<>();
   private final Map<String, Schema> schemas = new HashMap<>();
+
+  private @Nullable TreeJson trees;
 
   Describer(Plan plan, Plan.Task task) {
     this.operator = task.operator();
@@ -124,6 +127,19 @@ final class Describer {
             value == null ? null : print(operator.stateSchema(), value, 0, value.length),
             cell.wake() == KeyedState.NO_WAKE ? null : cell.wake(),
             cell.parts().isEmpty() ? "" : ",\"elements\":\"%016x\"".formatted(digest(cell)));
+  }
+
+  /** As {@link #cell}, with the elements of its lists, maps and joins spelt out. */
+  String readable(Cell cell) {
+    if (trees == null) {
+      trees = new TreeJson(schema(operator.stateSchema()), Trees::of);
+    }
+    if (!trees.hasTrees()) {
+      return cell(cell);
+    }
+    Map<Long, byte[]> parts = new HashMap<>();
+    cell.parts().forEach(part -> parts.put(part.id(), part.bytes()));
+    return trees.expand(Trees.of(cell(cell)), parts).toString();
   }
 
   private static long digest(Cell cell) {

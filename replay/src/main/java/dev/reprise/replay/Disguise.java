@@ -76,9 +76,9 @@ record Disguise(Pseudonyms pseudonyms, Scratch scratch) {
       for (Bundle part : parts.all()) {
         if (left.sharesAValueWith(pseudonyms) || part.anyFrame(pseudonyms::leaks)) {
           throw new CannotVerify(
-              "a value of those fields is also where it can't be replaced: in a list or map of the"
-                  + " state, a line of CSV, a broadcast table, a parameter, a schema or the code."
-                  + " Name fewer fields, or review the data and keep it as it is");
+              "a value of those fields is also where it can't be replaced: in a list, map or join"
+                  + " of the state, a line of CSV, a broadcast table, a parameter, a schema or the"
+                  + " code. Name fewer fields, or review the data and keep it as it is");
         }
       }
     }

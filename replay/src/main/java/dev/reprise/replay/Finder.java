@@ -202,10 +202,8 @@ public final class Finder {
   private int searchOutput(List<Epoch> epochs) throws IOException {
     long bytes = epochs.stream().mapToLong(epoch -> epoch.sizes().outputBytes()).sum();
     try (var output = new CommittedOutput(archive)) {
-      if (bytes > BYTES_TO_READ_THROUGH
-          && !epochs.stream().allMatch(Finder::isSmall)
-          && query.text.startsWith("{")
-          && query.text.endsWith("}")) {
+      if (bytes > BYTES_TO_READ_THROUGH && query.text.startsWith("{") && query.text.endsWith("}")) {
+
         List<Epoch> listed = epochs.stream().filter(it -> !it.operators().isEmpty()).toList();
         int searched =
             search(
@@ -238,7 +236,7 @@ public final class Finder {
    * Searches epochs in order, and returns how many it came to.
    *
    * @param size about how many bytes an epoch's scans read
-   * @param firstOnly whether to stop after the first epoch that has a match
+   * @param firstOnly whether to stop after the first batch of epochs that has a match
    */
   private int search(
       List<Epoch> epochs,
@@ -258,7 +256,7 @@ public final class Finder {
       long largest = 1;
       int first = next;
       while (next < epochs.size()
-          && batch.size() < (firstOnly ? 1 : SCANS_A_BATCH)
+          && batch.size() < (firstOnly && !isSmall(epochs.get(next)) ? 1 : SCANS_A_BATCH)
           && next - first < EPOCHS_AT_ONCE) {
         Epoch epoch = epochs.get(next++);
         List<Scan> scans = planned.next();

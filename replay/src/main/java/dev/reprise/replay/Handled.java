@@ -106,7 +106,7 @@ record Handled(
 
   /** As JSON, or null if it was not looked at. */
   @Nullable String state(@Nullable Cell cell) {
-    return cell == null ? null : writes.cell(cell);
+    return cell == null ? null : writes.readable(cell);
   }
 
   Plan.Route route(LogEntry.Output output) {

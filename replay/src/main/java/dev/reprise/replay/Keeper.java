@@ -251,7 +251,9 @@ public final class Keeper {
   private static List<String> todo(Path project, Contents fetched, Contents kept)
       throws IOException {
     List<String> todo = new ArrayList<>();
-    if (fetched.output() != null && kept.output() == null) {
+    if (fetched.output() != null
+        && kept.output() == null
+        && EventId.parse(fetched.output().id()) == null) {
       todo.add(
           "Check that this is the right fix: it changes other events, but no output of %s, which the bundle was fetched for."
               .formatted(fetched.output().id()));

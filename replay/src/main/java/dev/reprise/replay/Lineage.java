@@ -69,7 +69,10 @@ public record Lineage(
       for (Write write : causes.get(i).stateFrom) {
         lines.add(
             "  state written in epoch %s by %s: %s"
-                .formatted(write.event.epoch(), write.event.id(), String.join(", ", write.fields)));
+                .formatted(
+                    write.event.epoch(),
+                    write.event.id(),
+                    Moment.brief(String.join(", ", write.fields))));
         lines.add("    on " + write.event.input());
       }
     }

@@ -99,7 +99,7 @@ public final class Listing {
                       .without("time")));
       out.accept(own);
     } else if (isWanted(own)) {
-      out.accept(object().<ObjectNode>set("key", own).set(when, Trees.of(task.cell(cell))));
+      out.accept(object().<ObjectNode>set("key", own).set(when, Trees.of(task.readable(cell))));
     }
   }
 

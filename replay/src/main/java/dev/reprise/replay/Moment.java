@@ -29,6 +29,8 @@ public record Moment(
     @Nullable String after,
     List<String> lookups,
     List<Output> outputs) {
+  private static final int LONGEST_STATE = 2000;
+
   static final String STATES_UNKNOWN =
       "Some states are not shown, since production's code did not replay to them.";
 
@@ -40,13 +42,18 @@ public record Moment(
    */
   public record Output(String to, String json) {}
 
+  /** A state may hold a list of any length; its JSON has it all. */
+  static String brief(String json) {
+    return json.length() <= LONGEST_STATE ? json : json.substring(0, LONGEST_STATE) + "...";
+  }
+
   @Override
   public String toString() {
     var text = new StringBuilder(id + "  epoch " + epoch + (key == null ? "" : ", key " + key));
     text.append("\n  %-7s %s".formatted(kind + ":", input));
     if (before != null && after != null) {
-      text.append("\n  before: ").append(before);
-      text.append("\n  after:  ").append(after.equals(before) ? "the same" : after);
+      text.append("\n  before: ").append(brief(before));
+      text.append("\n  after:  ").append(after.equals(before) ? "the same" : brief(after));
     }
     lookups.forEach(it -> text.append("\n  lookup: ").append(it));
     outputs.forEach(it -> text.append("\n  to %s: %s".formatted(it.to, it.json)));

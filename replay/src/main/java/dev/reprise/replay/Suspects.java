@@ -43,11 +43,11 @@ final class Suspects implements Changes.Listener {
     if (event.event().kind() != Event.Kind.LINE && !event.hasState()) {
       return; // Every change to a table is kept.
     }
-    first.putIfAbsent(Evidence.STATE, all.size());
+    offer(Evidence.STATE, event);
     if (pair.outputsDiffer(_ -> true)) {
-      first.putIfAbsent(Evidence.OUTPUT, all.size());
+      offer(Evidence.OUTPUT, event);
       if (pair.outputsDiffer(route -> route.consumer() == null)) {
-        first.putIfAbsent(Evidence.SINK, all.size());
+        offer(Evidence.SINK, event);
       }
       if (pair.was() != null && event.id().equals(focus)) {
         first.put(Evidence.FOCUS, all.size());
@@ -67,6 +67,17 @@ final class Suspects implements Changes.Listener {
                     key,
                     event.event().kind() == Event.Kind.TIMER,
                     Event.first(event.event().input()).time())));
+  }
+
+  /** Takes the first such change, unless a later one is the first to follow the fetched event. */
+  private void offer(Evidence evidence, Handled event) {
+    Integer taken = first.get(evidence);
+    if (taken == null
+        || (focus != null
+            && all.get(taken).place.epoch() < focus.epoch()
+            && event.log().epoch() >= focus.epoch())) {
+      first.put(evidence, all.size());
+    }
   }
 
   /** The kinds that the fix gives, best first. */

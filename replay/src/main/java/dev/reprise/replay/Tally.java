@@ -160,7 +160,8 @@ public record Tally(
             events));
     rows.forEach(row -> lines.add("  " + row));
     thrown.stream().limit(5).forEach(it -> lines.add("It throws " + it));
-    if (fetchedFor != null) {
+    // What is wrong about an input usually lies in the events that it led to.
+    if (fetchedFor != null && (focus != null || EventId.parse(fetchedFor) == null)) {
       lines.add(
           focus == null
               ? "It does not change %s, which the bundle was fetched for.".formatted(fetchedFor)

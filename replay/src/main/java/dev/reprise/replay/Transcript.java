@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -120,7 +121,10 @@ public record Transcript(
           last.values().stream()
               .map(it ->
                   "{\"from\":\"%s\",\"key\":%s,\"ends\":%s}"
-                      .formatted(it.log().operator(), it.key(), it.state(it.after())))
+                      .formatted(
+                          it.log().operator(),
+                          it.key(),
+                          it.writes().cell(Objects.requireNonNull(it.after()))))
               .toList();
       return new Transcript(
           Replay.run(bundle, code, scratch, null),

@@ -3,6 +3,7 @@ package dev.reprise.replay;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.engine.state.Cell;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.sample.Bank;
@@ -34,6 +35,9 @@ class HoardTest {
         assertThat(printed(run.fetch(new Selection.Task(operator, 2, 2, 0)))).isEqualTo(output);
         List<String> busy = output.lines().filter(line -> line.contains("busy")).toList();
         Path key = run.fetch(new Selection.Key(operator, 2, 2, "busy"));
+        List<JsonNode> shown = new ArrayList<>();
+        Listing.show(key, null, shown::add);
+        assertThat(shown.toString()).doesNotContain("entries_of_type");
         assertThat(printed(key).lines()).isEqualTo(busy);
 
         Path shrunk = run.fetch(new Selection.Output(run.find(busy.getLast()).getFirst().id()));

@@ -60,6 +60,7 @@ class OnCallOperatorsTest {
     assertThat(history.events())
         .hasSize(30)
         .allMatch(it -> it.key().equals("\"a3\"") && it.after() != null);
+    assertThat(history.toString()).doesNotContain("entries_of_type");
 
     Path chain =
         run.fetch(new Selection.Chain(lastOf(operator), null, Selection.Chain.Width.CHEAP));
@@ -75,6 +76,21 @@ class OnCallOperatorsTest {
     Listing.show(chain, null, shown::add);
     assertThat(shown.stream().filter(it -> it.has("event")))
         .hasSize(shown.getFirst().get("events").intValue());
+  }
+
+  @Test
+  void aJoinsRecordsAndASetOfTimersAreSpeltOut() throws Exception {
+    assertThat(statesOf("interval", "left"))
+        .anyMatch(it -> it.at("/0/account").asText().equals("a3"));
+    assertThat(statesOf("timers", "due"))
+        .anyMatch(it -> it.at("/0/id").isNumber() && it.at("/0/time").asLong() > 900);
+  }
+
+  private static List<JsonNode> statesOf(String operator, String field) throws CannotVerify {
+    var query = new KeyHistory.Query(operator, "a3", Span.ALL, 200);
+    return KeyHistory.read(run.store, Recording.NAME, query, Progress.NONE).events().stream()
+        .map(it -> Trees.of(it.after()).at("/state/" + field))
+        .toList();
   }
 
   @Test

@@ -23,7 +23,7 @@ public final class TimerSet<I> implements TimerState<I> {
 
   private static final byte[] NOTHING = {};
   private static final int BY_TIME = 0;
-  private static final int BY_ID = 1;
+  static final int BY_ID = 1;
   private static final int ID_OFFSET = 1 + Long.BYTES;
 
   private final PartTree tree;

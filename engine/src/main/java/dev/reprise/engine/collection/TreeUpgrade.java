@@ -68,7 +68,7 @@ public final class TreeUpgrade {
     return tree.replaceFirst("^(list|map|total|timers)_", "the $1 ");
   }
 
-  private static Map<String, Schema.Field> treesIn(Schema schema) {
+  static Map<String, Schema.Field> treesIn(Schema schema) {
     Map<String, Schema.Field> found = new TreeMap<>();
     findTrees(schema, found, new HashSet<>());
     return found;
@@ -121,7 +121,7 @@ public final class TreeUpgrade {
     return same ? List.of() : columns;
   }
 
-  private static @Nullable List<Schema> values(Schema.Field entries) {
+  static @Nullable List<Schema> values(Schema.Field entries) {
     return entries.getObjectProp(TreeSchemas.VALUES) instanceof List<?> schemas
         ? schemas.stream().map(schema -> parse((String) schema)).toList()
         : null;

@@ -1,0 +1,57 @@
+# Chains: replaying a fix through several operators
+
+## The problem
+
+A bundle had one operator and, for an output, one epoch. If an account is wrongly charged in epoch 1 and a branch's total is wrong in
+epoch 11, the fix replays that total's bundle as **identical**: the bad value is in its input. `TraceTest` holds that case.
+
+## A chain is a bundle of bundles
+
+The first idea was one stream of steps with several tasks' openings in each epoch. The verifier has one state, so one task's timer
+slices would have fired another's timers. A bundle for each key has no such trouble, but a depot's history takes in thousands of
+parcels, and each would repeat the plan for every epoch. Neither was built.
+
+A chain is one ordinary bundle for each task, with that task's wanted keys, in a container. Each part goes through the verifier as it
+was, so joins, lookups and broadcast tables, all written at the same time as this, verified in chains with little work of their own.
+The price is that a chain stops at a rescale, where keys change tasks.
+
+## Links are bytes, not ids
+
+Each downstream record could have been stored with the id of the event that sent it. Instead a record is matched to its sender by
+channel and bytes, in order. Shrinking and pseudonyms then have no links to mend. Two equal records on one channel in one epoch, of
+which only one comes from inside the chain, may swap places; that is the whole cost.
+
+## Where an added record goes
+
+Changed and removed records have production's place. An added one has none, and three rules were considered:
+
+| Rule | Why not |
+|---|---|
+| As early as its channel allows | With one channel there is only one true order, and this puts the record before watermarks and timers that preceded it. |
+| As late as its channel and the watermark allow | For a rare key that is often the epoch's end, behind records that came long after. A parcel's scans would arrive 1, 3, 2. |
+| Where the channel stood in production | Exact, but it needs the consumer's position for every upstream event, read at fetch time for a fix that does not exist yet. |
+
+Chosen: after its channel's earlier records, and before the first later record or watermark by event time. It needs nothing but the
+bundle. A record that would really have been late can enter on time.
+
+The first version placed each channel's added records alone, and sorted those that met at one step. `SpliceTest` failed in about one
+run of ten: a record forced in by its own channel had overtaken an earlier one of another. They are now merged in one pass.
+
+## How much to fetch
+
+The plan was to follow a key back until its state was empty. That is wrong when the bug is a removal, so a chain goes back a fixed 120
+epochs, within a budget of bytes.
+
+Following only the direct line misses the commonest case in parcel-eta: another parcel skewed the depot's pace. So where logs are
+small, every record of the key is followed. On 300,000 scans, a quiet depot's chain over 13 epochs had 721 events in 118 KB, and a
+busy one's over 6 had 15,349 in 1 MB.
+
+No record leads back to an input that a filter dropped. Taking everything upstream covers that, but fills the diff with other keys'
+changes and the bundle with their data, so it is `--wide`. By default a chain adds only the dropped lines that name one of its keys.
+
+## Costs that showed up
+
+- A source without a sink had no marks, so reaching one line meant reading its epoch through. Sources now have marks, without
+  filters. Logs of 0.1.0 are still read through.
+- Tracing the hottest depot of 6.6M scans took 14.8 s, playing a million events one at a time to see their states. A trace now ends
+  its parts at the event, and looks at states only for the last 50,000.
