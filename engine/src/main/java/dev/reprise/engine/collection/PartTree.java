@@ -36,6 +36,7 @@ public final class PartTree {
   private final Parts parts;
   private byte[] root = TreeNode.EMPTY;
   private int nodeBytes = NODE_BYTES;
+  private boolean byTime;
   private long size;
   private long appended;
   private long changes;
@@ -50,10 +51,17 @@ public final class PartTree {
     this.parts = parts;
   }
 
+  /** A tree whose keys sort as their entries' times do, so that expiry looks only at its front. */
+  public static PartTree byTime(Parts parts) {
+    var tree = new PartTree(parts);
+    tree.byTime = true;
+    return tree;
+  }
+
   /**
    * For entries of a few bytes: a node is searched from its start, so it must not hold hundreds.
    */
-  void useSmallNodes() {
+  public void useSmallNodes() {
     nodeBytes = ROOT_BYTES;
   }
 
@@ -107,7 +115,12 @@ public final class PartTree {
 
   /** No entry has an earlier time. Exact after {@link #expire} has removed something. */
   public long earliestTime() {
-    return TreeNode.earliestTime(root);
+    return earliestTime(root);
+  }
+
+  private long earliestTime(byte[] node) {
+    var first = new TreeNode(node);
+    return byTime && first.next() ? first.time() : TreeNode.earliestTime(node);
   }
 
   public @Nullable ByteReader get(byte[] key) {
@@ -321,6 +334,10 @@ public final class PartTree {
     kept.writeByte(node[0]);
     for (var at = new TreeNode(node); at.next(); ) {
       if (at.time() > upTo) {
+        if (byTime) {
+          kept.write(node, at.start(), node.length - at.start());
+          break;
+        }
         at.copyEntryTo(kept);
       } else if (at.height() == 0) {
         size--;
@@ -330,7 +347,7 @@ public final class PartTree {
           parts.remove(at.child());
         } else {
           parts.write(at.child(), child);
-          kept.write(TreeNode.link(at.key(), TreeNode.earliestTime(child), at.child()));
+          kept.write(TreeNode.link(at.key(), earliestTime(child), at.child()));
         }
       }
     }

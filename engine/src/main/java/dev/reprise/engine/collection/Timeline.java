@@ -15,7 +15,7 @@ public final class Timeline {
   public final PartTree tree;
 
   public Timeline(Parts parts) {
-    this.tree = new PartTree(parts);
+    this.tree = PartTree.byTime(parts);
   }
 
   /** Eight bytes that sort as the time does. */

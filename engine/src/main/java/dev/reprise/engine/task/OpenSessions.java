@@ -42,7 +42,9 @@ final class OpenSessions {
 
   private PartTree tree(long nextPart) {
     slot.parts().nextId = nextPart;
-    return new PartTree(slot.parts());
+    PartTree tree = PartTree.byTime(slot.parts());
+    tree.useSmallNodes();
+    return tree;
   }
 
   void save() {
