@@ -48,3 +48,10 @@ first removes what the watermark has expired, and the timer only sweeps keys tha
 the earliest time under each child, so that reads only the leaves that have something to remove. One case needed a rule:
 at the end of input the watermark jumps to infinity, and every pending timer would have found its state gone. Time now
 stands still, for a key, at its own unfired timer.
+
+## A change that kept tests could not see
+
+An approved file gave each key's final value, and a large collection's value is only its root. A change to an element that kept
+every leaf's size left the root as it was, so a test of state passed, and `keep` refused such a fix as changing nothing. Verdicts
+were never affected, since fingerprints cover the parts that an event writes. The line now ends with a digest of the key's
+parts. Printing the elements would be easier to review, but a kept test is meant to stay under 50 kB.

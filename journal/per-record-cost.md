@@ -93,3 +93,5 @@ times a scan. Closing that gap takes a different design, not tuning. The candida
 - Add up window totals before the shuffle, as the Flink peer does. A source would then have state, and the `lanes` log would
   no longer hold single scans.
 - Generate one method for each operator that works on the encoded bytes, where the user's function allows it.
+
+[Counting instructions](instructions-a-record.md) later took a fifth off, and overturned what is said above of `Unsafe`.

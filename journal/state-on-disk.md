@@ -139,3 +139,17 @@ gap, and the fill took 44 to 51 s instead of 89 to 128. The fix would be to shar
 A deleted key leaves the snapshots at the next full merge, which is forced when the oldest layer is six hours old. A layer
 was first dated when it was written. A merge that began before a deletion and ended after it then restarted the clock with
 the key still inside. The test for this limit hung on it; layers are now dated from when their inputs were chosen.
+
+## The heap that writing runs takes
+
+With 5 GB of state, a node with a 96 MB heap ran out of it in two runs of three. Filters could take a third of the heap. Beside
+them, each of four tasks could sort a generation in an eighth of it, and each compaction read 512 KiB of every layer. Only the
+filters were counted in `--memory`.
+
+Sorts now share one eighth of the heap and wait for it, a compaction divides a sixty-fourth of the memory among its layers, and
+filters leave the first 56 MB of the heap alone. All three are counted. With `bench/state --sensors 3000000 --heap 96m`, the old
+code collected without end with 75 MB live, and the run failed; the new code passed three times of three, with at most 55,
+68 and 66 MB live. That is still tight: in the second run, closing the window took 12 s instead of 4.
+
+Counting the buffers at their old size made a test of a 4 MB budget fail, at 6.6 MB. That memory had always been in use, which is
+why a compaction's reads follow the budget and not only the heap.
