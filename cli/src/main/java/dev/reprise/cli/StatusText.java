@@ -48,7 +48,8 @@ final class StatusText {
       lines.add(
           String.format(
               Locale.ROOT,
-              "late      %,d missed a window; raise the watermark's lag, or keep them with lateTo",
+              "late      %,d missed a window or a join; raise the lag, allow lateness, or keep them"
+                  + " with lateTo",
               status.lateRecords()));
     }
     if (!status.shed().isEmpty()) {
