@@ -115,6 +115,7 @@ public final class Sampler {
       throw new CannotVerify("its log has no header");
     }
     var player = new Player(code, opening, state, null);
+    capture.startingTables(task.operator().name()).forEach(player::load);
     var comparison = new Comparison(player, true);
     long events = 0;
     while (events < EVENTS_A_TASK && tape.next() instanceof Step step) {

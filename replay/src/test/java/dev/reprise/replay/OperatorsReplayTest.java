@@ -51,6 +51,18 @@ class OperatorsReplayTest {
   }
 
   @Test
+  void aSampleOfAnyOperatorRaisesNoFalseAlarm() throws Exception {
+    List<Sampler.Sampled> samples = new ArrayList<>();
+    for (int epoch = 1; epoch <= 4; epoch++) {
+      Sampler.sample(run.store, Recording.NAME, epoch, samples::add);
+    }
+
+    assertThat(samples)
+        .allMatch(it -> it.divergence() == null && it.skipped() == null && it.events() > 0);
+    assertThat(samples).extracting(Sampler.Sampled::operator).containsAll(ALL);
+  }
+
+  @Test
   void everyTaskReplaysThroughRescales() throws Exception {
     List<Verdict> verdicts = new ArrayList<>();
     Auditor.Summary summary = Auditor.audit(run.store, Recording.NAME, verdicts::add);

@@ -74,6 +74,12 @@ final class LocalPipeline implements AutoCloseable {
     return this;
   }
 
+  /** Forgets every commit, so that the next attempt runs epoch 1 again. */
+  void rollBackToStart() {
+    epoch = 1;
+    snapshots = List.of();
+  }
+
   /** Ends an epoch, and returns whether it was the last. */
   boolean commit() throws Exception {
     deployment.inject(new Barrier(epoch++, capture));
