@@ -24,8 +24,8 @@ depot whose pace had been skewed six epochs before the wrong line:
 
 | Events between are kept up to | Test | The wrong line |
 |---|---|---|
-| 40 (`9e3fb7f`) | 37 events, 15 KB, 37 approved lines, 36 parcels' data | Byte for byte |
-| 8 | Cause, its record and the effect | Written again by production's jar |
+| 40 (`9e3fb7f`) | 37 events, 15 KB, 37 approved lines, 36 scans' data | Byte for byte |
+| 8 | 3 events, 6 KB: the cause, its record and the effect | Written again by production's jar |
 
 Eight was chosen: nobody reviews 37 lines at night, and each is somebody's data. A thinned bundle says so in its scope, and it is
 recorded again, so that `assertMatchesProduction` still means what the old code does.

@@ -22,8 +22,11 @@ public final class Remedy {
                 contents.pipeline(), contents.output() == null ? "ID" : contents.output().id());
     String further =
         contents.crash() != null
-            ? "A crash's bundle has only the event that threw, so the fix must be in %s."
-                .formatted(contents.operator())
+            ? "A crash's bundle has only the event that threw in %s. If the fix is to what wrote the state, fetch that instead: reprise trace %s --key %s"
+                .formatted(
+                    contents.operator(),
+                    contents.pipeline(),
+                    contents.key() == null ? "K" : "'" + contents.key().replace("'", "'\\''") + "'")
             : contents.chain() == null
                 ? "If the cause is upstream or came earlier, fetch all that led to it: %s -o FILE"
                     .formatted(fetch)

@@ -81,7 +81,10 @@ record Shrinker(
       Transcript before = Transcript.of(bundle, buggy, scratch);
       Transcript after = Transcript.of(bundle, fixed, scratch);
       if (after.thrown() != null) {
-        throw new CannotVerify("the fixed code throws " + after.thrown());
+        throw new CannotVerify(
+            "the fixed code throws "
+                + after.thrown()
+                + (bundle.contents().crash() == null ? "" : ". " + Remedy.of(bundle.contents())));
       }
       if (!after.lines(true).equals(Transcript.of(bundle, fixed, scratch).lines(true))) {
         throw new CannotVerify(

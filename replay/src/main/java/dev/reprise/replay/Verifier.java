@@ -38,7 +38,6 @@ final class Verifier implements AutoCloseable {
   private final Supplier<PipelineDefinition> code;
   private final Scratch scratch;
   private @Nullable Listener listener;
-  private boolean ignoresState;
 
   private @Nullable KeyedState state;
   private @Nullable Player player;
@@ -64,12 +63,6 @@ final class Verifier implements AutoCloseable {
   /** Makes the replay carry on past a divergence. */
   Verifier listen(Listener newListener) {
     listener = newListener;
-    return this;
-  }
-
-  /** Looks for a difference in outputs, not state or watermarks. It is never identical. */
-  Verifier ignoreState() {
-    ignoresState = true;
     return this;
   }
 
@@ -112,7 +105,7 @@ final class Verifier implements AutoCloseable {
       state = scratch.state(groups, 0, groups - 1, List.of());
     }
     player = new Player(code, opening, state, player);
-    comparison = new Comparison(player, comparesState());
+    comparison = new Comparison(player, player().sameStateType());
     emitted = opening.header().emittedWatermark();
     nextEvent = 0;
     if (first) {
@@ -149,7 +142,7 @@ final class Verifier implements AutoCloseable {
     }
     nextEvent = recorded.number(recorded.events());
     Divergence watermark =
-        contents.wholeTask() && divergence == null && !ignoresState
+        contents.wholeTask() && divergence == null
             ? compare.watermark(recorded, played.step())
             : null;
     if (recorded.effects().watermark() > emitted) {
@@ -224,10 +217,6 @@ final class Verifier implements AutoCloseable {
     }
   }
 
-  private boolean comparesState() {
-    return !ignoresState && player().sameStateType();
-  }
-
   private Verdict verdict() throws CannotVerify {
     if (divergence != null) {
       return new Verdict(
@@ -243,7 +232,7 @@ final class Verifier implements AutoCloseable {
     if (!complete) {
       throw new CannotVerify("the bundle ends before all that it says it holds");
     }
-    if (contents.crash() == null && !comparesState()) {
+    if (contents.crash() == null && !player().sameStateType()) {
       var unchecked =
           new CannotVerify(
               "every output matched, but this code's state has another type than production's, so"
