@@ -65,7 +65,9 @@ believed its commit.
 | Always list twice | Twice the requests, and still a matter of timing |
 | Believe "no boundary" only while the first changes are there | Chosen. It costs a second listing only until a pipeline's first trim. |
 
-A trim now deletes older marks, then the first changes, then the rest. Whoever could re-create a change therefore can't be shown an older
+A trim now deletes older marks, then change 1, then the rest. It first deleted the first nine side by side, which one that died half way could
+leave looking whole; and a fork committed in change 1, so that all nine could be retained. A fork now waits for change 2.
+Whoever could re-create a change therefore can't be shown an older
 boundary, or a whole beginning. What is left needs a second accident inside the same race: a late duplicate of an old boundary's write, or of a first change's.
 
 ## Collecting garbage

@@ -57,6 +57,11 @@ final class Clients {
   void propose(Draft draft) {
     History history = draft.history();
     for (Question question : waiting) {
+      if (history.change() == 0
+          && question.request() instanceof Request.Submit submit
+          && submit.origin() != null) {
+        continue; // A fork commits an epoch, which the manifest's first change may not.
+      }
       List<Entry> entries =
           refusal(question, history) == null ? needed(question, history) : List.of();
       if (!entries.isEmpty()) {

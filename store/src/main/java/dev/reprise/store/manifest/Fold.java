@@ -167,6 +167,7 @@ final class Fold {
     require(
         state == State.ACTIVE && committed.attempt() == attempt && attempt > replacedAttempt,
         "commits for an ended attempt");
+    require(change > 0, "commits an epoch, which would keep it from being trimmed");
     require(committed.epoch() == lastEpoch + 1, "misnumbers an epoch");
     List<TaskSnapshot> closing = committed.snapshots();
     Set<StoredObject> runs = TaskSnapshot.runs(closing);

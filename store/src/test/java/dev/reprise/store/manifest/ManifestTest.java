@@ -111,6 +111,35 @@ class ManifestTest {
     assertThat(racing.refresh(stalled)).isEqualTo(history);
   }
 
+  @Test
+  void aTrimThatStopsHalfWayFreesNoNumberWhileTheFirstChangeIsThere() throws IOException {
+    History stalled = history;
+    history = manifest.append(history, SECOND, 0, List.of(start(2))).history();
+    manifest.summarise(history);
+    Store failing =
+        intercepted((method, arguments) -> {
+          if (method.getName().equals("delete") && arguments[0].toString().endsWith("0001")) {
+            throw new IllegalStateException("the store is away");
+          }
+          return null;
+        });
+    assertThatThrownBy(() -> new Manifest(failing, "p").trim(history.change(), history))
+        .hasMessageContaining("the store is away");
+
+    var racing = new Manifest(missingMarks(new AtomicInteger(1)), "p");
+    assertThat(racing.append(stalled, FIRST, 0, List.of(commit(1, 1))).written()).isFalse();
+  }
+
+  @Test
+  void theFirstChangeCommitsNoEpochSoThatEveryTrimDeletesIt() {
+    Version version = history.version();
+    var submitted = new Entry.Submitted("fork", version.submission(), version.plan());
+    assertThatIllegalStateException()
+        .isThrownBy(() ->
+            new Manifest(store, "fork")
+                .append(History.EMPTY, FIRST, 0, List.of(submitted, start(1), commit(1, 1))));
+  }
+
   /** Its next listings of marks are empty, as on MinIO while one boundary replaces another. */
   private Store missingMarks(AtomicInteger misses) {
     return intercepted((method, arguments) ->
