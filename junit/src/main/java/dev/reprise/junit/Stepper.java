@@ -106,11 +106,11 @@ final class Stepper implements AutoCloseable {
   void upgrade(Supplier<PipelineDefinition> next, List<String> dropped) {
     Plan written = plan;
     Plan upgraded = plan(Dataflow.of(next.get(), parameters));
-    String refusal = Succession.refusal(written, Map.of(), upgraded, Map.of(), dropped);
+    List<TaskSnapshot> snapshots = tasks.stream().map(SteppedTask::snapshot).toList();
+    String refusal = Succession.refusal(written, snapshots, Map.of(), upgraded, Map.of(), dropped);
     if (refusal != null) {
       throw new IllegalArgumentException(refusal);
     }
-    List<TaskSnapshot> snapshots = tasks.stream().map(SteppedTask::snapshot).toList();
     tasks.forEach(SteppedTask::close);
     tasks.clear();
     inputs.keySet().retainAll(upgraded.operators().stream().map(Plan.Operator::name).toList());

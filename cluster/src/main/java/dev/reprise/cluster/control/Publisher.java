@@ -10,6 +10,7 @@ import dev.reprise.engine.sink.StagedOutput;
 import dev.reprise.store.Identity;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
@@ -37,7 +38,8 @@ final class Publisher {
 
   private static final int IDENTITY_CHARS = 13;
 
-  private record Target(String output, String url) {}
+  /** A sink may come from the pipeline's jar, so an upgrade opens it again. */
+  private record Target(String output, String url, StoredObject code) {}
 
   private final Context context;
   private final Manifest manifest;
@@ -137,7 +139,7 @@ final class Publisher {
                 ? history.snapshots()
                 : manifest.snapshots(epoch));
     List<Target> targets = new ArrayList<>();
-    new TreeMap<>(submission.outputs()).forEach((name, url) -> targets.add(new Target(name, url)));
+    new TreeMap<>(submission.outputs()).forEach((name, url) -> targets.add(new Target(name, url, submission.code())));
     closeAllBut(targets);
     targets.removeIf(
         target -> !parts.containsKey(target.output) || OutputUrl.parse(target.url).atOnce());

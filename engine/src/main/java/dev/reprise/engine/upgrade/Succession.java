@@ -4,13 +4,15 @@ import dev.reprise.engine.connect.Connectors;
 import dev.reprise.engine.connect.FolderUrl;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.Version;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Decides from plans alone whether a version can start from another's snapshots. */
+/** Decides whether a version can start from another's snapshots. */
 public final class Succession {
   private Succession() {}
 
@@ -20,13 +22,14 @@ public final class Succession {
    * @param dropped the operators whose state may be lost
    */
   public static @Nullable String refusal(
-      Version was, Submission submission, Plan plan, List<String> dropped) {
-    return refusal(was.plan(), was.submission().inputs(), plan, submission.inputs(), dropped);
+      Version was, List<TaskSnapshot> snapshots, Submission submission, Plan plan, List<String> dropped) {
+    return refusal(was.plan(), snapshots, was.submission().inputs(), plan, submission.inputs(), dropped);
   }
 
   /** The same, by each version's plan and the URLs of its inputs. */
   public static @Nullable String refusal(
       Plan was,
+      List<TaskSnapshot> snapshots,
       Map<String, String> read,
       Plan plan,
       Map<String, String> reads,
@@ -43,6 +46,7 @@ public final class Succession {
         if (after != null) {
           check(before, after);
           checkInput(read.get(name), reads.get(name));
+          checkTime(after, plan, snapshots);
         }
       } catch (IllegalArgumentException e) {
         return "%s can't carry on from its snapshot: %s. To start it afresh instead, give it a new name and add --drop %s"
@@ -50,6 +54,31 @@ public final class Succession {
       }
     }
     return null;
+  }
+
+  /** Event time never goes back, so an operator whose input has ended can take no more. */
+  private static void checkTime(Plan.Operator operator, Plan plan, List<TaskSnapshot> snapshots) {
+    if (operator.kind() != Plan.Kind.SOURCE
+        && watermarks(operator, snapshots).anyMatch(it -> it == Long.MAX_VALUE)
+        && goesOn(operator, plan, snapshots)) {
+      throw new IllegalArgumentException(
+          "its input had ended, so every new record would be late. Go back to before that with --from-epoch");
+    }
+  }
+
+  /** Whether records can still reach it. A table's changes are never late. */
+  private static boolean goesOn(Plan.Operator operator, Plan plan, List<TaskSnapshot> snapshots) {
+    if (operator.kind() == Plan.Kind.SOURCE) {
+      return watermarks(operator, snapshots).min().orElse(Long.MIN_VALUE) != Long.MAX_VALUE;
+    }
+    return plan.feeding(operator.name()).stream()
+        .anyMatch(it -> it.kind() != Plan.Kind.BROADCAST && goesOn(it, plan, snapshots));
+  }
+
+  private static LongStream watermarks(Plan.Operator operator, List<TaskSnapshot> snapshots) {
+    return snapshots.stream()
+        .filter(task -> task.operator().equals(operator.name()))
+        .mapToLong(TaskSnapshot::watermark);
   }
 
   private static void check(Plan.Operator before, Plan.Operator after) {

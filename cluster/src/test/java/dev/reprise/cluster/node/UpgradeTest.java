@@ -1,0 +1,109 @@
+package dev.reprise.cluster.node;
+
+import static dev.reprise.cluster.node.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.reprise.api.connect.Connector;
+import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.cluster.client.Job;
+import dev.reprise.cluster.client.Upgrade;
+import dev.reprise.cluster.pipelines.Counting;
+import dev.reprise.cluster.pipelines.Signing;
+import dev.reprise.cluster.pipelines.Tallying;
+import dev.reprise.fixtures.PipelineJar;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class UpgradeTest {
+  @TempDir Path dir;
+  private TestCluster cluster;
+  private ClusterClient client;
+
+  @BeforeEach
+  void start() throws Exception {
+    cluster = new TestCluster(dir, 1);
+    client = cluster.client;
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void theNewJarsOwnSinkPublishesTheNewVersionsEpochs() throws Exception {
+    Path signed = Files.createDirectory(dir.resolve("signed"));
+    Job job = cluster.job("words", jarWith(Signing.class), 1, 100_000, 500);
+    client.submit(
+        new Job(
+            job.name(),
+            job.jar(),
+            Map.of(),
+            job.inputs(),
+            Map.of("counts", "signing://here?folder=" + signed),
+            1,
+            job.epoch(),
+            null));
+    eventually(() -> !TestCluster.filesUnder(signed).isEmpty());
+
+    long lastOld =
+        client
+            .upgrade("words", Upgrade.of(jarWith(Signing.Mended.class), Map.of(), Map.of()))
+            .epoch();
+    eventually(() -> TestCluster.filesUnder(signed).stream().anyMatch(it -> epoch(it) > lastOld));
+    client.cancel("words");
+
+    assertThat(TestCluster.filesUnder(signed))
+        .filteredOn(it -> epoch(it) > lastOld)
+        .allSatisfy(it -> assertThat(it).hasContent(Signing.Mended.class.getName()));
+  }
+
+  private static long epoch(Path signed) {
+    return Long.parseLong(signed.getFileName().toString());
+  }
+
+  private Path jarWith(Class<? extends Connector> connector) throws Exception {
+    Path library = dir.resolve(connector.getSimpleName());
+    Path services = Files.createDirectories(library.resolve("META-INF/services"));
+    Files.writeString(services.resolve(Connector.class.getName()), connector.getName());
+    return PipelineJar.of(dir, Counting.class, library);
+  }
+
+  @Test
+  void anOperatorWhoseTimeHasEndedTakesANewInputOnlyFromAnEarlierEpoch() throws Exception {
+    Job job = cluster.job("words", cluster.jar(Tallying.class), 2, 101, 1_000);
+    client.submit(job);
+    client.await("words");
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.fork("words", "more", withSecondInput(job, 0)))
+        .withMessageContainingAll("tally", "late", "--from-epoch");
+
+    client.fork("words", "more", withSecondInput(job, 1));
+    client.await("more");
+    assertThat(cluster.output("more")).hasSize(101).allMatch(it -> it.endsWith("\"n\":2}"));
+  }
+
+  private Upgrade withSecondInput(Job job, long fromEpoch) {
+    return new Upgrade(
+        null,
+        Map.of("more", "again"),
+        Map.of("again", job.inputs().get("words")),
+        Map.of("counts", dir.resolve("out-more").toString()),
+        0,
+        null,
+        it -> it,
+        List.of(),
+        fromEpoch,
+        false);
+  }
+}
