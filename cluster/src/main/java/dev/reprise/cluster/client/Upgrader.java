@@ -85,7 +85,8 @@ final class Upgrader {
       String refusal =
           start.snapshots().isEmpty()
               ? null
-              : Succession.refusal(start.version(), start.snapshots(), submission, plan, change.dropped());
+              : Succession.refusal(
+                  start.version(), start.snapshots(), submission, plan, change.dropped());
       if (refusal != null) {
         throw new IllegalArgumentException(refusal);
       }

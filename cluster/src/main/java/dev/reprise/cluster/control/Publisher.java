@@ -139,7 +139,8 @@ final class Publisher {
                 ? history.snapshots()
                 : manifest.snapshots(epoch));
     List<Target> targets = new ArrayList<>();
-    new TreeMap<>(submission.outputs()).forEach((name, url) -> targets.add(new Target(name, url, submission.code())));
+    new TreeMap<>(submission.outputs())
+        .forEach((name, url) -> targets.add(new Target(name, url, submission.code())));
     closeAllBut(targets);
     targets.removeIf(
         target -> !parts.containsKey(target.output) || OutputUrl.parse(target.url).atOnce());

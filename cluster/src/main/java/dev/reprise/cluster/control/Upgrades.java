@@ -31,7 +31,11 @@ final class Upgrades {
     return upgrade.origin() != null || history.lastEpoch() == 0
         ? null
         : Succession.refusal(
-            history.committed(), history.snapshots(), upgrade.submission(), upgrade.plan(), upgrade.dropped());
+            history.committed(),
+            history.snapshots(),
+            upgrade.submission(),
+            upgrade.plan(),
+            upgrade.dropped());
   }
 
   /**

@@ -102,7 +102,7 @@ final class SourceRunner extends TaskRunner {
   private Consumer<LogEntry.Lines> causes() {
     if (self.operator().encoding() instanceof Encoding.RegistryAvro avro) {
       var registry = new SchemaRegistry(avro.url());
-      return lines -> apply(registry.withSchemas(lines));
+      return lines -> take(registry.withSchemas(lines));
     }
     return this::take;
   }

@@ -22,8 +22,13 @@ public final class Succession {
    * @param dropped the operators whose state may be lost
    */
   public static @Nullable String refusal(
-      Version was, List<TaskSnapshot> snapshots, Submission submission, Plan plan, List<String> dropped) {
-    return refusal(was.plan(), snapshots, was.submission().inputs(), plan, submission.inputs(), dropped);
+      Version was,
+      List<TaskSnapshot> snapshots,
+      Submission submission,
+      Plan plan,
+      List<String> dropped) {
+    return refusal(
+        was.plan(), snapshots, was.submission().inputs(), plan, submission.inputs(), dropped);
   }
 
   /** The same, by each version's plan and the URLs of its inputs. */
@@ -62,7 +67,8 @@ public final class Succession {
         && watermarks(operator, snapshots).anyMatch(it -> it == Long.MAX_VALUE)
         && goesOn(operator, plan, snapshots)) {
       throw new IllegalArgumentException(
-          "its input had ended, so every new record would be late. Go back to before that with --from-epoch");
+          "its input had ended, so every new record would be late. Go back to before that with"
+              + " --from-epoch");
     }
   }
 

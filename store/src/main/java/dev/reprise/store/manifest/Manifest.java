@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Deleting a change frees its number, so a stalled leader could create it again and believe that
  * it had committed. The boundary is therefore raised before anything is deleted, and is checked
  * after each change is created or read. A listing that overlaps a later trim may show no boundary
- * at all, so that is believed only while the first changes are there. A trim deletes change 1 before
- * any other, and can always do so, because no epoch commits in it.
+ * at all, so that is believed only while the first changes are there. A trim deletes change 1
+ * before any other, and can always do so, because no epoch commits in it.
  */
 public final class Manifest {
   /** The history after an append, which holds the entries only if they were {@code written}. */
