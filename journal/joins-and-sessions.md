@@ -60,7 +60,11 @@ The guess was that a hot key pays for copying and hashing 1.5 kB nodes. The prof
 | Two words, nodes and roots of 512 bytes, and `put` returning the old entry | 2,160 |
 
 Small nodes gave joins only 15%, would triple their cold reads, and for lists would change the bytes that old bundles are checked
-against. So only timers, whose entries are ten bytes, have them.
+against. So only timers and sessions, whose entries are a few bytes, have them.
+
+Next slowest were the three that fire a timer for each entry of a hot key, since expiry scanned every node on its path twice. Stopping at the
+first entry that stays, in trees whose keys are times, took the outer join from 1,845 to 1,580 and `inTimeOrder` from 1,735 to 1,555.
+With small nodes as well, thousands of open sessions went from 1,812 to 1,437.
 
 A hot key with a large tree still costs three times an even one, because each event reads and writes its path through the state
 engine. Keeping decoded nodes for the length of a batch should remove most of that. It was not built: each event's fingerprint, and a
