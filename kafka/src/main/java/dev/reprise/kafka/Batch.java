@@ -22,14 +22,18 @@ import org.jspecify.annotations.Nullable;
 /** The next batch of one partition in a transaction, in Kafka's record format 2. */
 final class Batch {
   private static final byte[] ID_HEADER = KafkaSink.ID_HEADER.getBytes(UTF_8);
+  private static final int FIRST_BYTES = 256;
 
-  private final ByteBufferOutputStream out = new ByteBufferOutputStream(1024);
+  private final int keptBytes;
+  private ByteBufferOutputStream out = new ByteBufferOutputStream(FIRST_BYTES);
   private int count;
   private int sequence;
   private long firstTimestamp;
   private long maxTimestamp;
 
-  Batch() {
+  /** A buffer that has grown past {@code keptBytes} is not used again. */
+  Batch(int keptBytes) {
+    this.keptBytes = keptBytes;
     out.position(RECORD_BATCH_OVERHEAD);
   }
 
@@ -124,6 +128,9 @@ final class Batch {
         count);
     sequence = DefaultRecordBatch.incrementSequence(sequence, count);
     count = 0;
+    if (out.buffer().capacity() > keptBytes) {
+      out = new ByteBufferOutputStream(FIRST_BYTES);
+    }
     out.position(RECORD_BATCH_OVERHEAD);
     return MemoryRecords.readableRecords(bytes.position(0));
   }

@@ -109,7 +109,7 @@ final class Lane implements AutoCloseable {
     epoch = newEpoch;
     places = newPlaces;
     while (batches.size() < places.size()) {
-      batches.add(new Batch());
+      batches.add(new Batch(2 * ROUND_BYTES / places.size()));
     }
     long published = epoch == markedEpoch ? markedRecords : 0;
     next = 0;

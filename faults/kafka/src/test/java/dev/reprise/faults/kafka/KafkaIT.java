@@ -21,6 +21,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -28,6 +30,7 @@ import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
@@ -156,6 +159,57 @@ class KafkaIT {
     cli.run("upgrade", "again", "--from-epoch", 1, "--republish").orThrow();
     assertThat(rig.awaitOutput("again", 6)).hasSize(6).endsWith(items(0, 3).toArray(String[]::new));
     rig.client.cancel("again");
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void tangledTransactionsAreReadAndKeysArePlacedAsKafkasOwnClientsDo() throws Exception {
+    rig.kafka.create("knot-in", 5);
+    rig.kafka.create("knot-out", 5);
+    List<Producer<String, String>> writers = new ArrayList<>();
+    for (String codec : List.of("none", "gzip", "snappy")) {
+      writers.add(rig.kafka.producer(Map.of("transactional.id", codec, "compression.type", codec)));
+      writers.getLast().initTransactions();
+      writers.getLast().beginTransaction();
+    }
+    var random = new Random(1);
+    for (String item : items(0, 300)) {
+      var writer = writers.get(random.nextInt(writers.size()));
+      var record = new ProducerRecord<>("knot-in", "k" + random.nextInt(20), item);
+      record.headers().add("trace", item.getBytes(UTF_8));
+      var _ = writer.send(record);
+      writer.flush();
+      if (random.nextInt(20) == 0) {
+        if (random.nextBoolean()) {
+          writer.commitTransaction();
+        } else {
+          writer.abortTransaction();
+        }
+        writer.beginTransaction();
+      }
+    }
+    writers.forEach(Producer::abortTransaction);
+    writers.forEach(Producer::close);
+    for (String codec : List.of("none", "gzip", "snappy")) {
+      try (var next = rig.kafka.producer(Map.of("transactional.id", codec))) {
+        next.initTransactions(); // Waits for the last markers.
+      }
+    }
+    rig.submit("knot", "messages", "?follow=false&max.partition.fetch.bytes=500&rate=500", "");
+    rig.client.await("knot");
+
+    assertThat(byKey("knot-out")).hasSizeGreaterThan(10).isEqualTo(byKey("knot-in"));
+  }
+
+  /** Each key's partitions, traces and timestamps, in order. */
+  private static Map<String, List<String>> byKey(String topic) {
+    Map<String, List<String>> keys = new TreeMap<>();
+    for (var record : rig.kafka.records(topic)) {
+      String trace = new String(record.headers().lastHeader("trace").value(), UTF_8);
+      keys.computeIfAbsent(new String(record.key(), UTF_8), _ -> new ArrayList<>())
+          .add(record.partition() + trace + record.timestamp());
+    }
+    return keys;
   }
 
   private static long offsetOf(String group, String topic) {
@@ -326,10 +380,16 @@ class KafkaIT {
     cli.run("fetch", "safe", "--operator", "in", "--epoch", epochs, "--task", 0, "-o", bundle)
         .orThrow();
     assertThat(refusals + cli.run("status", "safe", "--json").out()).doesNotContain("planted");
-    for (Path file : Machine.tree(rig.cluster.data().getParent())) {
-      if (Files.isRegularFile(file) && !file.toString().endsWith(".jar")) {
-        assertThat(Unpacked.text(file)).as("" + file).doesNotContain("planted");
+    assertThat(Unpacked.text(bundle)).as("the search sees inside a bundle").contains("safe-in-0");
+    rig.cluster.killNodes(); // So that no file goes while it is being searched.
+    try {
+      for (Path file : Machine.tree(rig.cluster.data().getParent())) {
+        if (Files.isRegularFile(file)) {
+          assertThat(Unpacked.text(file)).as("" + file).doesNotContain("planted");
+        }
       }
+    } finally {
+      rig.restartNode();
     }
   }
 
@@ -374,15 +434,21 @@ class KafkaIT {
     }
   }
 
-  private static Sink sink(String topic) {
+  private static Sink sink(String topic, int timeoutMillis) {
     var options =
-        Map.of("transaction.timeout.ms", "2000", "batch.size", "2000", "compression.type", "zstd");
+        Map.of(
+            "transaction.timeout.ms",
+            "" + timeoutMillis,
+            "batch.size",
+            "2000",
+            "compression.type",
+            "zstd");
     return new KafkaConnector()
         .sink(new Address(rig.broker.address() + "/" + topic, options, "test", topic));
   }
 
   private static boolean publish(String topic, long epoch) throws IOException {
-    try (Sink sink = sink(topic)) {
+    try (Sink sink = sink(topic, 60_000)) {
       sink.publish(new Part(epoch, -1, null).output());
     }
     return true;
@@ -397,25 +463,27 @@ class KafkaIT {
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
   void theSinkNeitherLosesNorDoublesWhenOvertakenRepeatedOrTimedOut() throws Exception {
     rig.kafka.create("sunk", 1);
-    try (Sink stale = sink("sunk")) {
+    try (Sink stale = sink("sunk", 60_000)) {
       var overtaken = new Part(1, 500, () -> publish("sunk", 1) && publish("sunk", 2));
       assertThatThrownBy(() -> stale.publish(overtaken.output())).isInstanceOf(IOException.class);
     }
     publish("sunk", 1);
     publish("sunk", 2);
-    try (Sink slow = sink("sunk")) {
+    try (Sink slow = sink("sunk", 20_000)) {
       // The pause ends one transaction early; the failure leaves the next one open.
-      Sink.Part first = new Part(3, 100, () -> pause(300));
+      Sink.Part first = new Part(3, 100, () -> pause(2_100));
       Sink.Part second = new Part(4, 700, () -> Files.size(dir.resolve("absent")));
       var output = new Sink.Output("test", 3, List.of(first, second));
       assertThatThrownBy(() -> slow.publish(output)).isInstanceOf(IOException.class);
     }
     eventually(() -> rig.values("sunk").size() > 2000);
     var whole = new Sink.Output("test", 3, List.of(new Part(3, -1, null), new Part(4, -1, null)));
-    try (Sink next = sink("sunk")) {
+    try (Sink next = sink("sunk", 60_000)) {
       next.publish(whole);
+    }
+    try (Sink next = sink("sunk", 1_000)) {
       // The broker aborts the open transaction, unless the pause happens to fall between two.
-      var _ = catchIOException(() -> next.publish(new Part(5, 990, () -> pause(4000)).output()));
+      var _ = catchIOException(() -> next.publish(new Part(5, 990, () -> pause(2_500)).output()));
     }
     publish("sunk", 5);
 

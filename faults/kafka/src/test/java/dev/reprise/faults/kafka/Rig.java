@@ -39,7 +39,7 @@ final class Rig implements AutoCloseable {
     kafka = new Kafka(broker);
     producer = kafka.producer(Map.of());
     jar = LedgerJar.write(dir.resolve("pipelines.jar"), Pipelines.class);
-    eventually(() -> cluster.cli().run("status").exit() == 0);
+    awaitNode();
     client = ClusterClient.connect(cluster.store());
   }
 
@@ -88,9 +88,14 @@ final class Rig implements AutoCloseable {
     eventually(() -> String.valueOf(client.status(name).problem()).contains(text));
   }
 
-  void restartNode() throws IOException {
+  void restartNode() throws IOException, InterruptedException {
     cluster.killNodes();
     cluster.startNodes();
+    awaitNode();
+  }
+
+  private void awaitNode() throws IOException, InterruptedException {
+    eventually(() -> cluster.cli().run("status").exit() == 0);
   }
 
   @Override
