@@ -65,8 +65,9 @@ class DeterminismIT {
 
     shell.ok("fetch", "p", "--operator", "sound", "--epoch", 2, "--key", 3, "-o", "sound.bundle");
     assertThat(shell.ok("replay", "sound.bundle", "--print").out())
-        .contains(SECRET.length() + " letters: ")
+        .contains(SECRET.length() + " letters: ", "/ by zero")
         .doesNotContain(SECRET);
+    assertThat(shell.run("find", "p", "--match", " null").code()).isEqualTo(Exit.NOT_FOUND);
     try (var files = Files.walk(dir)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         assertThat(Files.readString(file, ISO_8859_1)).as("%s", file).doesNotContain(SECRET);

@@ -33,12 +33,25 @@ public final class Counting implements PipelineDefinition {
               try {
                 service.get(number);
               } catch (LookupFailed e) {
-                out.emit(Instant.now() + " " + e.getMessage());
+                out.emit(Instant.now() + " " + e.getMessage() + " " + hotMessage(number));
               }
             })
         .writeTo("out");
     numbers
         .process("counting", Long.class, Long.class, (_, _, out) -> out.emit(calls++))
         .writeTo("out");
+  }
+
+  /** A JVM drops the message of an exception that is thrown often, unless it is told not to. */
+  private static String hotMessage(long number) {
+    String message = "";
+    for (int i = 0; i < 100; i++) {
+      try {
+        message = Long.toString(number / (i / 100));
+      } catch (ArithmeticException e) {
+        message = e.getMessage();
+      }
+    }
+    return message;
   }
 }
