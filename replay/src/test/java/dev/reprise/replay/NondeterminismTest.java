@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.engine.code.CodeCheck;
+import dev.reprise.engine.code.Finding;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Stage;
 import dev.reprise.replay.sample.Bank.Payment;
@@ -14,6 +15,7 @@ import dev.reprise.store.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -146,7 +148,12 @@ class NondeterminismTest {
 
     var findings = CodeCheck.of(Habits.class, List.of());
 
-    assertEquals(expected, findings.stream().map(it -> it.line() + " " + it.hazard()).toList());
+    assertEquals(
+        expected,
+        findings.stream()
+            .sorted(Comparator.comparingInt(Finding::line))
+            .map(it -> it.line() + " " + it.hazard())
+            .toList());
     String first = findings.getFirst().toString();
     assertTrue(first.startsWith(Habits.class.getName() + "(Habits.java:"), first);
     assertTrue(first.contains("System.currentTimeMillis before any event; use"), first);

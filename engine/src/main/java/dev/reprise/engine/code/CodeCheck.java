@@ -158,7 +158,7 @@ public final class CodeCheck {
       boolean excused,
       List<Value> arguments) {
     ClassModel type = own(owner);
-    if (type == null || neverReplayed(owner)) {
+    if (type == null) {
       return;
     }
     initialize(owner);
@@ -191,7 +191,9 @@ public final class CodeCheck {
    */
   void instantiate(String name, Value instance, boolean decoded) {
     ClassModel type = own(name);
-    if (type == null || !seen.add(List.of(name, Set.copyOf(instance.traits), decoded))) {
+    if (type == null
+        || neverReplayed(name)
+        || !seen.add(List.of(name, Set.copyOf(instance.traits), decoded))) {
       return;
     }
     for (MethodModel method : type.methods()) {

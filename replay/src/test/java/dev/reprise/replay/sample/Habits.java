@@ -1,6 +1,7 @@
 package dev.reprise.replay.sample;
 
 import dev.reprise.api.Flow;
+import dev.reprise.api.Lookup;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.Replayable;
 import java.io.IOException;
@@ -71,6 +72,7 @@ public final class Habits extends Bank {
   @Override
   public void define(Pipeline pipeline) {
     pipeline.lookup("unused", String.class, String.class).calling(Habits::clientsMayDoAnything);
+    pipeline.lookup("spare", String.class, String.class).calling(new Client());
     Flow<Payment> in = pipeline.read("in", Payment.class).eventTime(Payment::ts, Duration.ZERO);
     List.of("large", "running", "turnover").forEach(in::writeTo);
     faithful(in);
@@ -164,6 +166,16 @@ public final class Habits extends Bank {
       LoggerFactory.getLogger(Habits.class).info("a library is not checked");
     }
     return "";
+  }
+
+  /** A replay runs its constructor, but never asks it. */
+  private static final class Client implements Lookup.Client<String, String> {
+    private final String home = System.getenv("HOME"); // environment
+
+    @Override
+    public String ask(String file) throws IOException {
+      return Files.readString(Path.of(home, file));
+    }
   }
 
   private static String clientsMayDoAnything(String file) throws IOException {
