@@ -34,8 +34,8 @@ Changed and removed records have production's place. An added one has none, and 
 Chosen: after its channel's earlier records, and before the first later record or watermark by event time. It needs nothing but the
 bundle. A record that would really have been late can enter on time.
 
-The first version placed each channel's added records alone, and sorted those that met at one step. `SpliceTest` failed in about one
-run of ten: a record forced in by its own channel had overtaken an earlier one of another. They are now merged in one pass.
+The first version placed each channel's added records alone, and sorted those that met at one step. `SpliceTest` failed now
+and then: a record forced in by its own channel had overtaken an earlier one of another. They are now merged in one pass.
 
 ## How much to fetch
 

@@ -53,8 +53,7 @@ final class Splice {
   private record Link(int channel, Bytes record) {}
 
   /** One record between two parts. {@code order} sorts those of one channel and epoch. */
-  private record Edit(
-      long epoch, long order, int channel, @Nullable Bytes was, @Nullable Bytes is) {}
+  record Edit(long epoch, long order, int channel, @Nullable Bytes was, @Nullable Bytes is) {}
 
   private final List<Bundle> parts;
   private final Map<Key, Integer> partOf = new HashMap<>();
@@ -222,7 +221,7 @@ final class Splice {
   private record Waiting(Edit edit, long time, int earliest, int latest) {}
 
   /** The added records, by the index of the step that they come before. */
-  private static Map<Integer, List<Edit>> place(
+  static Map<Integer, List<Edit>> place(
       List<Step> steps, List<Edit> due, @Nullable Edit[] replacing) {
     Collection<Queue<Waiting>> channels = waiting(due, replacing);
     Map<Integer, List<Edit>> added = new HashMap<>();

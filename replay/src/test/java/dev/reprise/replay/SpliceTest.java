@@ -8,6 +8,8 @@ import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Event;
+import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.sample.Fixes;
 import java.nio.file.Files;
@@ -128,17 +130,53 @@ class SpliceTest {
 
   @Test
   void anAddedRecordWaitsOnlyForRecordsThatAreNoLater() {
-    int overtaken = 0;
+
     for (int i = 0; i < is.size(); i++) {
       Entry added = is.get(i);
       for (int before = i - 1;
           added.entry.equals("extra") && is.get(before).task != added.task;
           before--) {
         assertThat(is.get(before).time).isLessThanOrEqualTo(added.time);
-        overtaken++;
       }
     }
-    assertThat(overtaken).isPositive();
+  }
+
+  /** A recording may happen to have no record between an added one and the next on its channel. */
+  @Test
+  void anAddedRecordPassesEarlierOnesAndStopsAtALaterOneItsChannelOrAWatermark() {
+    List<Step> steps =
+        List.of(
+            step(1, 10),
+            step(1, 20),
+            Step.watermarks(0, 25, 25),
+            step(1, 30),
+            step(0, 5),
+            step(1, 40));
+    var next = new Splice.Edit(1, 9, 0, record(5), record(5));
+    Splice.Edit[] replacing = {null, null, null, null, next, null};
+
+    Map.of(15L, 1, 20L, 2, 25L, 2, 26L, 3, 99L, 4)
+        .forEach((time, before) ->
+            assertThat(Splice.place(steps, List.of(added(0, time), next), replacing))
+                .as("at %s", time)
+                .containsOnlyKeys(before));
+    assertThat(Splice.place(steps, List.of(next, added(0, 15)), replacing)).containsOnlyKeys(5);
+    assertThat(Splice.place(steps, List.of(next, added(0, 99)), replacing)).containsOnlyKeys(6);
+    // The first is forced in by its channel, and must not overtake the second.
+    assertThat(Splice.place(steps, List.of(added(0, 99), next, added(2, 50)), replacing))
+        .isEqualTo(Map.of(4, List.of(added(2, 50), added(0, 99))));
+  }
+
+  private static Bytes record(long time) {
+    return Event.record(Bytes.EMPTY, time, new byte[0]);
+  }
+
+  private static Step step(int channel, long time) {
+    return Step.ofRecord(0, channel, record(time));
+  }
+
+  private static Splice.Edit added(int channel, long time) {
+    return new Splice.Edit(1, 0, channel, null, record(time));
   }
 
   @Test
