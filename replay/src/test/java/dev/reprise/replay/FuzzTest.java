@@ -32,8 +32,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
+import org.assertj.core.util.Throwables;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Damages what is stored, and then makes every checksum valid again. Some damage changes nothing
@@ -63,6 +66,24 @@ class FuzzTest {
             Path damaged = damageAFrame(sound, fuzz);
             refusedOrTrue(() -> replay(damaged), truth);
           });
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("dev.reprise.replay.SamplesTest#features")
+  void bundlesOfEachKindOfOperatorAndInput(String sample) throws Exception {
+    for (Path sound : Sample.bundles(Sample.open(sample), dir)) {
+      try (Bundle bundle = Bundle.open(sound);
+          var scratch = new Scratch();
+          var code = Code.of(bundle, scratch)) {
+        Transcript truth = Transcript.of(sound, code);
+        Fuzz.run(
+            6,
+            fuzz -> {
+              Path damaged = damageAFrame(sound, fuzz);
+              refusedOrTrue(() -> Transcript.of(damaged, code), truth);
+            });
+      }
     }
   }
 
@@ -177,6 +198,7 @@ class FuzzTest {
       }
     } catch (CannotVerify | IllegalArgumentException refusal) {
       assertThat(refusal.getMessage())
+          .as(() -> Throwables.getStackTrace(refusal))
           .isNotBlank()
           .doesNotContain("read: java.", "Self-suppression");
     }

@@ -1,9 +1,11 @@
 package dev.reprise.replay;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.api.connect.Connector;
 import dev.reprise.engine.exchange.Barrier;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.engine.run.Assignment;
@@ -13,6 +15,7 @@ import dev.reprise.engine.run.Planner;
 import dev.reprise.engine.run.Report;
 import dev.reprise.engine.run.Worker;
 import dev.reprise.replay.sample.Bank;
+import dev.reprise.replay.sample.Mailed;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Json;
 import dev.reprise.store.MemoryStore;
@@ -36,6 +39,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -43,6 +47,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
+import java.util.stream.Stream;
 
 /** Records {@link Bank} with the engine's own worker, playing the leader to it. */
 final class Recording implements AutoCloseable {
@@ -59,8 +64,8 @@ final class Recording implements AutoCloseable {
   private final Worker worker =
       new Worker(store, null, new Worker.Limits(256 << 20, 64 << 20, 64 << 20, 0));
   private final Random random;
-  private final PipelineCode code;
-  private final Submission submission;
+  private PipelineCode code;
+  private Submission submission;
   private BlockingQueue<Report> reports;
   private Deployment deployment;
   private Set<String> capture;
@@ -78,10 +83,25 @@ final class Recording implements AutoCloseable {
     for (int partition = 0; partition < PARTITIONS; partition++) {
       Files.createFile(partition(partition));
     }
+    use(definition, Map.of());
+  }
+
+  /** Has the next attempt run this code, with these inputs beside the folder. */
+  Recording use(Class<? extends Bank> definition, Map<String, String> moreInputs)
+      throws IOException {
+    if (deployment != null) {
+      deployment.close();
+    }
+    if (code != null) {
+      code.close();
+    }
     Path jar = jar(dir, definition);
     this.code = PipelineCode.load(jar);
     ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(jar));
-    store.put(Layout.code(NAME, "0"), bytes);
+    String name = Layout.code(NAME, "" + history.attempt());
+    store.put(name, bytes);
+    Map<String, String> inputs = new HashMap<>(moreInputs);
+    inputs.put("in", dir.resolve("in") + "?follow=true");
     Map<String, String> outputs = new HashMap<>();
     for (String output : List.of("large", "posted", "running", "turnover")) {
       outputs.put(output, dir.resolve(output).toString());
@@ -89,26 +109,35 @@ final class Recording implements AutoCloseable {
     this.submission =
         new Submission(
             NAME,
-            Checked.describe(Layout.code(NAME, "0"), bytes),
+            Checked.describe(name, bytes),
             Map.of(),
-            Map.of("in", dir.resolve("in") + "?follow=true"),
+inputs,
             outputs,
             1,
             List.copyOf(ALL));
+    return this;
   }
 
-  /** A jar of the sample classes, whose pipeline is {@code definition}. */
+  /** A jar of a sample pipeline, and those that it extends. */
   static Path jar(Path dir, Class<? extends PipelineDefinition> definition) throws IOException {
     Path jar = dir.resolve(definition.getSimpleName() + ".jar");
     String folder = Bank.class.getPackageName().replace('.', '/');
+    String nests =
+        Stream.<Class<?>>iterate(definition, Objects::nonNull, Class::getSuperclass)
+            .map(type -> type.getNestHost().getSimpleName())
+            .collect(joining("|", "(", ")[$.].*"));
     try (var out = new JarOutputStream(Files.newOutputStream(jar));
         var classes = Files.list(Path.of("target/test-classes", folder))) {
-      for (Path file : classes.toList()) {
+      for (Path file : classes.filter(it -> it.getFileName().toString().matches(nests)).toList()) {
         out.putNextEntry(new JarEntry(folder + "/" + file.getFileName()));
         Files.copy(file, out);
       }
       out.putNextEntry(new JarEntry("META-INF/services/" + PipelineDefinition.class.getName()));
       out.write(definition.getName().getBytes(UTF_8));
+      if (Mailed.class.isAssignableFrom(definition)) {
+        out.putNextEntry(new JarEntry("META-INF/services/" + Connector.class.getName()));
+        out.write(Mailed.Post.class.getName().getBytes(UTF_8));
+      }
     }
     return jar;
   }
@@ -125,8 +154,12 @@ final class Recording implements AutoCloseable {
     Plan plan =
         Planner.plan(code, Map.of(), submission.inputs(), submission.outputs(), parallelism);
     long attempt = history.attempt() + 1;
+    boolean upgraded = attempt > 1 && !history.version().submission().equals(submission);
+    Plan restored = upgraded ? history.committed().plan() : null;
     append(
-        new Entry.Submitted("request " + attempt, submission, plan),
+        upgraded
+            ? new Entry.Upgraded("request " + attempt, submission, plan)
+            : new Entry.Submitted("request " + attempt, submission, plan),
         new Entry.AttemptStarted(attempt, List.of("node"), "test"));
     Set<Integer> tasks = plan.tasks().stream().map(Plan.Task::id).collect(toSet());
     capture = captured;
@@ -140,7 +173,8 @@ final class Recording implements AutoCloseable {
             history.lastEpoch() + 1,
             history.snapshots(),
             tasks,
-            captured);
+            captured,
+            restored);
     deployment = worker.deploy(assignment, code, null, reports::add);
     deployment.start();
     return this;
@@ -208,7 +242,7 @@ final class Recording implements AutoCloseable {
       }
     }
     Map<String, String> gaps = new HashMap<>();
-    ALL.stream().filter(name -> !capture.contains(name)).forEach(name -> gaps.put(name, "shed"));
+    history.version().plan().operators().stream().map(Plan.Operator::name).filter(name -> !capture.contains(name)).forEach(name -> gaps.put(name, "shed"));
     long attempt = history.attempt();
     append(
         new Entry.EpochCommitted(attempt, epoch, (epoch - 1) * EPOCH_MILLIS, snapshots),

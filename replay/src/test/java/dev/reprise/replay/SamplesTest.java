@@ -4,15 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.engine.log.LogIndex;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Contents;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
 import java.io.ByteArrayOutputStream;
-import java.nio.file.Files;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -21,18 +24,20 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SamplesTest {
   @TempDir Path dir;
 
-  static List<String> samples() throws Exception {
+  @BeforeAll
+  static void addIfAsked() throws Exception {
     String release = System.getProperty("samples.add");
     if (release != null) {
       Sample.record(release);
     }
-    try (var files = Files.walk(Sample.FOLDER)) {
-      return files
-          .filter(Files::isRegularFile)
-          .map(file -> Sample.FOLDER.relativize(file).toString())
-          .sorted()
-          .toList();
-    }
+  }
+
+  static List<String> samples() throws IOException {
+    return Sample.names(false);
+  }
+
+  static List<String> features() throws IOException {
+    return Sample.names(true);
   }
 
   @ParameterizedTest
@@ -70,6 +75,34 @@ class SamplesTest {
     assertThat(printed(fetch(store, new Selection.Output(found.getFirst().id())))).contains(line);
     var chain = new Selection.Chain(found.getFirst().id(), null, Selection.Chain.Width.LINE);
     assertThat(printed(fetch(store, chain))).contains(line);
+  }
+
+  @ParameterizedTest
+  @MethodSource("features")
+  void eachKindOfOperatorAndInputStillReplays(String name) throws Exception {
+    Store store = Sample.open(name);
+    int operators = new Manifest(store, Recording.NAME).read().version().plan().operators().size();
+
+    Auditor.Summary audit = Auditor.audit(store, Recording.NAME, _ -> {});
+    assertThat(audit.exitCode()).as("%s", audit).isZero();
+    assertThat(audit.identical()).isEqualTo(2L * operators);
+
+    List<Path> bundles = Sample.bundles(store, dir);
+    assertThat(bundles).hasSize(operators + 1);
+    for (Path stored : bundles) {
+      assertThat(printed(fetch(store, selectionOf(stored))))
+          .as("%s", stored)
+          .isEqualTo(printed(stored));
+    }
+  }
+
+  private static Selection selectionOf(Path stored) throws IOException {
+    try (Bundle bundle = Bundle.open(stored)) {
+      Contents it = bundle.contents();
+      return it.chain() == null
+          ? new Selection.Task(it.operator(), it.firstEpoch(), it.lastEpoch(), it.task())
+          : new Selection.Chain(it.output().id(), null, Selection.Chain.Width.CHEAP);
+    }
   }
 
   private Path fetch(Store store, Selection selection) throws CannotVerify {
