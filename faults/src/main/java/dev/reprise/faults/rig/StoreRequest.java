@@ -61,10 +61,6 @@ public final class StoreRequest {
     return URLDecoder.decode(head.split(" ", 3)[1], UTF_8);
   }
 
-  public int bodyLength() {
-    return body.length;
-  }
-
   public boolean bodyContains(String text) {
     return new String(body, ISO_8859_1).contains(text);
   }
