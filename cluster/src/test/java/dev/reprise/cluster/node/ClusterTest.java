@@ -10,11 +10,14 @@ import dev.reprise.cluster.client.Job;
 import dev.reprise.cluster.control.PipelineStatus;
 import dev.reprise.cluster.control.PipelineStatus.State;
 import dev.reprise.cluster.pipelines.Counting;
+import dev.reprise.cluster.pipelines.Mixing;
 import dev.reprise.cluster.pipelines.Watched;
 import dev.reprise.engine.connect.FolderUrl;
 import java.lang.ref.WeakReference;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -89,6 +92,29 @@ class ClusterTest {
     assertThat(client.status("small").gaps()).isZero();
     assertThat(cluster.output("small")).isEqualTo(counts(40_000));
     assertThat(cluster.output("wide")).isEqualTo(counts(40_000));
+  }
+
+  @Test
+  void aLongBoundedInputDoesNotWaitForAnInputWithNoTime(@TempDir Path dir) throws Exception {
+    int megabytes = 150; // More than a source may read beyond its consumers' watermark.
+    Path timed = Files.createDirectory(dir.resolve("timed"));
+    String line = "{\"word\":\"w\"}" + " ".repeat(1 << 20);
+    Files.write(timed.resolve("0.jsonl"), Collections.nCopies(megabytes, line));
+    Job job = cluster.job("mixed", cluster.jar(Mixing.class), 1, 0, 1);
+    String untimed = job.inputs().get("words") + "&follow=true&idle=never";
+
+    client.submit(
+        new Job(
+            job.name(),
+            job.jar(),
+            Map.of(),
+            Map.of("words", timed.toString(), "untimed", untimed),
+            job.outputs(),
+            1,
+            job.epoch(),
+            List.of()));
+
+    eventually(() -> client.status("mixed").sourceRecords() == megabytes);
   }
 
   @Test

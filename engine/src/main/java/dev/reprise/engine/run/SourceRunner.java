@@ -5,6 +5,7 @@ import dev.reprise.engine.connect.InputUrl;
 import dev.reprise.engine.exchange.Barrier;
 import dev.reprise.engine.format.SchemaRegistry;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.LogHeader;
 import dev.reprise.engine.source.Intake;
@@ -56,6 +57,10 @@ final class SourceRunner extends TaskRunner {
   private volatile long committedBefore;
   private @Nullable Source source;
   private boolean bounded;
+
+  /** Whether its consumers' watermark is sure to rise. An input with no time may hold it for ever. */
+  private boolean patient;
+
   private long pollNanos = SHORTEST_POLL_NANOS;
   private long nextPollAt = System.nanoTime();
   private long nextDiscoveryAt = System.nanoTime();
@@ -84,6 +89,10 @@ final class SourceRunner extends TaskRunner {
   Task open(Dataflow dataflow) throws IOException {
     source = owner.connectors().source(self.operator().name(), url, self.operator().encoding());
     bounded = source.bounded();
+    patient =
+        bounded
+            && dataflow.stages().stream()
+                .noneMatch(it -> it.logic() instanceof Logic.Source<?> in && in.eventTime() == null);
     intake = new Intake(source, self, restored(), input.idle(), causes());
     shareRate();
     long watermark = bounded && intake.start().isEmpty() ? Long.MAX_VALUE : Long.MIN_VALUE;
@@ -143,7 +152,7 @@ final class SourceRunner extends TaskRunner {
       discovered = true;
       nextDiscoveryAt = now + DISCOVERY_NANOS;
     }
-    if (lead.mustWait(shipper.consumersWatermark(), bounded, now)) {
+    if (lead.mustWait(shipper.consumersWatermark(), patient, now)) {
       if (input.rate() > 0) {
         // The slowest task sets the pace, and says for itself whether it is behind.
         rate.forgo(now);
