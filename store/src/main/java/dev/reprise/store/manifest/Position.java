@@ -30,6 +30,9 @@ public record Position(
   }
 
   public String nameIn(Plan.Operator source) {
+    if (name == null && (partition < 0 || partition >= source.partitions().size())) {
+      throw new IllegalArgumentException(source.name() + " has no partition " + partition);
+    }
     return name != null ? name : source.partitions().get(partition).name();
   }
 }
