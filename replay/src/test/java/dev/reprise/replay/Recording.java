@@ -108,13 +108,7 @@ final class Recording implements AutoCloseable {
     }
     this.submission =
         new Submission(
-            NAME,
-            Checked.describe(name, bytes),
-            Map.of(),
-inputs,
-            outputs,
-            1,
-            List.copyOf(ALL));
+            NAME, Checked.describe(name, bytes), Map.of(), inputs, outputs, 1, List.copyOf(ALL));
     return this;
   }
 
@@ -242,7 +236,10 @@ inputs,
       }
     }
     Map<String, String> gaps = new HashMap<>();
-    history.version().plan().operators().stream().map(Plan.Operator::name).filter(name -> !capture.contains(name)).forEach(name -> gaps.put(name, "shed"));
+    history.version().plan().operators().stream()
+        .map(Plan.Operator::name)
+        .filter(name -> !capture.contains(name))
+        .forEach(name -> gaps.put(name, "shed"));
     long attempt = history.attempt();
     append(
         new Entry.EpochCommitted(attempt, epoch, (epoch - 1) * EPOCH_MILLIS, snapshots),

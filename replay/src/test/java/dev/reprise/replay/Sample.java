@@ -51,7 +51,8 @@ final class Sample {
   static List<String> names(boolean features) throws IOException {
     try (var files = Files.walk(FOLDER)) {
       return files
-          .filter(file -> Files.isRegularFile(file) && file.getParent().endsWith(FEATURES) == features)
+          .filter(
+              file -> Files.isRegularFile(file) && file.getParent().endsWith(FEATURES) == features)
           .map(file -> FOLDER.relativize(file).toString())
           .sorted()
           .toList();
@@ -77,7 +78,8 @@ final class Sample {
     List<Path> files = new ArrayList<>();
     for (Store.Listed object : sample.list("bundles/", "")) {
       files.add(
-          Files.write(dir.resolve(Path.of(object.name()).getFileName()), sample.read(object.name())));
+          Files.write(
+              dir.resolve(Path.of(object.name()).getFileName()), sample.read(object.name())));
     }
     return files;
   }
@@ -107,7 +109,10 @@ final class Sample {
     try (var run = recording(Mailed.class)) {
       Set<String> all = Set.of("in", "mail", "ledger");
       Map<String, String> mail = Map.of("mail", "post://office");
-      run.use(Mailed.class, mail).feedLine("amount,account\n5,a0\n6,\"a,\n1\"").start(1, all).commit();
+      run.use(Mailed.class, mail)
+          .feedLine("amount,account\n5,a0\n6,\"a,\n1\"")
+          .start(1, all)
+          .commit();
       run.use(Mailed.Counting.class, mail).feedLine("7,a0\n8,a2").start(1, all).commit();
       saveFeatures(run, "ledger", features.resolve("messages-upgraded.zip"));
     }
@@ -155,16 +160,17 @@ final class Sample {
     }
   }
 
-  private static void save(Recording run, Map<String, Selection> bundles, Path zip) throws Exception {
-      for (var bundle : bundles.entrySet()) {
-        byte[] bytes = Files.readAllBytes(run.fetch(bundle.getValue()));
-        run.store.put(bundleName(bundle.getKey()), ByteBuffer.wrap(bytes));
+  private static void save(Recording run, Map<String, Selection> bundles, Path zip)
+      throws Exception {
+    for (var bundle : bundles.entrySet()) {
+      byte[] bytes = Files.readAllBytes(run.fetch(bundle.getValue()));
+      run.store.put(bundleName(bundle.getKey()), ByteBuffer.wrap(bytes));
+    }
+    try (var out = new ZipOutputStream(Files.newOutputStream(zip))) {
+      for (Store.Listed object : run.store.list("", "")) {
+        out.putNextEntry(new ZipEntry(object.name()));
+        out.write(run.store.read(object.name()));
       }
-      try (var out = new ZipOutputStream(Files.newOutputStream(zip))) {
-        for (Store.Listed object : run.store.list("", "")) {
-          out.putNextEntry(new ZipEntry(object.name()));
-          out.write(run.store.read(object.name()));
-        }
-      }
+    }
   }
 }

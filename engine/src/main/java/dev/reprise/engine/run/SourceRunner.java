@@ -58,7 +58,9 @@ final class SourceRunner extends TaskRunner {
   private @Nullable Source source;
   private boolean bounded;
 
-  /** Whether its consumers' watermark is sure to rise. An input with no time may hold it for ever. */
+  /**
+   * Whether its consumers' watermark is sure to rise. An input with no time may hold it for ever.
+   */
   private boolean patient;
 
   private long pollNanos = SHORTEST_POLL_NANOS;
@@ -92,7 +94,8 @@ final class SourceRunner extends TaskRunner {
     patient =
         bounded
             && dataflow.stages().stream()
-                .noneMatch(it -> it.logic() instanceof Logic.Source<?> in && in.eventTime() == null);
+                .noneMatch(
+                    it -> it.logic() instanceof Logic.Source<?> in && in.eventTime() == null);
     intake = new Intake(source, self, restored(), input.idle(), causes());
     shareRate();
     long watermark = bounded && intake.start().isEmpty() ? Long.MAX_VALUE : Long.MIN_VALUE;

@@ -32,7 +32,8 @@ public class Mailed extends Bank {
     var mail = pipeline.read("mail", Deposit.class, letters).untimed();
     rows.writeTo("large", Format.csv());
     mail.writeTo(
-        "running", Format.envelope(Format.json(), (it, to) -> to.key(it.account()).header("a", "b")));
+        "running",
+        Format.envelope(Format.json(), (it, to) -> to.key(it.account()).header("a", "b")));
     mail.writeTo("turnover");
     book(rows.union(mail).keyBy(Deposit::account));
   }
