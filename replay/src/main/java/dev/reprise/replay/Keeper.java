@@ -36,6 +36,7 @@ public final class Keeper {
    * @param bytes of all the files
    * @param failure how it fails on production's code
    * @param productionData what committing the files puts into the project's history
+   * @param disguised the fields whose values have pseudonyms
    * @param todo what is left to check or to add to the project
    */
   public record Kept(
@@ -45,6 +46,7 @@ public final class Keeper {
       String scope,
       String failure,
       List<String> productionData,
+      List<String> disguised,
       List<String> todo) {
 
     @Override
@@ -56,9 +58,12 @@ public final class Keeper {
       failure.lines().forEach(line -> lines.add("  " + line));
       lines.add("Committing it puts this production data into git:");
       productionData.forEach(item -> lines.add("  - " + item));
+      if (!disguised.isEmpty()) {
+        lines.add("The values of %s are pseudonyms.".formatted(String.join(", ", disguised)));
+      }
       lines.add(
-          "Read it with `reprise show`. To hide fields, delete these files and keep again with"
-              + " --pseudonyms.");
+          "Read it with `reprise show`. To hide %s, delete these files and keep again with --pseudonyms."
+              .formatted(disguised.isEmpty() ? "fields" : "more fields"));
       lines.addAll(todo);
       return String.join("\n", lines);
     }
@@ -123,7 +128,7 @@ public final class Keeper {
                 small.contents(),
                 shrunk.byState(),
                 options.answers);
-        return write(test, shrunk, bundle.contents(), small, project, scratch);
+        return write(test, shrunk, bundle.contents(), small, options.disguised, project, scratch);
       }
     } catch (IllegalArgumentException e) {
       throw e;
@@ -163,6 +168,7 @@ public final class Keeper {
       Shrinker.Shrunk shrunk,
       Contents fetched,
       Bundle small,
+      List<String> disguised,
       Path project,
       Scratch scratch)
       throws IOException, CannotVerify {
@@ -200,6 +206,7 @@ public final class Keeper {
             ? "it throws " + before.thrown()
             : Approval.difference(approved, before.lines(shrunk.byState())).orElseThrow(),
         productionData(small, approved.size(), scratch),
+        disguised,
         todo(project, fetched, small.contents()));
   }
 

@@ -96,6 +96,10 @@ public record Trial(
   }
 
   /** Epochs in which nothing happened would show nothing, so they are passed over. */
+  private static boolean isWorthTrying(Epoch epoch) {
+    return !epoch.operators().isEmpty() && epoch.sizes().events() > 0;
+  }
+
   private static List<Epoch> newest(Archive archive, @Nullable Integer count) throws CannotVerify {
     if (count != null && count < 1) {
       throw new IllegalArgumentException("try at least one epoch");
@@ -103,8 +107,7 @@ public record Trial(
     List<Epoch> epochs = new ArrayList<>();
     long events = 0;
     for (Epoch epoch : archive.history().epochs().reversed()) {
-      if (!epoch.operators().isEmpty()
-          && epoch.sizes().events() > 0
+      if (isWorthTrying(epoch)
           && (count == null
               ? epochs.size() < USUAL_EPOCHS && events < USUAL_EVENTS
               : epochs.size() < count)) {
@@ -161,6 +164,17 @@ public record Trial(
             notes.add(
                 "%s was fed production's records, not the changed ones. To see what a change leads to: reprise fetch %s --chain ID -o FILE, and replay that with --code."
                     .formatted(name, archive.pipeline())));
+    if (changes.rows().stream().anyMatch(row -> row.of().equals(Change.STATE))) {
+      notes.add(
+          "Each epoch starts from production's state, so what a changed state leads to in later"
+              + " epochs is not counted.");
+    }
+    long all = archive.history().epochs().stream().filter(Trial::isWorthTrying).count();
+    if (all > epochs.size()) {
+      notes.add(
+          "Not tried: %s. A change there, and all that follows from it, is not seen here. For more: --epochs N, up to %s."
+              .formatted(Counts.of(all - epochs.size(), "older epoch"), all));
+    }
     return notes;
   }
 

@@ -183,6 +183,7 @@ class TraceTest {
         .asString()
         .matches("\"[a-z]{5}-\\d\"");
     assertThat(approved).endsWith("\"total\":5}}\n");
+    assertThat(kept.toString()).contains("The values of account, branch are pseudonyms.");
     assertThat(Transcript.of(bundle, Bank::new).verdict().exitCode()).isZero();
     assertThat(Transcript.of(bundle, Bank::new).outputs().getLast().json()).endsWith("1559}");
   }
@@ -255,6 +256,7 @@ class TraceTest {
             run.store, Recording.NAME, Recording.jar(project, Bank.class), null, Progress.NONE);
     assertThat(same.verdict()).isEqualTo(Verdict.Outcome.IDENTICAL);
     assertThat(same.epochs()).hasSize(10).endsWith(12L);
+    assertThat(same.notes()).singleElement().asString().contains("2 older epochs", "up to 12");
 
     Trial mixed =
         Trial.run(
@@ -265,6 +267,10 @@ class TraceTest {
             "ledger to posted: 2 changed (branch 1, entry 2",
             "), 1 added, 1 removed",
             "branches was fed production's records");
+
+    assertThat(Trial.run(run.store, Recording.NAME, waived, 12, Progress.NONE).toString())
+        .contains("Each epoch starts from production's state")
+        .doesNotContain("older epoch");
 
     Trial partial =
         Trial.run(
