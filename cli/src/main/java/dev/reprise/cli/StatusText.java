@@ -70,9 +70,11 @@ final class StatusText {
     }
     Crash crash = status.crash();
     if (crash != null) {
+      boolean over = crash.epoch() <= status.epoch();
       lines.add(
-          "crash     %s[%d] in epoch %d, at %s: %s"
+          "crash     %s%s[%d] in epoch %d, at %s: %s"
               .formatted(
+                  over ? "over, as its epoch has since committed: " : "",
                   crash.operator(),
                   crash.task(),
                   crash.epoch(),
@@ -88,7 +90,7 @@ final class StatusText {
                 + " --crash -o crash.bundle");
       }
       if (crash.exception().startsWith(BadLine.class.getName())
-          && crash.epoch() > status.epoch()
+          && !over
           && status.state() == PipelineStatus.State.RESTARTING) {
         lines.add(
             "          to set it aside and go on: reprise dead-letter "

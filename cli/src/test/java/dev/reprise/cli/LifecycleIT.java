@@ -69,7 +69,7 @@ class LifecycleIT {
     Files.writeString(dir.resolve("sales/a.jsonl"), "{\"id\":\"x\"}\n", APPEND);
     sell(30, 5);
     eventually("a crash", () -> !history().crashes().isEmpty());
-    assertThat(shell.ok("status", "tills").out()).contains("a.jsonl line 901", "field id");
+    assertThat(shell.ok("status", "tills").out()).contains("a.jsonl line 901", "field id").doesNotContain("crash     over");
     assertThat(Outputs.lines(dir.resolve("out"))).hasSize(900);
 
     assertThat(shell.run("dead-letter", "tills").exitedWith(Exit.USAGE).err())
@@ -109,6 +109,7 @@ class LifecycleIT {
         3);
     expectAllReceipts();
     assertThat(Outputs.await(dir.resolve("counts"), 3)).containsExactly("1", "2", "3");
+    assertThat(shell.ok("status", "tills").out()).contains("crash     over", "no refunds");
 
     // The epoch's bundle starts from state that the old code wrote; the crash has the old code.
     long epoch = epochOfLastReceipt();
