@@ -69,7 +69,9 @@ class LifecycleIT {
     Files.writeString(dir.resolve("sales/a.jsonl"), "{\"id\":\"x\"}\n", APPEND);
     sell(30, 5);
     eventually("a crash", () -> !history().crashes().isEmpty());
-    assertThat(shell.ok("status", "tills").out()).contains("a.jsonl line 901", "field id").doesNotContain("crash     over");
+    assertThat(shell.ok("status", "tills").out())
+        .contains("a.jsonl line 901", "field id")
+        .doesNotContain("crash     over");
     assertThat(Outputs.lines(dir.resolve("out"))).hasSize(900);
 
     assertThat(shell.run("dead-letter", "tills").exitedWith(Exit.USAGE).err())
