@@ -1,5 +1,6 @@
 package dev.reprise.cli;
 
+import dev.reprise.fixtures.PipelineJar;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Two nodes of one core and a small heap, and a well-behaved pipeline that runs on both. */
 class IsolationIT {
   @TempDir Path dir;
+  private Path jar;
   private Shell shell;
   private Store store;
   private ClusterClient client;
@@ -48,7 +50,9 @@ class IsolationIT {
     List<String> words =
         IntStream.range(0, 100_000).mapToObj(i -> "{\"word\":\"w" + i % 50 + "\"}").toList();
     Files.write(Files.createDirectory(dir.resolve("in")).resolve("words.jsonl"), words);
-    pack();
+    Path services = Files.createDirectories(dir.resolve("more/META-INF/services"));
+    Files.writeString(services.resolve(Connector.class.getName()), Unruly.class.getName());
+    jar = PipelineJar.of(dir, Unruly.class, dir.resolve("more"));
     submit("none", 2, 100, "out");
     await("none", status -> status.published() > 0);
   }
@@ -148,27 +152,12 @@ class IsolationIT {
     client.submit(
         new Job(
             bug,
-            dir.resolve("unruly.jar"),
+            jar,
             Map.of("bug", bug),
             Map.of("words", dir.resolve("in") + "?rate=" + rate),
             Map.of("counts", out.contains(":") ? out : dir.resolve(out).resolve(bug).toString()),
             parallelism,
             Duration.ofMillis(500),
             bug.equals("flood") ? List.of() : null));
-  }
-
-  private void pack() throws IOException {
-    Path classes = Path.of("target/test-classes");
-    try (var jar = new JarOutputStream(Files.newOutputStream(dir.resolve("unruly.jar")));
-        var files = Files.list(classes.resolve(Unruly.class.getPackageName().replace('.', '/')))) {
-      for (Class<?> service : List.of(PipelineDefinition.class, Connector.class)) {
-        jar.putNextEntry(new JarEntry("META-INF/services/" + service.getName()));
-        jar.write(Unruly.class.getName().getBytes(UTF_8));
-      }
-      for (Path file : files.toList()) {
-        jar.putNextEntry(new JarEntry(classes.relativize(file).toString()));
-        Files.copy(file, jar);
-      }
-    }
   }
 }
