@@ -1,10 +1,7 @@
 package dev.reprise.cli;
 
-import dev.reprise.fixtures.PipelineJar;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.connect.Connector;
 import dev.reprise.cli.unruly.Unruly;
 import dev.reprise.cluster.client.ClusterClient;
@@ -12,6 +9,7 @@ import dev.reprise.cluster.client.Job;
 import dev.reprise.cluster.control.Member;
 import dev.reprise.cluster.control.PipelineStatus;
 import dev.reprise.engine.run.Gauge;
+import dev.reprise.fixtures.PipelineJar;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import java.io.IOException;
@@ -23,8 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;

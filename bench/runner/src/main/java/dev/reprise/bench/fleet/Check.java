@@ -142,9 +142,10 @@ final class Check extends FleetBench.Step {
   private static Map<Long, long[]> expect(
       Traffic traffic, Position read, Digest delivered, Digest charged) {
     Map<Long, long[]> minutes = new HashMap<>();
+    long opened = traffic.accounts() - (read.offset() - read.lines());
     long minute = 0;
     long[] totals = {};
-    for (long number = traffic.accounts(); number < read.lines(); number++) {
+    for (long number = traffic.accounts(); number < read.offset(); number++) {
       long parcel = traffic.parcel(read.partition(), number);
       int hop = traffic.hop(number);
       if (traffic.time(number) >= minute + Tracking.MINUTE_MILLIS) {
@@ -171,7 +172,8 @@ final class Check extends FleetBench.Step {
       }
       long account = traffic.account(read.partition(), number);
       if (account >= 0) {
-        long sum = Tracking.sum(Tracking.words(account));
+        long sum =
+            account / traffic.partitions() < opened ? Tracking.sum(Tracking.words(account)) : 0;
         charged.add(
             "{\"account\":"
                 + account

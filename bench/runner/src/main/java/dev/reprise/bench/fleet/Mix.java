@@ -51,7 +51,7 @@ final class Mix extends FleetBench.Step {
   @Option(names = "--widest", description = "The most parallelism.")
   int widest = 256;
 
-  @Option(names = "--state-gb", description = "Accounts to open before the first scan.")
+  @Option(names = "--state-gb", description = "Accounts to open, until the first scan arrives.")
   double stateGb;
 
   @Option(names = "--epoch-seconds")

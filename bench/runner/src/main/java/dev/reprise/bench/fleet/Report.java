@@ -114,7 +114,7 @@ final class Report extends FleetBench.Step {
               .orElse(epoch.commitMillis());
       long records = read.stream().mapToLong(Position::lines).sum();
       long unread =
-          read.stream().mapToLong(at -> traffic.time(at.lines())).min().orElse(Long.MAX_VALUE);
+          read.stream().mapToLong(at -> traffic.time(at.offset())).min().orElse(Long.MAX_VALUE);
       rows.add(
           new Row(
               epoch,

@@ -77,6 +77,9 @@ public final class Generated implements Connector {
         @Override
         public Status read(int limit, Receiver into) throws IOException {
           long arrived = arrived();
+          if (arrived > Traffic.START_MILLIS) {
+            next = Math.max(next, traffic.accounts()); // The rest are never opened.
+          }
           text.setLength(0);
           for (int count = 0;
               count < limit && text.length() < READ_BYTES && has(arrived);
