@@ -41,9 +41,7 @@ final class StatusText {
           "captures  %d listed (%s), gaps: %d"
               .formatted(status.listed(), Counts.ofBytes(status.captureBytes()), status.gaps()));
     }
-    if (status.state() == PipelineStatus.State.RUNNING) {
-      status.operators().forEach(gauge -> lines.add("operator  " + of(gauge)));
-    }
+    status.operators().forEach(gauge -> lines.add("operator  " + of(gauge)));
     if (status.lateRecords() > 0) {
       lines.add(
           String.format(

@@ -34,7 +34,7 @@ record Overview(String counts, List<Row> rows) {
     return new Row(
         status.name(),
         Words.lowerCase(status.state()),
-        gauges.isEmpty() || status.state() != PipelineStatus.State.RUNNING
+        gauges.isEmpty()
             ? ""
             : Words.rate(gauges.stream().mapToDouble(Gauge::eventsPerSecond).sum()),
         Words.lag(watermark, nowMillis),

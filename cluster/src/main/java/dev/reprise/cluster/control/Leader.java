@@ -442,7 +442,7 @@ final class Leader {
         now.lastEpoch(),
         publisher.published(),
         gauges.stream().mapToLong(Gauge::events).sum(),
-        gauges,
+        state == PipelineStatus.State.RUNNING ? gauges : List.of(),
         now.snapshots().stream()
             .flatMap(task -> task.positions().stream())
             .mapToLong(Position::lines)

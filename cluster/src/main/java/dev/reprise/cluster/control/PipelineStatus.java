@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param epoch the last committed epoch
  * @param published the last epoch whose output is published
  * @param events the records and timers that this attempt has handled, at most a second ago
- * @param operators how each is doing in this attempt
+ * @param operators how each is doing, while the pipeline runs
  * @param sourceRecords the lines of input in committed epochs
  * @param lateRecords those that missed a window in committed epochs
  * @param listed the retained epochs that have a capture
