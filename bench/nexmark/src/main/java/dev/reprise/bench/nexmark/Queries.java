@@ -3,14 +3,18 @@ package dev.reprise.bench.nexmark;
 import static dev.reprise.api.Aggregate.count;
 import static dev.reprise.api.Windows.sliding;
 import static dev.reprise.api.Windows.tumbling;
-import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
 import dev.reprise.api.Aggregate;
+import dev.reprise.api.Either;
+import dev.reprise.api.Emitter;
 import dev.reprise.api.Flow;
+import dev.reprise.api.KeyState;
+import dev.reprise.api.ListState;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.api.StateField;
 import dev.reprise.bench.nexmark.Event.Auction;
 import dev.reprise.bench.nexmark.Event.Bid;
 import dev.reprise.bench.nexmark.Event.Person;
@@ -19,8 +23,13 @@ import java.util.Set;
 /** The query that the parameter {@code query} names, from {@code events} to {@code results}. */
 public final class Queries implements PipelineDefinition {
   private static final Set<String> LOCAL_STATES = Set.of("OR", "ID", "CA");
+  private static final StateField<ListState<Long>> WAITING = StateField.list("waiting", Long.class);
 
-  public record Seller(String name, String city, String state) {}
+  public record Seller(String name, String city, String state) {
+    Suggestion suggest(long auction) {
+      return new Suggestion(name, city, state, auction);
+    }
+  }
 
   public record Suggestion(String name, String city, String state, long auction) {}
 
@@ -71,7 +80,7 @@ public final class Queries implements PipelineDefinition {
             new Bid(bid.auction(), bid.bidder(), bid.price() * 908 / 1000, bid.ts(), bid.extra()));
   }
 
-  /** The join has no bound in time, so the interval is longer than any input. */
+  /** Keeps each seller, and their auctions only until the seller has arrived. */
   private static Flow<Suggestion> localSuggestions(Flow<Event> events) {
     var auctions =
         events
@@ -84,11 +93,29 @@ public final class Queries implements PipelineDefinition {
         .filter(person -> LOCAL_STATES.contains(person.state()))
         .keyBy(Long.class, Person::id)
         .mapValues(Seller.class, person -> new Seller(person.name(), person.city(), person.state()))
-        .join(auctions, ofDays(-365), ofDays(365))
-        .inner(
-            "suggest",
-            Suggestion.class,
-            (seller, auction) -> new Suggestion(seller.name, seller.city, seller.state, auction));
+        .connect(auctions)
+        .keeping(WAITING)
+        .process("suggest", Seller.class, Suggestion.class, Queries::suggest);
+  }
+
+  private static void suggest(
+      Either<Seller, Long> either, KeyState<Seller> state, Emitter<Suggestion> out) {
+    switch (either) {
+      case Either.Left(Seller seller) -> {
+        state.set(seller);
+        ListState<Long> waiting = state.get(WAITING);
+        waiting.forEach(auction -> out.emit(seller.suggest(auction)));
+        waiting.clear();
+      }
+      case Either.Right(Long auction) -> {
+        Seller seller = state.get();
+        if (seller == null) {
+          state.get(WAITING).add(auction);
+        } else {
+          out.emit(seller.suggest(auction));
+        }
+      }
+    }
   }
 
   private static Flow<HotItem> hotItems(Flow<Bid> bids) {
