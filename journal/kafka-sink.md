@@ -41,7 +41,8 @@ partition with no leader has no endpoint, and it seems that the coordinator then
 right, in that it would not guess, but it could not go on.
 
 We did not try to mend that from outside: only the broker can write a commit marker. The error now names Kafka's tool for hanging transactions. The fixture runs the
-controller as a process of its own, as real clusters do, and starts a killed broker once it has been fenced. The blows and the checks are the same.
+controller as a process of its own, as real clusters do. The blows and the checks are the same, and a killed broker is started again at once.
+A broker and a controller in one process, killed together, are therefore no longer tested.
 
 **A new topic drops a first batch.** Loading the input hung: a partition had no leader yet for the first batch, took the second, and then refused the first
 for ever as out of sequence. The fixture now waits for leaders. The sink has one batch of a partition in flight, so it can't happen there.

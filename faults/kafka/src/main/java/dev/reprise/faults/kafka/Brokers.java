@@ -8,7 +8,6 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -38,7 +37,6 @@ public final class Brokers implements AutoCloseable {
     final String address = "127.0.0.1:" + Machine.freePort();
     final String secureAddress = "127.0.0.1:" + Machine.freePort();
     volatile @Nullable Process process;
-    volatile Instant killedAt = Instant.EPOCH;
 
     Server() throws IOException {}
   }
@@ -170,14 +168,10 @@ public final class Brokers implements AutoCloseable {
     return "kafka://" + address() + "/" + topic;
   }
 
-  /**
-   * Starts each broker that is down. One that was killed first waits to be fenced: if that happens
-   * as it starts, Kafka can drop a commit's markers (see journal/kafka-sink.md).
-   */
-  public void start() throws IOException, InterruptedException {
+  /** Starts each broker that is down. */
+  public void start() throws IOException {
     for (Server server : servers) {
       if (server.process == null) {
-        Thread.sleep(Duration.between(Instant.now(), server.killedAt.plus(SESSION)));
         server.process = run(server.name, "kafka.Kafka");
       }
     }
@@ -190,7 +184,6 @@ public final class Brokers implements AutoCloseable {
     server.process = null;
     if (current != null) {
       current.destroyForcibly().onExit().join();
-      server.killedAt = Instant.now();
     }
   }
 

@@ -481,13 +481,19 @@ class KafkaIT {
     try (Sink next = sink("sunk", 60_000)) {
       next.publish(whole);
     }
-    try (Sink next = sink("sunk", 1_000)) {
-      // The broker aborts the open transaction, unless the pause happens to fall between two.
-      var _ = catchIOException(() -> next.publish(new Part(5, 990, () -> pause(2_500)).output()));
+    // The broker aborts the open transaction. A pause that falls between two is made again.
+    int epoch = 5;
+    for (IOException timedOut = null; timedOut == null; epoch++) {
+      assertThat(epoch).as("a transaction has timed out").isLessThan(20);
+      try (Sink next = sink("sunk", 1_000)) {
+        var late = new Part(epoch, 990, () -> pause(2_500));
+        timedOut = catchIOException(() -> next.publish(late.output()));
+      }
+      publish("sunk", epoch);
     }
-    publish("sunk", 5);
 
-    eventually(() -> rig.values("sunk").size() >= 5000);
-    assertThat(rig.values("sunk")).isEqualTo(items(1000, 6000));
+    List<String> all = items(1000, epoch * 1000);
+    eventually(() -> rig.values("sunk").size() >= all.size());
+    assertThat(rig.values("sunk")).isEqualTo(all);
   }
 }
