@@ -19,7 +19,6 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -57,9 +56,10 @@ final class Describer {
   }
 
   Schema schema(@Nullable String json) {
-    return schemas.computeIfAbsent(
-        Objects.requireNonNull(json, "a source has no key or state"),
-        text -> new Schema.Parser().parse(text));
+    if (json == null) {
+      throw new IllegalArgumentException("its plan lacks the type of a key or of a state");
+    }
+    return schemas.computeIfAbsent(json, text -> new Schema.Parser().parse(text));
   }
 
   /** A type in words, such as "the fields depot, dest". */
