@@ -64,6 +64,7 @@ public final class Succession {
   /** Event time never goes back, so an operator whose input has ended can take no more. */
   private static void checkTime(Plan.Operator operator, Plan plan, List<TaskSnapshot> snapshots) {
     if (operator.kind() != Plan.Kind.SOURCE
+        && operator.kind() != Plan.Kind.BROADCAST
         && watermarks(operator, snapshots).anyMatch(it -> it == Long.MAX_VALUE)
         && goesOn(operator, plan, snapshots)) {
       throw new IllegalArgumentException(
