@@ -6,6 +6,7 @@ import dev.reprise.api.connect.Connector;
 import dev.reprise.cli.unruly.Unruly;
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.Job;
+import dev.reprise.cluster.client.Upgrade;
 import dev.reprise.cluster.control.Member;
 import dev.reprise.cluster.control.PipelineStatus;
 import dev.reprise.engine.run.Gauge;
@@ -91,6 +92,13 @@ class IsolationIT {
     for (String bug : List.of("hoard", "leak")) {
       submit(bug, 2, 2_000, "out");
       awaitProblem(bug, "filled its node's heap");
+      long epoch = client.upgrade(bug, Upgrade.of(null, Map.of("bug", "none"), Map.of())).epoch();
+      await(
+          bug,
+          mended -> {
+            assertThat(String.valueOf(mended.problem())).doesNotContain("kept from running");
+            return mended.epoch() > epoch;
+          });
       client.cancel(bug);
       goesOn();
     }

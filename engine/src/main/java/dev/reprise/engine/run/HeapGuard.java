@@ -1,6 +1,7 @@
 package dev.reprise.engine.run;
 
 import dev.reprise.engine.effects.Poll;
+import dev.reprise.store.manifest.Submission;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.SoftReference;
@@ -35,11 +36,15 @@ final class HeapGuard {
 
   private record Bar(long since, long nanos, String why) {}
 
-  private record Suspect(String pipeline, WeakReference<RunningTasks> tasks, double suspicion) {}
+  private record Suspect(
+      Submission pipeline, WeakReference<RunningTasks> tasks, double suspicion) {}
 
   private final Set<RunningTasks> running;
   private final Consumer<RunningTasks> stop;
-  private final Map<String, Bar> barred = new ConcurrentHashMap<>();
+
+  /** By submission, so that an upgrade with a fix may run at once. */
+  private final Map<Submission, Bar> barred = new ConcurrentHashMap<>();
+
   private final ReferenceQueue<byte[]> cleared = new ReferenceQueue<>();
   private @Nullable Reference<byte[]> ballast;
 
@@ -49,7 +54,7 @@ final class HeapGuard {
   }
 
   /** Why the pipeline may not run here now, or null. */
-  @Nullable String refusal(String pipeline) {
+  @Nullable String refusal(Submission pipeline) {
     Bar bar = barred.get(pipeline);
     return bar != null && System.nanoTime() - bar.since < bar.nanos ? bar.why : null;
   }
@@ -98,8 +103,9 @@ final class HeapGuard {
               .mapToDouble(gauge -> gauge.busiest() + gauge.stuckMillis() / 100.0)
               .max()
               .orElse(0);
-      double offended = barred.containsKey(tasks.pipeline()) ? Integer.MAX_VALUE : 0;
-      suspects.add(new Suspect(tasks.pipeline(), new WeakReference<>(tasks), busy + offended));
+      double offended = barred.containsKey(tasks.assignment.submission()) ? Integer.MAX_VALUE : 0;
+      suspects.add(
+          new Suspect(tasks.assignment.submission(), new WeakReference<>(tasks), busy + offended));
     }
     suspects.sort(Comparator.comparingDouble(suspect -> -suspect.suspicion));
     return suspects;
@@ -111,22 +117,22 @@ final class HeapGuard {
     if (tasks == null) {
       return new WeakReference<>(null);
     }
-    LOG.warn("The heap is full: stopping {} to see whether it is the cause", suspect.pipeline);
+    LOG.warn("The heap is full: stopping {} to see whether it is the cause", tasks.pipeline());
     tasks.fail("its node's heap was full");
     stop.accept(tasks);
     return tasks.loader;
   }
 
-  private void bar(String pipeline, long heldBytes) {
+  private void bar(Submission pipeline, long heldBytes) {
     Bar last = barred.get(pipeline);
     long nanos = last == null ? FIRST_BAR_NANOS : Math.min(2 * last.nanos, LONGEST_BAR_NANOS);
     String why =
         "the pipeline filled its node's heap, holding %d of %d MiB, and is kept from running for %d min; keep what grows in keyed state"
             .formatted(heldBytes >> 20, HEAP >> 20, TimeUnit.NANOSECONDS.toMinutes(nanos));
-    LOG.error("{}: {}", pipeline, why);
+    LOG.error("{}: {}", pipeline.name(), why);
     barred.put(pipeline, new Bar(System.nanoTime(), nanos, why));
     for (RunningTasks tasks : running) {
-      if (tasks.pipeline().equals(pipeline)) {
+      if (tasks.assignment.submission().equals(pipeline)) {
         tasks.fail(why);
         stop.accept(tasks);
       }

@@ -44,7 +44,7 @@ final class Watchdog {
   @Nullable String admit(RunningTasks tasks) {
     running.add(tasks);
     var _ = tasks.stopped().thenRun(() -> running.remove(tasks));
-    return heap.refusal(tasks.pipeline());
+    return heap.refusal(tasks.assignment.submission());
   }
 
   private void run() {
