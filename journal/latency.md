@@ -70,3 +70,10 @@ The 29 ms above was a good run. Three more at efa97f8 gave 36, 87 and 87, and in
 sets the figure: the one in which the first compaction starts while other tasks still flush. Compactions then want
 buffers that the flushes hold, and the JIT compiles the merge, so pauses of 20 to 35 ms are back for half a
 second. Starting compactions only once the node's flushes have ended is the next thing to try.
+
+## Giving way only to bursts
+
+Once tasks had a queue of their own, background work could see whether any was waiting for a core. It now stays away for four times as
+long as it ran while they are. At 2.2M scans a second on a loaded machine, one run each, p99 went from 248 to 138 ms and the worst
+commit from 1.2 to 1.7 s; the feeder itself was 83 and 163 ms late, so that is weak evidence. At saturation the queue never empties,
+and commits went from 1.4 to 2.9 s for nobody's benefit, so the rule lapses after half a second without an idle core.

@@ -79,7 +79,7 @@ against 2,600 and 2,713 ns on 10M scans), a hundred times higher lost 25%, and t
 
 The medians are 20% and 9% higher, but runs with different gaps did different work, so neither is a clean gain. `dd` wrote 2 GB to
 that disk at 1.2 to 1.6 GB/s, yet the recorder's memory filled at 850 MB/s. Whether the disk slows under a longer load, or uploads
-wait on saturated cores, is not known.
+wait on saturated cores, was not known; [it was the disk](whole-run-costs.md).
 
 ## What is left
 

@@ -74,3 +74,11 @@ would not reach the line; fewer logged bytes and less work in the tasks might.
 
 Shedding the sources' logs whenever a pipeline is behind on S3 would cut the cost, and is not built. A
 bounded input is always behind, so every such run would be all gaps for its sources.
+
+## Shedding by default
+
+It is built now, for a pipeline that names no `--capture`, after 10 s of unbroken backlog, so short inputs and most recoveries keep
+their sources. It does not keep the cost under 10% everywhere. With 64 tasks an operator on four cores, full capture lost 22% on MinIO
+and the keyed operators alone 21% (medians of three, runs 18% apart), where a directory lost 13% and 4%. We had expected half, as the
+bytes are. Runs that last past a second barrier pay for one more flush, which the unrecorded ones mostly escaped, and MinIO's cores may
+share hardware with the nodes'; neither was isolated.
