@@ -61,10 +61,12 @@ class KeeperTest {
   @Test
   void aBusyKeysOutputBecomesASmallTestThatHasTheWrongLine() throws Exception {
     List<Finder.Match> lines = busyLines();
+    // The nearest cause is as far back as it can be for production's own bytes to be kept.
     Finder.Match wrong =
         lines.get(
             IntStream.range(3000, lines.size())
-                .filter(it -> isSeventh(lines.get(it - 1)) && isSeventh(lines.get(it - 2)))
+                .filter(it -> isSeventh(lines.get(it - 7)))
+                .filter(it -> lines.subList(it - 6, it + 1).stream().noneMatch(KeeperTest::isSeventh))
                 .findFirst()
                 .orElseThrow());
     Keeper.Kept kept =
@@ -104,6 +106,8 @@ class KeeperTest {
 
     assertTellsApart(kept, new Bank.Fixed(), false);
     assertThat(kept.scope()).startsWith("2 events").endsWith("(thinned)");
+    String last = Transcript.of(bundle(kept), Bank::new).outputs().getLast().json();
+    assertThat(Trees.of(last).get("id")).isEqualTo(Trees.of(lines.get(far).line()).get("id"));
   }
 
   @Test

@@ -130,7 +130,6 @@ class SpliceTest {
 
   @Test
   void anAddedRecordWaitsOnlyForRecordsThatAreNoLater() {
-
     for (int i = 0; i < is.size(); i++) {
       Entry added = is.get(i);
       for (int before = i - 1;

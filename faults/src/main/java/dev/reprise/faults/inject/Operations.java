@@ -7,6 +7,7 @@ import dev.reprise.faults.ledger.Ledger;
 import dev.reprise.faults.ledger.LedgerJar;
 import dev.reprise.faults.load.PoisonJob;
 import dev.reprise.faults.rig.Cli;
+import dev.reprise.faults.rig.NodeProcess;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
@@ -28,6 +29,11 @@ final class Operations {
         Fault.of("upgrade, and kill the leader", Operations::upgradeAndKill),
         Fault.of("stop and resume", stage -> stopAndResume(stage, false)).costing(0),
         Fault.of("stop, kill the leader, upgrade and resume", stage -> stopAndResume(stage, true)),
+        Fault.of("drain the leader", stage -> drain(stage, Stage.Role.LEADER)).costing(0),
+        Fault.of("drain a worker", stage -> drain(stage, Stage.Role.WORKER)).costing(0),
+        Fault.of("terminate the leader", stage -> terminate(stage, Stage.Role.LEADER)).costing(0),
+        Fault.of("terminate the controller", stage -> terminate(stage, Stage.Role.CONTROLLER))
+            .costing(0),
         Fault.of("hold", Operations::hold, Fault.Need.RETENTION).costing(0),
         Fault.of("purge", Operations::purge).costing(0),
         Fault.of("poison record", Operations::poison).costing(0));
@@ -71,6 +77,22 @@ final class Operations {
       stage.findings.broke(Promise.RECOVERS, name + " ran while it was stopped");
     }
     stage.cluster.cli().run("resume", name).orThrow();
+  }
+
+  /** A drained node has no work, so losing it costs no gap. */
+  private static void drain(Stage stage, Stage.Role role) throws IOException, InterruptedException {
+    NodeProcess node = stage.strike(stage.pick(role));
+    stage.cluster.cli().run("drain", node.address()).orThrow();
+    node.kill();
+    stage.linger();
+  }
+
+  private static void terminate(Stage stage, Stage.Role role)
+      throws IOException, InterruptedException {
+    if (!stage.strike(stage.pick(role)).terminate()) {
+      stage.findings.broke(Promise.RECOVERS, "a node outlived SIGTERM by 30 s");
+    }
+    stage.linger();
   }
 
   /** The watch then sees to it that no held epoch expires. */
