@@ -2,6 +2,7 @@ package dev.reprise.faults.check;
 
 import dev.reprise.store.Checked;
 import dev.reprise.store.Damaged;
+import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Change;
@@ -237,27 +238,31 @@ public final class ManifestWatch {
   }
 
   private void verify(List<StoredObject> objects, long epoch, String owner) throws IOException {
-    for (StoredObject object : objects) {
-      try {
-        if (verified.add(object)) {
-          Checked.read(store, object);
-        }
-      } catch (NoSuchFileException | Damaged e) {
-        boolean expired =
-            manifest
-                .read()
-                .epoch(epoch)
-                .filter(one -> one.status() != Epoch.Status.EXPIRED)
-                .isEmpty();
-        broke(
-            expired ? Promise.CHECKED : Promise.NEVER_TORN,
-            owner
-                + (expired
-                    ? " expired before it was checked: "
-                    : " names an object that is not whole: ")
-                + e);
-      }
-    }
+    List<StoredObject> unread = objects.stream().filter(verified::add).toList();
+    Parallel.forEach(
+        Thread::startVirtualThread,
+        unread,
+        object -> {
+          try {
+            Checked.read(store, object);
+          } catch (NoSuchFileException | Damaged e) {
+            if (mayBeCollected(epoch)) {
+              broke(Promise.CHECKED, owner + " was let go before it was checked: " + e);
+            } else {
+              broke(Promise.NEVER_TORN, owner + " names an object that is not whole: " + e);
+            }
+          }
+        });
+  }
+
+  /** Whether an epoch has expired, or is a gap whose output and state are no longer needed. */
+  private boolean mayBeCollected(long number) throws IOException {
+    History now = manifest.read();
+    return switch (now.epoch(number).map(Epoch::status).orElse(Epoch.Status.EXPIRED)) {
+      case EXPIRED -> true;
+      case GAP -> number <= now.published();
+      case PENDING, LISTED -> false;
+    };
   }
 
   private void broke(Promise promise, String evidence) {

@@ -51,9 +51,8 @@ public final class PipelineWatch implements AutoCloseable {
 
   public void start() {
     // The manifest has a thread to itself, because what it names may expire during a long listing.
-    for (Poll poll : List.<Poll>of(manifest::poll, this::pollOutput)) {
-      pollers.add(Thread.ofPlatform().daemon().start(() -> repeat(poll)));
-    }
+    pollers.add(Thread.ofPlatform().daemon().start(() -> repeat(manifest::poll, POLL_MILLIS)));
+    pollers.add(Thread.ofPlatform().daemon().start(() -> repeat(this::pollOutput, SWEEP_MILLIS)));
   }
 
   public ManifestWatch manifest() {
@@ -90,14 +89,14 @@ public final class PipelineWatch implements AutoCloseable {
     }
   }
 
-  private void repeat(Poll poll) {
+  private void repeat(Poll poll, long longestRest) {
     while (!closed) {
       try {
         long start = System.currentTimeMillis();
         poll.run();
         // Resting in proportion keeps listings from becoming the store's main load.
         Thread.sleep(
-            Math.clamp(2 * (System.currentTimeMillis() - start), POLL_MILLIS, SWEEP_MILLIS));
+            Math.clamp(2 * (System.currentTimeMillis() - start), POLL_MILLIS, longestRest));
       } catch (Damaged e) {
         findings.broke(Promise.FENCED, e.toString());
       } catch (IOException | InterruptedException | RuntimeException e) {
