@@ -19,7 +19,7 @@ final class DeadLetterCommand extends ControlCommand {
   @Option(
       names = "--out",
       paramLabel = "dead-letters=URL",
-      description = "Where it goes, if the pipeline has no dead-letter output yet.")
+      description = "Where it goes, if its input has no dead-letter output yet.")
   List<String> outputs = new ArrayList<>();
 
   @Override

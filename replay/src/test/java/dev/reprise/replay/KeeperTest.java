@@ -66,7 +66,8 @@ class KeeperTest {
         lines.get(
             IntStream.range(3000, lines.size())
                 .filter(it -> isSeventh(lines.get(it - 7)))
-                .filter(it -> lines.subList(it - 6, it + 1).stream().noneMatch(KeeperTest::isSeventh))
+                .filter(
+                    it -> lines.subList(it - 6, it + 1).stream().noneMatch(KeeperTest::isSeventh))
                 .findFirst()
                 .orElseThrow());
     Keeper.Kept kept =

@@ -69,7 +69,9 @@ public final class NodeProcess {
     }
   }
 
-  /** SIGTERM, and SIGKILL after 30 s, as a supervisor does. Returns whether the first was enough. */
+  /**
+   * SIGTERM, and SIGKILL after 30 s, as a supervisor does. Returns whether the first was enough.
+   */
   public boolean terminate() throws IOException, InterruptedException {
     signal("TERM");
     boolean ended = Objects.requireNonNull(process).waitFor(Duration.ofSeconds(30));
