@@ -87,7 +87,7 @@ class FormatsTest {
                 {"name":"sizes","type":{"type":"array","items":"float"}}]}
               """);
 
-  private static <T> TestPipeline copying(
+  static <T> TestPipeline copying(
       Class<T> type, Format<? super T> in, Format<? super T> out) {
     return TestPipeline.of(() ->
         pipeline ->
@@ -339,7 +339,7 @@ class FormatsTest {
   }
 
   /** A block for each order. */
-  private static byte[] orders(String codec, String... sizes) throws IOException {
+  static byte[] orders(String codec, String... sizes) throws IOException {
     var bytes = new ByteArrayOutputStream();
     try (var file = new DataFileWriter<>(new GenericDatumWriter<GenericRecord>(ORDER))) {
       file.setCodec(CodecFactory.fromString(codec))

@@ -44,11 +44,14 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class FuzzTest {
   private static final String SAMPLE = "0.1.0/small.zip";
-  private static final int TASKS = 28;
   private static final Selection TASK = new Selection.Task("ledger", 2, 2, 0);
   private static final Selection KEY = new Selection.Key("branches", 2, 2, "busy");
 
   @TempDir Path dir;
+
+  private interface Work {
+    void run() throws CannotVerify;
+  }
 
   private interface Reading {
     Transcript read() throws CannotVerify;
@@ -80,40 +83,63 @@ class FuzzTest {
         Fuzz.run(
             6,
             fuzz -> {
-              Path damaged = damageAFrame(sound, fuzz);
+              Path damaged =
+                  bundle.contents().chain() != null && fuzz.oneOf(List.of(true, true, false))
+                      ? damageAPart(bundle, scratch, fuzz)
+                      : damageAFrame(sound, fuzz);
               refusedOrTrue(() -> Transcript.of(damaged, code), truth);
+              refusedOrDone(() -> Listing.show(damaged, null, _ -> {}));
             });
       }
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("dev.reprise.replay.SamplesTest#features")
+  void logsAndManifestsOfEachKindOfOperatorAndInput(String sample) throws Exception {
+    Store sound = Sample.open(sample);
+    Auditor.Summary truth = Auditor.audit(sound, Recording.NAME, _ -> {});
+    Selection chain = SamplesTest.selectionOf(Sample.bundle(sound, "chain", dir));
+    Path file = dir.resolve("fetched.bundle");
+    Fuzz.run(
+        4,
+        fuzz -> {
+          Store store = Sample.open(sample);
+          fuzz.<Damage>oneOf(List.of(FuzzTest::damageALog, FuzzTest::damageAManifest))
+              .apply(store, fuzz);
+          refusedOrWhole(store, truth);
+          refusedOrDone(() -> Fetcher.fetch(store, Recording.NAME, chain, file, Progress.NONE));
+        });
+  }
+
   @Test
   void logsAndTheirIndexes() throws Exception {
-    Store sound = Sample.open(SAMPLE);
-    var manifest = new Manifest(sound, Recording.NAME);
-    List<TaskLog> logs = manifest.capture(manifest.read().epoch(2).orElseThrow()).logs();
-    damageTheStore(
-        List.of(TASK, KEY),
-        (store, fuzz) -> {
-          TaskLog log = fuzz.oneOf(logs);
-          byte[] index = Checked.read(sound, log.index());
-          if (fuzz.oneOf(List.of(true, false))) {
-            index = fuzz.damage(index);
-          } else {
-            byte[] entries = fuzz.damage(new StoredLog(sound, log).readAllBytes());
-            var block =
-                new LogIndex.Block(put(store, "log", entries), LogIndex.Kind.PLAIN, entries.length);
-            index = new LogIndex(List.of(block), LogIndex.decode(index).marks()).encode();
-          }
-          repoint(store, log.index(), put(store, "index", index));
-        });
+    damageTheStore(List.of(TASK, KEY), FuzzTest::damageALog);
+  }
+
+  private static void damageALog(Store store, Fuzz fuzz) throws IOException {
+    var manifest = new Manifest(store, Recording.NAME);
+    TaskLog log = fuzz.oneOf(manifest.capture(manifest.read().epoch(2).orElseThrow()).logs());
+    byte[] index = Checked.read(store, log.index());
+    if (fuzz.oneOf(List.of(true, false))) {
+      index = fuzz.damage(index);
+    } else {
+      byte[] entries = fuzz.damage(new StoredLog(store, log).readAllBytes());
+      var block =
+          new LogIndex.Block(put(store, "log", entries), LogIndex.Kind.PLAIN, entries.length);
+      index = new LogIndex(List.of(block), LogIndex.decode(index).marks()).encode();
+    }
+    repoint(store, log.index(), put(store, "index", index));
+  }
+
+  private static void damageAManifest(Store store, Fuzz fuzz) throws IOException {
+    reseal(store, fuzz.oneOf(manifestObjects(store)), fuzz::damageJson);
   }
 
   @Test
   void manifests() throws Exception {
     damageTheStore(
-        List.of(TASK, KEY, new Selection.Crash()),
-        (store, fuzz) -> reseal(store, fuzz.oneOf(manifestObjects(store)), fuzz::damageJson));
+        List.of(TASK, KEY, new Selection.Crash()), FuzzTest::damageAManifest);
   }
 
   @Test
@@ -162,7 +188,7 @@ class FuzzTest {
     for (Selection selection : selections) {
       truths.add(fetchAndReplay(Sample.open(SAMPLE), selection));
     }
-    long events = Auditor.audit(Sample.open(SAMPLE), Recording.NAME, _ -> {}).events();
+    Auditor.Summary audit = Auditor.audit(Sample.open(SAMPLE), Recording.NAME, _ -> {});
     Fuzz.run(
         20,
         fuzz -> {
@@ -172,16 +198,16 @@ class FuzzTest {
             Selection selection = selections.get(i);
             refusedOrTrue(() -> fetchAndReplay(store, selection), truths.get(i));
           }
-          refusedOrWhole(store, events);
+          refusedOrWhole(store, audit);
         });
   }
 
-  private static void refusedOrWhole(Store store, long events) {
+  private static void refusedOrWhole(Store store, Auditor.Summary truth) {
     try {
       Auditor.Summary audit = Auditor.audit(store, Recording.NAME, _ -> {});
       // A manifest that lists less is no damage, and the summary counts the epochs.
-      if (audit.exitCode() == 0 && audit.identical() == TASKS) {
-        assertThat(audit.events()).isEqualTo(events);
+      if (audit.exitCode() == 0 && audit.identical() == truth.identical()) {
+        assertThat(audit.events()).isEqualTo(truth.events());
       }
     } catch (CannotVerify | IllegalArgumentException refusal) {
       assertThat(refusal.getMessage()).isNotBlank();
@@ -189,13 +215,19 @@ class FuzzTest {
   }
 
   private static void refusedOrTrue(Reading reading, Transcript truth) {
-    try {
+    refusedOrDone(() -> {
       Transcript seen = reading.read();
       if (seen.verdict().verdict() == Verdict.Outcome.IDENTICAL) {
         assertThat(seen.verdict().events()).isEqualTo(truth.verdict().events());
         assertThat(seen.outputs().stream().map(Transcript.Output::json))
             .isEqualTo(truth.outputs().stream().map(Transcript.Output::json).toList());
       }
+    });
+  }
+
+  private static void refusedOrDone(Work work) {
+    try {
+      work.run();
     } catch (CannotVerify | IllegalArgumentException refusal) {
       assertThat(refusal.getMessage())
           .as(() -> Throwables.getStackTrace(refusal))
@@ -212,6 +244,20 @@ class FuzzTest {
     Path file = dir.resolve("fetched.bundle");
     Fetcher.fetch(store, Recording.NAME, selection, file, Progress.NONE);
     return replay(file);
+  }
+
+  /** A chain's parts have checksums of their own. */
+  private Path damageAPart(Bundle chain, Scratch scratch, Fuzz fuzz) throws IOException {
+    List<Path> parts = chain.unpack(() -> scratch.file(".bundle"));
+    Path target = fuzz.oneOf(parts);
+    Path damaged = dir.resolve("damaged-chain.bundle");
+    try (var to = new BundleWriter(damaged)) {
+      for (Path part : parts) {
+        to.add(part.equals(target) ? damageAFrame(part, fuzz) : part);
+      }
+      to.commit(chain.contents(), null);
+    }
+    return damaged;
   }
 
   private Path damageAFrame(Path sound, Fuzz fuzz) throws IOException {
@@ -272,7 +318,8 @@ class FuzzTest {
       throws IOException {
     String sealed = new String(store.read(object.name()), ISO_8859_1);
     byte[] json = change.apply(sealed.substring(sealed.indexOf('\n') + 1).getBytes(ISO_8859_1));
-    String header = "reprise 1 %08x\n".formatted(Checked.crc32c(json));
+    String version = sealed.substring(0, sealed.lastIndexOf(' ', sealed.indexOf('\n')));
+    String header = "%s %08x\n".formatted(version, Checked.crc32c(json));
     store.put(object.name(), ISO_8859_1.encode(header), ByteBuffer.wrap(json));
   }
 }

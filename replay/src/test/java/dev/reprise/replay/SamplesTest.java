@@ -96,7 +96,7 @@ class SamplesTest {
     }
   }
 
-  private static Selection selectionOf(Path stored) throws IOException {
+  static Selection selectionOf(Path stored) throws IOException {
     try (Bundle bundle = Bundle.open(stored)) {
       Contents it = bundle.contents();
       return it.chain() == null

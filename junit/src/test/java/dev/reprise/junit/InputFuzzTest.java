@@ -1,0 +1,76 @@
+package dev.reprise.junit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.api.DeadLetter;
+import dev.reprise.api.Format;
+import dev.reprise.api.Message;
+import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.codec.Codecs;
+import dev.reprise.fixtures.Fuzz;
+import dev.reprise.junit.FormatsTest.All;
+import dev.reprise.junit.FormatsTest.Order;
+import dev.reprise.junit.FormatsTest.Row;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** However input is damaged, each record is read or set aside, and the pipeline goes on. */
+class InputFuzzTest {
+  private static final String ALL =
+      """
+      {"id":-12,"text":"a\\n\\u00e9 Köln 😀 and so on","note":null,"size":"L","flag":true,"ratio":1e-3,\
+      "price":1.50,"at":"2027-01-05T03:00:00Z","uuid":"00000000-0000-0001-0000-000000000002",\
+      "tags":[1,2],"names":{"7":"x"},"other":[{"a":false}],"shape":{"@type":"Tube","length":2.5}}\
+      """;
+  private static final String ROW = "{\"scan_id\":123456789012,\"depot\":\"A\",\"weight\":1.5}";
+
+  @Test
+  void json() {
+    damageFiles(All.class, Format.json(), (ALL + "\n" + ALL + "\n").getBytes(UTF_8));
+    damageFiles(Row.class, Format.json(), (ROW + "\n").repeat(3).getBytes(UTF_8));
+  }
+
+  @Test
+  void csv() {
+    String file = "scan_id,depot,weight\r\n1,\"A,\n\"\"é\",\r\n123456789012,B,1.5\n";
+    damageFiles(Row.class, Format.csv(), file.getBytes(UTF_8));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"null", "deflate", "snappy", "zstandard", "bzip2"})
+  void avroFiles(String codec) throws IOException {
+    damageFiles(Order.class, Format.avro(), FormatsTest.orders(codec, "S", "L", "S", "L", "S"));
+  }
+
+  @Test
+  void messages() {
+    damageMessages(Format.json(), ALL.getBytes(UTF_8));
+    try (var test = FormatsTest.copying(All.class, Format.json(), Format.json())) {
+      All sound = test.sendLines("in", ALL).output("out", All.class).getFirst();
+      var avro = new ByteWriter();
+      Codecs.of(All.class).write(sound, avro);
+      damageMessages(Format.avro(), avro.toArray());
+    }
+  }
+
+  private static <T> void damageFiles(Class<T> type, Format<? super T> format, byte[] sound) {
+    try (var test = FormatsTest.copying(type, format, Format.json()).parallelism(1)) {
+      assertThat(test.sendFile("in", sound).lines("dead")).isEmpty();
+      Fuzz.run(100, fuzz -> test.sendFile("in", fuzz.damage(sound)).run());
+      assertThat(test.output("dead", DeadLetter.class))
+          .isNotEmpty()
+          .allSatisfy(letter -> assertThat(letter.error()).isNotBlank());
+    }
+  }
+
+  private static void damageMessages(Format<Object> format, byte[] sound) {
+    try (var test = FormatsTest.copying(All.class, format, Format.json()).parallelism(1)) {
+      assertThat(test.send("in", Message.of(sound)).lines("out")).hasSize(1);
+      Fuzz.run(200, fuzz -> test.send("in", Message.of(fuzz.damage(sound))).run());
+      assertThat(test.lines("dead")).isNotEmpty();
+    }
+  }
+}
