@@ -7,7 +7,7 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>reprise-kafka</artifactId>
-  <description>The Kafka source and sink. Their tests need a broker, and are in faults/kafka.</description>
+  <description>The Kafka source and sink. Tests that need a broker are in faults/kafka.</description>
 
   <dependencies>
     <dependency>
@@ -23,6 +23,12 @@
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-clients</artifactId>
       <version>${kafka.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.reprise</groupId>
+      <artifactId>reprise-fixtures</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
@@ -85,15 +84,7 @@ final class Fetcher implements AutoCloseable {
 
   private void ask(Node leader, Map<TopicPartition, PartitionReader> some, long now) {
     Map<TopicPartition, FetchRequest.PartitionData> from = new LinkedHashMap<>();
-    some.forEach((partition, reader) ->
-        from.put(
-            partition,
-            new FetchRequest.PartitionData(
-                reader.topicId,
-                reader.ask(),
-                FetchRequest.INVALID_LOG_START_OFFSET,
-                maxPartitionBytes,
-                Optional.empty())));
+    some.forEach((partition, reader) -> from.put(partition, reader.ask(maxPartitionBytes)));
     boolean named = some.values().stream().anyMatch(each -> each.topicId.equals(Uuid.ZERO_UUID));
     short version = named ? 12 : ApiKeys.FETCH.latestVersion(false);
     int wait = some.size() == readers.size() ? QUIET_WAIT_MILLIS : BUSY_WAIT_MILLIS;

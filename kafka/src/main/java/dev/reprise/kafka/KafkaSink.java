@@ -31,6 +31,9 @@ final class KafkaSink implements Sink {
   /** It can never change: each lane's marker says how far the tasks in that lane have come. */
   private static final int LANES = 4;
 
+  /** The producer's whole buffer. Left alone, it refuses 1 MiB whatever the topic takes. */
+  private static final int MAX_REQUEST_BYTES = 32 << 20;
+
   private final Settings settings;
   private final String name;
   private final String topic;
@@ -116,6 +119,8 @@ final class KafkaSink implements Sink {
                 options.batchBytes(),
                 "compression.type",
                 options.compression().type().name,
+                "max.request.size",
+                MAX_REQUEST_BYTES,
                 "max.block.ms",
                 20_000));
     direct = producer;

@@ -29,10 +29,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Some topics. A cursor is the next offset, and its note is the topic's id. The consumer group is
+ * Some topics. A cursor is the next offset, with a {@link Note}. The consumer group is
  * told of commits only so that lag can be watched: the pipeline's positions are in its manifest.
  */
-final class KafkaSource implements Source {
+final class KafkaSource implements Source, PartitionReader.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
   private static final long SURVEY_NANOS = 1_000_000_000;
 
@@ -46,9 +46,7 @@ final class KafkaSource implements Source {
           "fetch.max.bytes",
           "max.partition.fetch.bytes");
 
-  /** For decompressing. */
-  final BufferSupplier buffers = BufferSupplier.create();
-
+  private final BufferSupplier buffers = BufferSupplier.create();
   private final Settings settings;
   private final boolean bounded;
   private final boolean skipsLosses;
@@ -150,14 +148,19 @@ final class KafkaSource implements Source {
     }
   }
 
-  /** See {@link Fetcher#poll}. */
-  void poll(boolean wait, long now) throws IOException {
+  @Override
+  public BufferSupplier buffers() {
+    return buffers;
+  }
+
+  @Override
+  public void poll(boolean wait, long now) throws IOException {
     survey(now);
     fetcher.poll(places, wait, now);
   }
 
-  /** Where to go on from an offset that the broker does not have. */
-  long afterLoss(TopicPartition partition, long offset) throws IOException {
+  @Override
+  public long afterLoss(TopicPartition partition, long offset) throws IOException {
     long first =
         topics
             .offsets(List.of(partition), OffsetSpec.earliest(), isolation)
@@ -167,21 +170,35 @@ final class KafkaSource implements Source {
           "%s now ends before offset %d, where the pipeline is: Kafka has lost records"
               .formatted(partition, offset));
     }
+    skip(
+        "Kafka has deleted offsets %d to %d of %s, which were not yet read"
+            .formatted(offset, first - 1, partition));
+    return first;
+  }
+
+  @Override
+  public void afterTruncation(TopicPartition partition, long cutAt, long offset)
+      throws IOException {
+    skip(
+        "Kafka has lost records that were read from %s, as after an unclean election. Those now at offsets %d to %d are others"
+            .formatted(partition, cutAt, offset - 1));
+  }
+
+  private void skip(String loss) throws IOException {
     if (!skipsLosses) {
       throw new IOException(
-          "Kafka has deleted offsets %d to %d of %s, which were not yet read. To go on without them, upgrade the pipeline with auto.offset.reset=earliest in this input's URL"
-              .formatted(offset, first - 1, partition));
+          loss
+              + ". To go on without them, upgrade the pipeline with auto.offset.reset=earliest in this input's URL");
     }
-    LOG.warn("Going on without offsets {} to {} of {}", offset, first - 1, partition);
-    return first;
+    LOG.warn("{}. Going on without them", loss);
   }
 
   @Override
   public Reader open(Partition named, Cursor from) throws IOException {
     TopicPartition partition = parse(named.name());
-    Uuid id = checkSameTopic(partition, from.note());
+    Uuid id = checkSameTopic(partition, Note.of(from).topicId());
     long stop = bounded ? named.end() : Long.MAX_VALUE;
-    var reader = new PartitionReader(this, fetcher.shelf, partition, id, from.offset(), stop);
+    var reader = new PartitionReader(this, fetcher.shelf, partition, id, from, stop);
     fetcher.add(reader);
     opened.put(partition, id);
     return reader;

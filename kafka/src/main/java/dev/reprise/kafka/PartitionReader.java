@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -27,8 +28,10 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.common.utils.internals.CloseableIterator;
 import org.jspecify.annotations.Nullable;
 
@@ -44,13 +47,27 @@ final class PartitionReader implements Source.Reader {
   /** How long a broker's word on where the partition ends holds. */
   private static final long FRESH_NANOS = 3_000_000_000L;
 
+  /** What a reader needs of the source that it belongs to. */
+  interface Owner {
+    /** For decompressing. */
+    BufferSupplier buffers();
+
+    /** See {@link Fetcher#poll}. */
+    void poll(boolean wait, long now) throws IOException;
+
+    /** Where to go on from an offset that the broker does not have. */
+    long afterLoss(TopicPartition partition, long offset) throws IOException;
+
+    /** Throws, unless the reader may go on at {@code offset} in a log that was cut before it. */
+    void afterTruncation(TopicPartition partition, long cutAt, long offset) throws IOException;
+  }
+
   /** What goes back on the shelf once its last batch has been read. */
   private record Borrowed(ByteBuffer bytes, RecordBatch last) {}
 
   final TopicPartition partition;
   final Uuid topicId;
-  private final KafkaSource source;
-  private final String note;
+  private final Owner source;
   private final long stop;
   private final Shelf shelf;
   private final Deque<RecordBatch> batches = new ArrayDeque<>();
@@ -59,9 +76,13 @@ final class PartitionReader implements Source.Reader {
   private long queuedBytes;
   private long offset;
 
+  /** The leader epoch in which what precedes the offset was written, if that is known. */
+  private int epoch;
+
   /** After the last batch fetched, be it of records, of aborted records or of a marker. */
   private long fetchedTo;
 
+  private int fetchedEpoch;
   private long fetchedAt = System.nanoTime();
   private long movedAt = fetchedAt;
   private long retryAt = fetchedAt;
@@ -74,25 +95,24 @@ final class PartitionReader implements Source.Reader {
   private long saidAt;
 
   PartitionReader(
-      KafkaSource source,
+      Owner source,
       Shelf shelf,
       TopicPartition partition,
       Uuid topicId,
-      long from,
+      Cursor from,
       long stop) {
     this.source = source;
     this.shelf = shelf;
     this.partition = partition;
     this.topicId = topicId;
-    this.note = topicId.toString();
     this.stop = stop;
-    this.offset = from;
-    this.fetchedTo = from;
+    this.offset = this.fetchedTo = from.offset();
+    this.epoch = this.fetchedEpoch = Note.of(from).leaderEpoch();
   }
 
   @Override
   public Cursor cursor() {
-    return new Cursor(offset, note);
+    return new Note(topicId.toString(), epoch).at(offset);
   }
 
   long fetchedAt() {
@@ -107,10 +127,20 @@ final class PartitionReader implements Source.Reader {
     return wantsMore() && !asking && now - retryAt >= 0;
   }
 
-  /** Returns the offset to fetch from. One of the next two methods must follow. */
-  long ask() {
+  /**
+   * Returns what to fetch. One of the next two methods must follow. Given the epoch, a broker says
+   * if its log is no longer the one that was read; one too old for topic ids may not take it.
+   */
+  FetchRequest.PartitionData ask(int maxBytes) {
     asking = true;
-    return fetchedTo;
+    boolean checked = fetchedEpoch >= 0 && !topicId.equals(Uuid.ZERO_UUID);
+    return new FetchRequest.PartitionData(
+        topicId,
+        fetchedTo,
+        FetchRequest.INVALID_LOG_START_OFFSET,
+        maxBytes,
+        /* currentLeaderEpoch= */ Optional.empty(),
+        checked ? Optional.of(fetchedEpoch) : Optional.empty());
   }
 
   void unanswered(long now) {
@@ -126,12 +156,19 @@ final class PartitionReader implements Source.Reader {
       unanswered(now);
       if (error == Errors.OFFSET_OUT_OF_RANGE) {
         fetchedTo = source.afterLoss(partition, fetchedTo);
-      } else if (!(error.exception() instanceof RetriableException)) {
+        fetchedEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
+      } else if (error == Errors.CORRUPT_MESSAGE // It counts as retriable, but only to producers.
+          || !(error.exception() instanceof RetriableException)) {
         throw new IOException("reading " + partition, error.exception());
       }
       return;
     }
     asking = false;
+    if (FetchResponse.isDivergingEpoch(answer)) {
+      source.afterTruncation(partition, answer.divergingEpoch().endOffset(), fetchedTo);
+      fetchedEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
+      return;
+    }
     saidAt = askedAt;
     highWatermark = answer.highWatermark();
     readable =
@@ -169,6 +206,7 @@ final class PartitionReader implements Source.Reader {
         queuedBytes += batch.sizeInBytes();
       }
       fetchedTo = Math.max(fetchedTo, Math.min(batch.nextOffset(), stop));
+      fetchedEpoch = batch.partitionLeaderEpoch();
       fetchedAt = movedAt = now;
     }
   }
@@ -181,7 +219,7 @@ final class PartitionReader implements Source.Reader {
     }
     for (int count = 0, bytes = 0; !batches.isEmpty(); ) {
       if (records == null) {
-        records = batches.element().streamingIterator(source.buffers);
+        records = batches.element().streamingIterator(source.buffers());
       }
       if (!records.hasNext()) {
         records.close();
@@ -196,12 +234,14 @@ final class PartitionReader implements Source.Reader {
         if (record.offset() >= offset && record.offset() < stop) {
           into.message(record.offset(), message(record));
           offset = record.offset() + 1;
+          epoch = batches.element().partitionLeaderEpoch();
           count++;
           bytes += record.sizeInBytes();
         }
       }
     }
     offset = fetchedTo;
+    epoch = fetchedEpoch;
     if (offset >= stop) {
       return Status.ENDED;
     }

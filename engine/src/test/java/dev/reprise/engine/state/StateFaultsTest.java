@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.MemoryStore;
@@ -105,6 +106,18 @@ class StateFaultsTest {
   private static void await(BooleanSupplier condition) throws InterruptedException {
     while (!condition.getAsBoolean()) {
       Thread.sleep(2);
+    }
+  }
+
+  /** No task writes one, but a forged log or bundle can hold one. */
+  @Test
+  void aKeyTooLongForAnEntryIsRefusedBeforeItReachesNativeMemory() throws IOException {
+    try (var engine = new StateEngine(store, cache, 64 * MIB, 64 * MIB);
+        KeyedState state = StateRig.open(engine, List.of())) {
+      var cell = new Cell(new byte[1 << 17], new byte[] {1}, 5);
+      assertThatThrownBy(() -> StateRig.put(state, cell))
+          .isInstanceOf(Malformed.class)
+          .hasMessageContaining("a key of 131072 bytes");
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.reprise.engine.state.memory;
 
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.state.KeyedState;
 
 /**
@@ -59,6 +60,10 @@ final class Entry {
   }
 
   static long layout(int keyLength, int valueLength, int spare, int flags) {
+    // It would spill into the entry's size, and nothing checks an address.
+    if (keyLength >>> KEY_BITS != 0) {
+      throw new Malformed("a key of " + keyLength + " bytes is longer than any that a task writes");
+    }
     return (long) (flags | spare << KEY_BITS | keyLength) << 32 | (valueLength & 0xFFFFFFFFL);
   }
 

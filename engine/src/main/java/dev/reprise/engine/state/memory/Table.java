@@ -214,11 +214,12 @@ public final class Table {
     int slack = changed ? Math.min(1 + needed / 8, Entry.MAX_SPARE / 4) : 0;
     int size = Math.max(32, (Entry.valueOffset(keyLength) + needed + slack + 7) & ~7);
     int spare = size - Entry.valueOffset(keyLength) - Math.max(length, 0);
+    long layout = Entry.layout(keyLength, length, spare, flags);
     int reference = log.append(size, changed);
     long entry = log.address(reference);
     Native.putLong(entry, hash);
     Entry.wake(entry, wake);
-    Entry.layout(entry, Entry.layout(keyLength, length, spare, flags));
+    Entry.layout(entry, layout);
     if (!changed && length < 0 && wake == NO_WAKE) {
       log.page(reference).emptyBytes += size;
     }

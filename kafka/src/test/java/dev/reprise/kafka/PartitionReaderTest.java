@@ -1,0 +1,161 @@
+package dev.reprise.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.apache.kafka.common.IsolationLevel.READ_COMMITTED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.reprise.api.Message;
+import dev.reprise.api.connect.Source;
+import dev.reprise.api.connect.Source.Cursor;
+import dev.reprise.fixtures.Fuzz;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a reader makes of answers that no healthy broker gives. */
+class PartitionReaderTest {
+  private static final Uuid TOPIC = new Uuid(1, 2);
+  private static final int CRC_AT = 17;
+  private static final int CHECKED_FROM = 21;
+  private static final List<String> VALUES = List.of("zero", "one", "two");
+
+  @Test
+  void aCursorKeepsTheLeaderEpochOfTheLastRecordThatWasPassedOn() throws IOException {
+    var reading = new Reading(TOPIC, Cursor.START);
+    assertThat(reading.reader.ask(1).lastFetchedEpoch).isEmpty();
+    reading.answer(batch(0, 4, "none"));
+    reading.answer(batch(3, 7, "none"));
+    assertThat(reading.reader.ask(1).lastFetchedEpoch).contains(7);
+
+    reading.reader.read(2, reading);
+    Cursor cursor = reading.reader.cursor();
+    assertThat(cursor.offset()).isEqualTo(2);
+    assertThat(new Reading(TOPIC, cursor).reader.ask(1).lastFetchedEpoch).contains(4);
+    assertThat(new Reading(Uuid.ZERO_UUID, cursor).reader.ask(1).lastFetchedEpoch).isEmpty();
+  }
+
+  @Test
+  void aBrokersCorruptLogIsReportedAndNotRetriedInSilence() {
+    var corrupt = new PartitionData().setErrorCode(Errors.CORRUPT_MESSAGE.code());
+    var reader = new Reading(TOPIC, Cursor.START).reader;
+    assertThatThrownBy(() -> reader.answered(corrupt, READ_COMMITTED, 0, 0))
+        .hasMessage("reading topic-0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})
+  void aDamagedBatchIsRefusedOrGivesItsOwnRecords(String compression) {
+    byte[] sound = batch(0, 4, compression);
+    Fuzz.run(200, fuzz -> assertThat(readUntilRefused(fuzz.damage(sound))).isSubsetOf(VALUES));
+  }
+
+  @Test
+  void aForgedBatchIsReadOrRefused() {
+    byte[] sound = batch(0, 4, "none");
+    Fuzz.run(
+        500,
+        fuzz -> {
+          byte[] forged = fuzz.damage(sound);
+          if (forged.length > CHECKED_FROM) {
+            var crc = new CRC32C();
+            crc.update(forged, CHECKED_FROM, forged.length - CHECKED_FROM);
+            ByteBuffer.wrap(forged)
+                .putInt(Long.BYTES, forged.length - Long.BYTES - Integer.BYTES)
+                .putInt(CRC_AT, (int) crc.getValue());
+          }
+          assertThat(readUntilRefused(forged)).hasSizeLessThanOrEqualTo(VALUES.size());
+        });
+  }
+
+  private static List<String> readUntilRefused(byte[] batch) throws IOException {
+    var reading = new Reading(TOPIC, Cursor.START);
+    try {
+      reading.answer(batch);
+      reading.reader.read(Integer.MAX_VALUE, reading);
+    } catch (KafkaException | IllegalArgumentException refusal) {
+      assertThat(refusal.getMessage()).isNotBlank();
+    }
+    return reading.values;
+  }
+
+  private static byte[] batch(long offset, int leaderEpoch, String compression) {
+    SimpleRecord[] records =
+        IntStream.range(0, VALUES.size())
+            .mapToObj(i -> new SimpleRecord(i, new byte[] {1}, VALUES.get(i).getBytes(UTF_8)))
+            .toArray(SimpleRecord[]::new);
+    return Utils.toArray(
+        MemoryRecords.withRecords(offset, Compression.of(compression).build(), leaderEpoch, records)
+            .buffer());
+  }
+
+  private static final class Reading implements PartitionReader.Owner, Source.Receiver {
+    final List<String> values = new ArrayList<>();
+    final PartitionReader reader;
+
+    Reading(Uuid topic, Cursor from) {
+      var partition = new TopicPartition("topic", 0);
+      reader = new PartitionReader(this, new Shelf(1024), partition, topic, from, Long.MAX_VALUE);
+    }
+
+    void answer(byte[] batches) throws IOException {
+      var records = MemoryRecords.readableRecords(ByteBuffer.wrap(batches));
+      reader.answered(new PartitionData().setRecords(records), READ_COMMITTED, 0, 0);
+    }
+
+    @Override
+    public void message(long offset, Message message) {
+      byte[] value = message.value();
+      values.add(value == null ? "tombstone" : new String(value, UTF_8));
+    }
+
+    @Override
+    public BufferSupplier buffers() {
+      return BufferSupplier.NO_CACHING;
+    }
+
+    @Override
+    public void poll(boolean wait, long now) {}
+
+    @Override
+    public long afterLoss(TopicPartition partition, long offset) {
+      throw new AssertionError();
+    }
+
+    @Override
+    public void afterTruncation(TopicPartition partition, long cutAt, long offset) {
+      throw new AssertionError();
+    }
+
+    @Override
+    public void lines(byte[] array, int from, int to) {
+      throw new AssertionError();
+    }
+
+    @Override
+    public void context(byte[] context) {
+      throw new AssertionError();
+    }
+
+    @Override
+    public long recordsBefore() {
+      return values.size();
+    }
+  }
+}
