@@ -87,8 +87,7 @@ class FormatsTest {
                 {"name":"sizes","type":{"type":"array","items":"float"}}]}
               """);
 
-  static <T> TestPipeline copying(
-      Class<T> type, Format<? super T> in, Format<? super T> out) {
+  static <T> TestPipeline copying(Class<T> type, Format<? super T> in, Format<? super T> out) {
     return TestPipeline.of(() ->
         pipeline ->
             pipeline.read("in", type, in).deadLettersTo("dead").untimed().writeTo("out", out));

@@ -12,8 +12,15 @@ import dev.reprise.fixtures.Fuzz;
 import dev.reprise.junit.FormatsTest.All;
 import dev.reprise.junit.FormatsTest.Order;
 import dev.reprise.junit.FormatsTest.Row;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumWriter;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,6 +50,27 @@ class InputFuzzTest {
   @ValueSource(strings = {"null", "deflate", "snappy", "zstandard", "bzip2"})
   void avroFiles(String codec) throws IOException {
     damageFiles(Order.class, Format.avro(), FormatsTest.orders(codec, "S", "L", "S", "L", "S"));
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aSchemaThatDoublesAtEachLevelIsRefused() throws IOException {
+    Schema schema = Schema.create(Schema.Type.NULL);
+    for (int level = 0; level < 60; level++) {
+      var fields = SchemaBuilder.record("R" + level).fields();
+      fields.name("a").type(schema).noDefault();
+      schema = fields.name("b").type(schema).noDefault().endRecord();
+    }
+    var bytes = new ByteArrayOutputStream();
+    try (var file = new DataFileWriter<>(new GenericDatumWriter<>(schema)).create(schema, bytes)) {
+      file.appendEncoded(ByteBuffer.allocate(1));
+    }
+    try (var test = FormatsTest.copying(Row.class, Format.avro(), Format.json())) {
+      assertThat(test.sendFile("in", bytes.toByteArray()).lines("dead"))
+          .singleElement()
+          .asString()
+          .contains("a valid schema");
+    }
   }
 
   @Test

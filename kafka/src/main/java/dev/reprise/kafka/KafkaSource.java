@@ -29,8 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Some topics. A cursor is the next offset, with a {@link Note}. The consumer group is
- * told of commits only so that lag can be watched: the pipeline's positions are in its manifest.
+ * Some topics. A cursor is the next offset, with a {@link Note}. The consumer group is told of
+ * commits only so that lag can be watched: the pipeline's positions are in its manifest.
  */
 final class KafkaSource implements Source, PartitionReader.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
@@ -188,7 +188,8 @@ final class KafkaSource implements Source, PartitionReader.Owner {
     if (!skipsLosses) {
       throw new IOException(
           loss
-              + ". To go on without them, upgrade the pipeline with auto.offset.reset=earliest in this input's URL");
+              + ". To go on without them, upgrade the pipeline with auto.offset.reset=earliest in"
+              + " this input's URL");
     }
     LOG.warn("{}. Going on without them", loss);
   }

@@ -95,12 +95,7 @@ final class PartitionReader implements Source.Reader {
   private long saidAt;
 
   PartitionReader(
-      Owner source,
-      Shelf shelf,
-      TopicPartition partition,
-      Uuid topicId,
-      Cursor from,
-      long stop) {
+      Owner source, Shelf shelf, TopicPartition partition, Uuid topicId, Cursor from, long stop) {
     this.source = source;
     this.shelf = shelf;
     this.partition = partition;

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.apache.avro.AvroRuntimeException;
 import org.jspecify.annotations.Nullable;
 
 /** Shows a bundle as JSON, by the schemas that it holds. It never loads the bundle's code. */
@@ -54,7 +55,7 @@ public final class Listing {
       for (Bundle part : parts.all()) {
         new Listing(out, key).show(part);
       }
-    } catch (IOException | Malformed | IllegalArgumentException e) {
+    } catch (IOException | Malformed | AvroRuntimeException | IllegalArgumentException e) {
       throw new CannotVerify(e);
     }
   }

@@ -86,10 +86,15 @@ final class MessageTrees {
 
   private static MessageLines.@Nullable Reader read(String line) {
     byte[] bytes = line.getBytes(UTF_8);
+    if (bytes.length == 0 || !MessageLines.isMessage(bytes, 0)) {
+      return null;
+    }
     try {
-      return bytes.length > 0 && MessageLines.isMessage(bytes, 0)
-          ? new MessageLines.Reader().read(new ByteReader(bytes))
-          : null;
+      MessageLines.Reader reader = new MessageLines.Reader().read(new ByteReader(bytes));
+      // A field is checked only when it is asked for.
+      var _ = reader.message();
+      var _ = reader.offset();
+      return reader;
     } catch (BadLine notAMessage) {
       return null;
     }

@@ -138,8 +138,7 @@ class FuzzTest {
 
   @Test
   void manifests() throws Exception {
-    damageTheStore(
-        List.of(TASK, KEY, new Selection.Crash()), FuzzTest::damageAManifest);
+    damageTheStore(List.of(TASK, KEY, new Selection.Crash()), FuzzTest::damageAManifest);
   }
 
   @Test

@@ -96,11 +96,14 @@ class PacketTest {
   @Test
   void randomDamageIsReadOrRefusedButNeverCrashesTheReader() {
     var refused = new AtomicInteger();
+    String query =
+        ByteBufUtil.hexDump(
+            new PacketWriter().query("q", new byte[] {7}).finish(UnpooledByteBufAllocator.DEFAULT));
     Fuzz.run(
         5_000,
         fuzz -> {
           try {
-            feed(reader(), fuzz.damage(HexFormat.of().parseHex(SAMPLE + SAMPLE)));
+            feed(reader(), fuzz.damage(HexFormat.of().parseHex(SAMPLE + query + SAMPLE)));
           } catch (DecoderException e) {
             assertThat(e).hasCauseInstanceOf(Malformed.class);
             refused.incrementAndGet();
@@ -125,6 +128,17 @@ class PacketTest {
                     Map.of("p", new Message.Move("h:6", members.getFirst())),
                     Map.of("q", List.of("h:5"))),
                 false),
+            new Message.Heartbeat(
+                1,
+                2,
+                3,
+                Map.of("p", new Fence(1, 1)),
+                Map.of(),
+                Map.of("p", new Message.Demand(Map.of("a", 0.5), true)),
+                true,
+                false,
+                4),
+            new Message.Canvassed(1, true),
             new Message.Steer("p", 1, true, new Barrier(7, Set.of("s")), 6),
             new Message.Abandoned("p", 1, "why", members.getFirst()));
     Fuzz.run(

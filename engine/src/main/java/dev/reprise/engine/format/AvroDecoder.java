@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.bytes.Malformed;
+import dev.reprise.engine.codec.AvroSkip;
 import dev.reprise.engine.codec.Codec;
 import dev.reprise.engine.codec.Shape;
 import dev.reprise.engine.json.BadLine;
@@ -91,7 +92,10 @@ final class AvroDecoder<T> implements Decoder<T> {
           schema,
           _ ->
               ForeignAvro.of(
-                  schema.isEmpty() ? codec.schema() : new Schema.Parser().parse(schema), shape));
+                  schema.isEmpty()
+                      ? codec.schema()
+                      : AvroSkip.checked(new Schema.Parser().parse(schema)),
+                  shape));
     } catch (AvroRuntimeException e) {
       throw new BadLine("its schema is not valid Avro: " + e.getMessage(), e);
     }

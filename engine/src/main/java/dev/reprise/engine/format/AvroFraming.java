@@ -50,7 +50,7 @@ final class AvroFraming implements Framing {
       return last;
     }
     try (DataFileStream<?> file = open(InputStream.nullInputStream())) {
-      schema = file.getSchema();
+      schema = AvroSkip.checked(file.getSchema());
       context = schema.toString().getBytes(StandardCharsets.UTF_8);
     } catch (IOException | RuntimeException | StackOverflowError e) {
       schema = null;

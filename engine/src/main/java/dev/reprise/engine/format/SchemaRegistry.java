@@ -23,8 +23,12 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.avro.AvroRuntimeException;
@@ -47,11 +51,17 @@ public final class SchemaRegistry {
   }
 
   private final String address;
+  private final Duration timeout;
   private final @Nullable String credentials;
   private final Map<Integer, String> schemas = new HashMap<>();
 
   /** Refuses a URL that is none, or whose password is not a reference to a secret. */
   public SchemaRegistry(String url) {
+    this(url, TIMEOUT);
+  }
+
+  SchemaRegistry(String url, Duration timeout) {
+    this.timeout = timeout;
     Matcher parts = URL.matcher(url);
     if (!parts.matches()) {
       throw new IllegalArgumentException(
@@ -150,7 +160,7 @@ public final class SchemaRegistry {
   }
 
   private JsonNode call(String path, byte @Nullable [] body) throws IOException {
-    var request = HttpRequest.newBuilder(URI.create(address + path)).timeout(TIMEOUT);
+    var request = HttpRequest.newBuilder(URI.create(address + path));
     if (body != null) {
       request.header("Content-Type", "application/vnd.schemaregistry.v1+json");
       request.POST(HttpRequest.BodyPublishers.ofByteArray(body));
@@ -159,17 +169,22 @@ public final class SchemaRegistry {
       byte[] plain = Secrets.resolve(credentials).getBytes(UTF_8);
       request.header("Authorization", "Basic " + Base64.getEncoder().encodeToString(plain));
     }
+    var text = HttpResponse.BodyHandlers.ofString();
+    var answer =
+        Http.CLIENT.sendAsync(
+            request.build(), HttpResponse.BodyHandlers.limiting(text, MAX_REPLY_BYTES));
     HttpResponse<String> response;
     try {
-      var text = HttpResponse.BodyHandlers.ofString();
-      response =
-          Http.CLIENT.send(
-              request.build(), HttpResponse.BodyHandlers.limiting(text, MAX_REPLY_BYTES));
-    } catch (IOException e) {
-      throw new IOException("can't reach the schema registry at " + address + ": " + e, e);
+      // A request's own timeout ends with the headers, so a body could stall for ever.
+      response = answer.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      Throwable why = Objects.requireNonNullElse(e.getCause(), e);
+      throw new IOException("can't reach the schema registry at " + address + ": " + why, why);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while calling " + address);
+    } finally {
+      answer.cancel(true);
     }
     JsonNode reply = Json.MAPPER.readTree(response.body().startsWith("{") ? response.body() : "{}");
     if (response.statusCode() == 200

@@ -1,5 +1,6 @@
 package dev.reprise.engine.task;
 
+import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.collection.Parts;
 import dev.reprise.engine.record.Keys;
 import dev.reprise.engine.state.KeyedState;
@@ -49,7 +50,7 @@ final class SlotParts implements Parts {
       selectKey.run();
       bytes = state.readPart(id);
       if (bytes == null) {
-        throw new IllegalStateException("part " + id + " of the key's state is missing");
+        throw new Malformed("part " + id + " of the key's state is missing");
       }
     } catch (RuntimeException e) {
       failure = e;
