@@ -81,7 +81,7 @@ final class Recordings {
   Set<String> open(long epoch, boolean expectedToCommit) {
     boolean behind = false;
     for (Recording earlier : epochs.values()) {
-      if (earlier.committedAt >= 0 && !earlier.landed) {
+      if (earlier.committedAt >= 0 && !earlier.landed && !straggling(earlier)) {
         behind = true;
         if (context.now() - earlier.closedAt >= patienceMillis() * 2 / 5) {
           shedding.overloaded(earlier.level);
@@ -101,6 +101,15 @@ final class Recordings {
     }
     epochs.put(epoch, recording);
     return recording.operators;
+  }
+
+  /**
+   * A slow node holds up a commit, so the next barrier is overdue and comes before that node's logs
+   * can. A slow store would have held up most nodes' logs.
+   */
+  private boolean straggling(Recording recording) {
+    return 2 * recording.reports.size() >= nodes
+        && context.now() - recording.committedAt < patienceMillis() / 5;
   }
 
   /** Sending to S3 takes the tasks' CPU, and sources' logs are half of the bytes. */

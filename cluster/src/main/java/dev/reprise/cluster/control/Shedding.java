@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Trying the sources too soon would cost the other operators their run of epochs, and a queue
  * that is empty says nothing of the room to spare. An epoch's <em>lag</em> does: the time from its
  * barrier until all that it wrote is durable. The store is calm once that is back to normal.
+ *
+ * <p>Busy cores make logs late too, and keep the lag up. So when logs were only late, and no node
+ * found the store slow, the sources are tried again after one epoch, and after twice as many each
+ * time that fails.
  */
 final class Shedding {
   enum Level {
@@ -33,7 +37,7 @@ final class Shedding {
   static final String REASON = "shed under storage pressure";
   static final String BEHIND = "shed while the pipeline was behind; --capture all keeps it";
 
-  /** Sources are tried again after this many epochs, even if the store still looks slow. */
+  /** Sources are tried again after this many epochs at most, even if the store still looks slow. */
   private static final int PROBE_EPOCHS = 16;
 
   private static final int NORMAL_LAGS = 9;
@@ -47,6 +51,9 @@ final class Shedding {
   private Level level = Level.EVERYTHING;
   private int epochsAtLevel;
   private boolean wasFull;
+
+  /** How many epochs the sources stay shed. It is 0 once they have been recorded in good time. */
+  private int probeAfter;
 
   // What has been seen since the last choice.
   private @Nullable Level overloaded;
@@ -71,7 +78,8 @@ final class Shedding {
   /** All that an epoch wrote was durable this long after its barrier. */
   void landed(Level at, long lagMillis) {
     lag = lagMillis;
-    if (at == Level.EVERYTHING && overloaded == null && !pressed) {
+    if (at == Level.EVERYTHING && level == at && overloaded == null && !pressed) {
+      probeAfter = 0;
       normalLags.add(lagMillis);
       if (normalLags.size() > NORMAL_LAGS) {
         normalLags.remove();
@@ -90,7 +98,9 @@ final class Shedding {
       next = behind ? level : halfway && !calm() ? Level.NO_SOURCES : Level.EVERYTHING;
     } else if ((pressed || behind) && overloaded != null && overloaded.compareTo(level) >= 0) {
       next = level == Level.EVERYTHING && halfway ? Level.NO_SOURCES : Level.NOTHING;
-    } else if (!behind && (calm() || epochsAtLevel >= PROBE_EPOCHS)) {
+      boolean certain = pressed || next == Level.NOTHING;
+      probeAfter = certain ? PROBE_EPOCHS : Math.clamp(2 * probeAfter, 1, PROBE_EPOCHS);
+    } else if (!behind && (calm() || epochsAtLevel >= probeAfter)) {
       next = Level.EVERYTHING;
     }
     epochsAtLevel = next == level ? epochsAtLevel + 1 : 1;

@@ -174,7 +174,7 @@ final class ModelTasks implements Deployment {
   /** A barrier passes only while this node hears every other. */
   private void align(Barrier barrier) {
     if (nodeOfTask.stream().allMatch(peer -> node.world.network.joined(peer, node.member))) {
-      later(time.between(0, 10), () -> endEpoch(barrier));
+      later(node.barrierDelayMillis + time.between(0, 10), () -> endEpoch(barrier));
     } else {
       later(200, () -> align(barrier));
     }
@@ -269,7 +269,7 @@ final class ModelTasks implements Deployment {
       millis += 400;
     }
     if (kind == Kind.LOG) {
-      millis += time.between(0, node.world.captureDelayMillis);
+      millis += node.logDelayMillis + time.between(0, node.world.captureDelayMillis);
       node.sawSlowStore(millis - 2_000);
     }
     node.after(millis, () -> land(name, content, group));

@@ -23,6 +23,12 @@ final class SimulatedNode extends Host implements Environment {
   private long fullUntil;
   private long slowUntil;
 
+  /** How much longer than usual a barrier takes to pass this node's tasks. */
+  long barrierDelayMillis;
+
+  /** How much longer than usual this node's logs take to land. */
+  long logDelayMillis;
+
   SimulatedNode(World world, Member member) {
     super(world, member);
     clockErrorMillis = time.between(-world.clockErrorMillis, world.clockErrorMillis);
