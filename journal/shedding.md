@@ -45,3 +45,35 @@ node reported a slow store gave 19 of 19 there. Under the throttle, though, it s
 later (`####.k..kk..kkk..kkk..kkk..kkk`) and delayed a commit by 6.8 s, against 3.5 s for the barrier
 rule on the same build. A delayed record breaks a promise and a shed source does not, so it was dropped:
 a pipeline whose commits fall a whole epoch behind may shed its sources, whatever the cause.
+
+## A slow node is not a slow store
+
+Shedding whatever the cause cost too much. On a loaded machine, `faults/run --rounds 2 --faults 14 --side-by-side 2 --no-trace --seed 2`
+broke `FEW_GAPS`: a node that kept being paused for up to half a second cost six epochs in a row their source, and no log was lost.
+`SlowNodeTest` stages two causes:
+
+1. A slow commit makes the next barrier overdue, so it follows at once, and finds the slow node's logs "late" before they have had
+   any time at all.
+2. Sources then wait for a lag that was learnt in quieter times, or for 16 epochs.
+
+| In the simulation | Before | After |
+|---|---|---|
+| One node of four holds up ten commits, and its logs trail by 0.4 s | `##kk..kk..kk##` | No gap |
+| Three single slow commits on all nodes, which stay busy between them | `##kkkkkkkkk.kkkkkkkk.kkkkk` | One `k` each |
+| Sources really do make logs late | Shed for 16, 16, 2 and 2 epochs | 2, 2, 4, 8 and 16 |
+
+Counting from the commit, and waiting for a node to report a slow store, had both delayed records (above). Calling it a false alarm
+when logs land soon after the commit was not built: on paper, the first throttled epoch looks just the same. What does differ is how
+many nodes are late, since they share the store. So once half have reported, the others get a fifth of the patience from the commit.
+One node with a narrow link of its own, or with most of the bytes, may therefore be relieved an epoch later than before.
+
+For the second cause, the wait now starts at one epoch and doubles, unless a node reports a slow store or shedding the sources was
+not enough. The last row's early returns came from a third fault: epochs that were late enough to cause shedding landed afterwards,
+and were learnt as normal. They no longer are. Commits that stay slow on most nodes, with logs behind them, still shed.
+
+Under the throttle the same epochs as before were listed at half of capture's need, with 3.0 s of added delay, and 0.85 gave
+1.8 s. A first run at 0.85 missed, with 5.2 s. It started beside four other clusters and was 7.5 s behind before the throttle began,
+so it also measured capture's need at three times the truth.
+
+On real processes the failure is rare. `--only 'slow node'` cost no gap in 28 faults with the change, but none in 28 without it
+either, so the evidence for the fix is the simulation's. The command that had failed passed, in one run.
