@@ -99,7 +99,7 @@ final class Shedding {
     } else if ((pressed || behind) && overloaded != null && overloaded.compareTo(level) >= 0) {
       next = level == Level.EVERYTHING && halfway ? Level.NO_SOURCES : Level.NOTHING;
       boolean certain = pressed || next == Level.NOTHING;
-      probeAfter = certain ? PROBE_EPOCHS : Math.clamp(2 * probeAfter, 1, PROBE_EPOCHS);
+      probeAfter = certain ? PROBE_EPOCHS : Math.clamp(2L * probeAfter, 1, PROBE_EPOCHS);
     } else if (!behind && (calm() || epochsAtLevel >= probeAfter)) {
       next = Level.EVERYTHING;
     }
