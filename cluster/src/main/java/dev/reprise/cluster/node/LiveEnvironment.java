@@ -250,10 +250,11 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
       }
     });
     control.close();
-    transport.close();
+    // Closed connections start an election, which would otherwise race with the farewell.
     if (members.isDone()) {
       sayFarewell(members.join());
     }
+    transport.close();
     threads.shutdownNow();
     try {
       if (!threads.awaitTermination(5, TimeUnit.SECONDS)) {
