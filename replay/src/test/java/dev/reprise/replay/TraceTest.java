@@ -57,6 +57,11 @@ class TraceTest {
     return new Selection.Chain(id, null, Selection.Chain.Width.CHEAP);
   }
 
+  private static boolean closedAt(int id, int total) throws CannotVerify {
+    return run.find("{\"id\":" + id + ",\"account\"").stream()
+        .anyMatch(it -> it.line().endsWith("\"closing\",\"total\":" + total + "}"));
+  }
+
   private static Lineage trace(String id) throws Exception {
     return Lineage.of(run.fetch(new Selection.Chain(id, null, Selection.Chain.Width.LINE)));
   }
@@ -262,10 +267,12 @@ class TraceTest {
         Trial.run(
             run.store, Recording.NAME, Recording.jar(dir, Fixes.Mixed.class), 3, Progress.NONE);
     assertThat(mixed.verdict()).isEqualTo(Verdict.Outcome.DIVERGED);
+    // Carol's payments merge in any order, so a total may already be what the fix makes it.
+    int totals = (closedAt(12, 2) ? 0 : 1) + (closedAt(13, 3) ? 0 : 1);
     assertThat(mixed.toString())
         .contains(
-            "ledger to posted: 2 changed (branch 1, entry 2",
-            "), 1 added, 1 removed",
+            "ledger to posted: 2 changed (branch 1, entry 2%s), 1 added, 1 removed"
+                .formatted(totals == 0 ? "" : ", total " + totals),
             "branches was fed production's records");
 
     assertThat(Trial.run(run.store, Recording.NAME, waived, 12, Progress.NONE).toString())
