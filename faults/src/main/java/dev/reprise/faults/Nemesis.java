@@ -15,6 +15,7 @@ import dev.reprise.faults.rig.NodeProcess;
 import dev.reprise.faults.rig.Wait;
 import dev.reprise.store.manifest.Epoch;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Inflicts faults one at a time, lets the cluster get over each, and judges what it cost. */
 final class Nemesis {
@@ -76,7 +78,7 @@ final class Nemesis {
     Map<LedgerJob, Long> attempts = new HashMap<>();
     Map<LedgerJob, Set<Integer>> homes = new HashMap<>();
     for (LedgerJob job : List.of(ledger, bystander)) {
-      attempts.put(job, job.history().attempt());
+      attempts.put(job, attemptsButMoves(job));
       // One that is short of nodes moves to more of them in its own time.
       boolean spread =
           job.nodes().size() >= Math.min(job.history().version().width(), cluster.nodes().size());
@@ -121,7 +123,7 @@ final class Nemesis {
   }
 
   /** Returns the gaps that the fault cost a pipeline. */
-  private long judge(Fault fault, LedgerJob job, boolean spared, long attempt) {
+  private long judge(Fault fault, LedgerJob job, boolean spared, long attempts) throws IOException {
     List<Epoch> gaps = newGaps(job);
     gaps.forEach(gap -> round.log("  " + job.name() + " gap " + gap.number() + " " + gap.gaps()));
     if (gaps.size() > fault.gaps()) {
@@ -133,15 +135,28 @@ final class Nemesis {
     }
     if (spared) {
       round.tally().count("faults that had to leave a pipeline alone", 1);
-      if (job.history().attempt() != attempt) {
+      if (attemptsButMoves(job) > attempts) {
         round
             .findings()
             .broke(
                 Promise.ISOLATED,
-                "%s restarted %s after attempt %d".formatted(fault.name(), job.name(), attempt));
+                "%s restarted %s, now in attempt %d"
+                    .formatted(fault.name(), job.name(), job.history().attempt()));
       }
     }
     return gaps.size();
+  }
+
+  /** On starved cores the controller moves pipelines to even out load, with or without a fault. */
+  private long attemptsButMoves(LedgerJob job) throws IOException {
+    long attempts = job.history().attempt();
+    for (NodeProcess node : cluster.nodes()) {
+      try (Stream<String> lines = Files.lines(node.log())) {
+        attempts -=
+            lines.filter(it -> it.contains("Balancer - Moving " + job.name() + " ")).count();
+      }
+    }
+    return attempts;
   }
 
   private List<Epoch> newGaps(LedgerJob job) {
