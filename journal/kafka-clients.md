@@ -37,7 +37,11 @@ That is tolerable only because the sink never has to recover in place. Most of a
 producer, and the next one fences it and starts from the marker (kafka-sink.md). The price is that a change of leader costs up to one transaction's work.
 At-least-once output has no marker and must not block a task, so it keeps the stock producer.
 
-Lost with the stock clients: reading from the nearest replica, interceptors, custom partitioners, and the detection of truncation by leader epoch.
+Lost with the stock clients: reading from the nearest replica, interceptors and custom partitioners.
+
+The detection of truncation was lost too, at first. A partition that an unclean election had cut, and that had grown past the cursor again, was read on in silence,
+without its new records. The stock consumer asks for each epoch's end in a request of its own. The broker's source showed a cheaper way: it answers any fetch that names
+the last epoch read with the place where the logs diverge, and not only a follower's. So a cursor keeps that epoch, and the check holds across restarts.
 
 ## Flink's side
 

@@ -66,6 +66,9 @@ final class Splice {
   /** The type of each operator's input in the code that is running. */
   private final Map<String, String> schemas = new HashMap<>();
 
+  /** By attempt, each operator's number of tasks, from which its channels are numbered. */
+  private final Map<Long, List<String>> widths = new HashMap<>();
+
   Splice(List<Bundle> parts) throws IOException {
     this.parts = parts;
     for (int i = 0; i < parts.size(); i++) {
@@ -150,6 +153,11 @@ final class Splice {
     if (!(frames.getFirst() instanceof Frame.Opening opening
         && frames.getLast() instanceof Frame.Closing)) {
       throw new CannotVerify("the bundle's frames are out of order");
+    }
+    List<String> own =
+        opening.plan().operators().stream().map(it -> it.name() + " " + it.parallelism()).toList();
+    if (!own.equals(widths.computeIfAbsent(opening.header().attempt(), _ -> own))) {
+      throw new CannotVerify("the chain's parts disagree on the pipeline's tasks");
     }
     List<Plan.Route> routes = opening.plan().routes(opening.task());
     List<Step> steps = new ArrayList<>();

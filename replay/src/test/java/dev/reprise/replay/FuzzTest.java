@@ -82,6 +82,7 @@ class FuzzTest {
         Transcript truth = Transcript.of(sound, code);
         Fuzz.run(
             6,
+            new int[] {24, 54, 139, 234, 818},
             fuzz -> {
               Path damaged =
                   bundle.contents().chain() != null && fuzz.oneOf(List.of(true, true, false))

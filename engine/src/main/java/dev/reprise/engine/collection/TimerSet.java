@@ -3,6 +3,7 @@ package dev.reprise.engine.collection;
 import dev.reprise.api.TimerState;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.codec.Codec;
 import java.util.Arrays;
 import java.util.Objects;
@@ -61,7 +62,9 @@ public final class TimerSet<I> implements TimerState<I> {
     byte[] key = firstKey();
     byte[] byId = Arrays.copyOfRange(key, ID_OFFSET - 1, key.length);
     byId[0] = BY_ID;
-    tree.remove(key);
+    if (tree.remove(key) == null) { // It would fire for ever.
+      throw new Malformed("the key's timers are out of order");
+    }
     tree.remove(byId);
     firing = codec.read(new ByteReader().reset(byId, 1, byId.length));
     handler.run();

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.catchIOException;
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Sink;
+import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.faults.rig.Machine;
 import dev.reprise.kafka.KafkaConnector;
 import java.io.IOException;
@@ -25,6 +26,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
@@ -285,6 +287,40 @@ class KafkaIT {
     rig.kafka.admin().deleteRecords(first).all().get();
     rig.awaitProblem("cut", "has deleted offsets 0 to 0 of cut-in-0");
     rig.client.cancel("cut");
+  }
+
+  @Test
+  @ResourceLock(UP)
+  void aLogThatWasCutAndHasGrownPastTheCursorIsNotReadOn() throws Exception {
+    String place = rig.broker.address() + "/regrown-in";
+    rig.topics("regrown", 1);
+    rig.send("regrown", 0, 0, 2);
+    Cursor kept = new Tail(place, Map.of(), Cursor.START).end;
+    rig.broker.kill(0);
+    rig.broker.start();
+    rig.send("regrown", 0, 2, 6);
+    assertThat(new Tail(place, Map.of(), kept).offsets).containsExactly(2L, 3L, 4L, 5L);
+
+    // As if the old leader had given two more records, which the new one never had.
+    var ahead = new Cursor(4, kept.note());
+    assertThatThrownBy(() -> new Tail(place, Map.of(), ahead))
+        .hasMessageContainingAll("lost records that were read from regrown-in-0", "2 to 3");
+    assertThat(new Tail(place, Map.of("auto.offset.reset", "earliest"), ahead).offsets)
+        .containsExactly(4L, 5L);
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void atLeastOnceSendsWhateverTheTopicTakes() throws Exception {
+    var topic = new NewTopic("large", 1, (short) 1).configs(Map.of("max.message.bytes", "3000000"));
+    rig.kafka.admin().createTopics(List.of(topic)).all().get();
+    var address = new Address(rig.broker.address() + "/large", Map.of(), "test", "large");
+    try (Sink sink = new KafkaConnector().sink(address)) {
+      Sink.Writer writer = sink.writer();
+      writer.accept("id", Message.of(new byte[2_000_000]));
+      writer.flush();
+    }
+    assertThat(rig.kafka.records("large").getFirst().value()).hasSize(2_000_000);
   }
 
   @Test
