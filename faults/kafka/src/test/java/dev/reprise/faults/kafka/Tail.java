@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 
 /** A topic's only partition, read from a cursor to its end with no pipeline. */
 final class Tail implements Source.Receiver {
@@ -18,7 +19,7 @@ final class Tail implements Source.Receiver {
     try (Source source = new KafkaConnector().source(new Address(place, options, "test", "in"))) {
       Source.Reader reader = source.open(source.plan().getFirst(), from);
       while (reader.read(100, this) != Source.Status.CAUGHT_UP) {
-        Thread.yield();
+        LockSupport.parkNanos(1_000_000);
       }
       end = reader.cursor();
     }
