@@ -1,5 +1,7 @@
 package dev.reprise.replay;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
 import dev.reprise.engine.graph.Dataflow;
@@ -66,6 +68,11 @@ public record Trial(
       }
       var tally = new Tally.Builder(null);
       Set<String> unverified = new ConcurrentSkipListSet<>();
+      epochs.stream()
+          .flatMap(epoch -> epoch.gaps().keySet().stream())
+          .collect(groupingBy(name -> name, counting()))
+          .forEach((name, gaps) ->
+              unverified.add(name + " has no capture in " + gaps + " of these epochs"));
       var done = new AtomicLong();
       Parallel.forEach(
           cores,
