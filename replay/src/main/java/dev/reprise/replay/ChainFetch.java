@@ -2,6 +2,7 @@ package dev.reprise.replay;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.BundleWriter;
@@ -322,6 +323,10 @@ final class ChainFetch {
   }
 
   private void follow(List<Plan.Channel> channels, Seen record, boolean direct) {
+    if (record.channel < 0 || record.channel >= channels.size()) {
+      throw new Malformed(
+          "a log has a record from channel " + record.channel + ", which its task lacks");
+    }
     Plan.Channel channel = channels.get(record.channel);
     if (window.has(record.epoch, channel.producer().operator().name())) {
       wanted(channel.producer())

@@ -66,8 +66,8 @@ final class Splice {
   /** The type of each operator's input in the code that is running. */
   private final Map<String, String> schemas = new HashMap<>();
 
-  /** By attempt, each operator's number of tasks, from which its channels are numbered. */
-  private final Map<Long, List<String>> widths = new HashMap<>();
+  /** By attempt, each operator's tasks and edges, from which channels are numbered. */
+  private final Map<Long, List<List<Object>>> wirings = new HashMap<>();
 
   Splice(List<Bundle> parts) throws IOException {
     this.parts = parts;
@@ -154,10 +154,10 @@ final class Splice {
         && frames.getLast() instanceof Frame.Closing)) {
       throw new CannotVerify("the bundle's frames are out of order");
     }
-    List<String> own =
-        opening.plan().operators().stream().map(it -> it.name() + " " + it.parallelism()).toList();
-    if (!own.equals(widths.computeIfAbsent(opening.header().attempt(), _ -> own))) {
-      throw new CannotVerify("the chain's parts disagree on the pipeline's tasks");
+    List<List<Object>> own = opening.plan().operators().stream().map(Splice::wiring).toList();
+    if (!own.equals(wirings.computeIfAbsent(opening.header().attempt(), _ -> own))) {
+      throw new CannotVerify(
+          "the chain's parts disagree on how the pipeline's tasks are connected");
     }
     List<Plan.Route> routes = opening.plan().routes(opening.task());
     List<Step> steps = new ArrayList<>();
@@ -192,6 +192,12 @@ final class Splice {
     }
     fed.add(new Fed(frames.getLast(), false));
     return fed;
+  }
+
+  private static List<Object> wiring(Plan.Operator operator) {
+    List<String> consumers =
+        operator.ports().stream().filter(it -> !it.sink()).map(Plan.Port::target).toList();
+    return List.of(operator.name(), operator.parallelism(), consumers);
   }
 
   /** This epoch's edits in order, after the records added in earlier epochs that the part skips. */

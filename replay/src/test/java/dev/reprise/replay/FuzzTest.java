@@ -82,7 +82,7 @@ class FuzzTest {
         Transcript truth = Transcript.of(sound, code);
         Fuzz.run(
             6,
-            new int[] {24, 54, 139, 234, 818},
+            new int[] {24, 54, 139, 234, 818, 940},
             fuzz -> {
               Path damaged =
                   bundle.contents().chain() != null && fuzz.oneOf(List.of(true, true, false))
@@ -104,6 +104,7 @@ class FuzzTest {
     Path file = dir.resolve("fetched.bundle");
     Fuzz.run(
         4,
+        new int[] {225},
         fuzz -> {
           Store store = Sample.open(sample);
           fuzz.<Damage>oneOf(List.of(FuzzTest::damageALog, FuzzTest::damageAManifest))
