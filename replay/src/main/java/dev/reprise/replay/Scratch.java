@@ -70,7 +70,7 @@ final class Scratch implements Closeable {
   /** Deletes those of the runs that were downloaded. */
   void release(List<Run> runs) throws IOException {
     for (Run run : runs) {
-      if (run.object().name().startsWith(SPILLED)) {
+      if (run.object().name().matches(SPILLED + "[0-9]+")) { // Others are as a manifest named them.
         Files.deleteIfExists(folder.resolve(run.object().name()));
       }
     }

@@ -23,6 +23,7 @@ import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.TaskLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -178,6 +179,17 @@ class FuzzTest {
     assertThat(kept.files())
         .hasSize(3)
         .allMatch(file -> Path.of(file).normalize().startsWith(project.resolve("src/test")));
+  }
+
+  @Test
+  void aManifestCannotChooseWhatAnAuditDeletes() throws Exception {
+    Path own = Files.writeString(dir.resolve("own"), "kept");
+    try (var scratch = new Scratch()) {
+      Path climb = scratch.file("").getParent().relativize(own);
+      var object = new StoredObject("spilled/../" + climb, 1, 0);
+      scratch.release(List.of(new Run(object, 0, 0, 0L, 0L, 0, 0)));
+    }
+    assertThat(own).exists();
   }
 
   private interface Damage {
