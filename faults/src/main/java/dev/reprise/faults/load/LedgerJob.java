@@ -77,7 +77,9 @@ public final class LedgerJob implements AutoCloseable {
       throws IOException, InterruptedException {
     List<Object> words = new ArrayList<>();
     words.addAll(List.of("submit", LedgerJar.write(cli.scratch().resolve(name + ".jar"))));
-    words.addAll(List.of("--capture", "all"));
+    if (!List.of(options).contains("--capture")) {
+      words.addAll(List.of("--capture", "all"));
+    }
     words.addAll(List.of("--name", name, "--in", "moves=" + in, "--set", "announce=" + name));
     for (String output : LedgerCheck.OUTPUTS) {
       words.addAll(List.of("--out", output + "=" + out.resolve(output).forNodes()));
