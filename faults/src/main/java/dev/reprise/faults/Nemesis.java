@@ -15,7 +15,6 @@ import dev.reprise.faults.rig.NodeProcess;
 import dev.reprise.faults.rig.Wait;
 import dev.reprise.store.manifest.Epoch;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,7 +24,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /** Inflicts faults one at a time, lets the cluster get over each, and judges what it cost. */
 final class Nemesis {
@@ -75,10 +73,10 @@ final class Nemesis {
             replays,
             round.findings(),
             round::log);
-    Map<LedgerJob, Long> attempts = new HashMap<>();
+    Map<LedgerJob, Restarts> restarts = new HashMap<>();
     Map<LedgerJob, Set<Integer>> homes = new HashMap<>();
     for (LedgerJob job : List.of(ledger, bystander)) {
-      attempts.put(job, attemptsButMoves(job));
+      restarts.put(job, Restarts.of(cluster, job));
       // One that is short of nodes moves to more of them in its own time.
       boolean spread =
           job.nodes().size() >= Math.min(job.history().version().width(), cluster.nodes().size());
@@ -108,7 +106,7 @@ final class Nemesis {
       boolean spared =
           Collections.disjoint(stage.hit(), requireNonNull(homes.get(job)))
               && !(job.equals(ledger) && stage.hit().isEmpty());
-      gaps = Math.max(gaps, judge(fault, job, spared, requireNonNull(attempts.get(job))));
+      gaps = Math.max(gaps, judge(fault, job, spared, requireNonNull(restarts.get(job))));
     }
     Optional<Recovery> recovery =
         stage.outlasted() && !Collections.disjoint(stage.hit(), placed)
@@ -123,7 +121,8 @@ final class Nemesis {
   }
 
   /** Returns the gaps that the fault cost a pipeline. */
-  private long judge(Fault fault, LedgerJob job, boolean spared, long attempts) throws IOException {
+  private long judge(Fault fault, LedgerJob job, boolean spared, Restarts before)
+      throws IOException {
     List<Epoch> gaps = newGaps(job);
     gaps.forEach(gap -> round.log("  " + job.name() + " gap " + gap.number() + " " + gap.gaps()));
     if (gaps.size() > fault.gaps()) {
@@ -135,28 +134,19 @@ final class Nemesis {
     }
     if (spared) {
       round.tally().count("faults that had to leave a pipeline alone", 1);
-      if (attemptsButMoves(job) > attempts) {
+      Restarts now = Restarts.of(cluster, job);
+      if (now.onlyMovedSince(before)) {
+        round.tally().count("moves of those, to even out load", now.attempts() - before.attempts());
+      } else {
         round
             .findings()
             .broke(
                 Promise.ISOLATED,
-                "%s restarted %s, now in attempt %d"
-                    .formatted(fault.name(), job.name(), job.history().attempt()));
+                "%s restarted %s after attempt %d"
+                    .formatted(fault.name(), job.name(), before.attempts()));
       }
     }
     return gaps.size();
-  }
-
-  /** On starved cores the controller moves pipelines to even out load, with or without a fault. */
-  private long attemptsButMoves(LedgerJob job) throws IOException {
-    long attempts = job.history().attempt();
-    for (NodeProcess node : cluster.nodes()) {
-      try (Stream<String> lines = Files.lines(node.log())) {
-        attempts -=
-            lines.filter(it -> it.contains("Balancer - Moving " + job.name() + " ")).count();
-      }
-    }
-    return attempts;
   }
 
   private List<Epoch> newGaps(LedgerJob job) {

@@ -1,0 +1,52 @@
+package dev.reprise.faults;
+
+import dev.reprise.faults.load.LedgerJob;
+import dev.reprise.faults.rig.Cluster;
+import dev.reprise.faults.rig.NodeProcess;
+import dev.reprise.store.manifest.Entry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * How often a pipeline has started again so far. On starved cores the controller moves pipelines to
+ * even out load, with or without a fault, and such a move rolls nothing back.
+ *
+ * @param shifts the attempts that began because a node had more than its share
+ * @param newLeaders those that began because the leader changed
+ * @param handovers the times that a leader resigned at a barrier
+ */
+record Restarts(long attempts, long shifts, long newLeaders, long handovers, long failures) {
+  static Restarts of(Cluster cluster, LedgerJob job) throws IOException {
+    List<Entry.AttemptStarted> starts =
+        job.manifest().changes().values().stream()
+            .flatMap(change -> change.entries().stream())
+            .filter(Entry.AttemptStarted.class::isInstance)
+            .map(Entry.AttemptStarted.class::cast)
+            .toList();
+    return new Restarts(
+        starts.getLast().attempt(),
+        starts.stream().filter(it -> it.reason().endsWith("had more than its share")).count(),
+        starts.stream().filter(it -> it.reason().equals("its leader changed")).count(),
+        logged(cluster, "Handing " + job.name() + " over"),
+        logged(cluster, " of " + job.name() + " failed"));
+  }
+
+  /** Whether every attempt since then began with a move. */
+  boolean onlyMovedSince(Restarts before) {
+    long handedOver = Math.min(newLeaders - before.newLeaders, handovers - before.handovers);
+    return failures == before.failures
+        && attempts - before.attempts == shifts - before.shifts + handedOver;
+  }
+
+  private static long logged(Cluster cluster, String text) throws IOException {
+    long count = 0;
+    for (NodeProcess node : cluster.nodes()) {
+      try (Stream<String> lines = Files.lines(node.log())) {
+        count += lines.filter(it -> it.contains(text)).count();
+      }
+    }
+    return count;
+  }
+}
