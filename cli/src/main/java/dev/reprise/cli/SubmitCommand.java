@@ -46,15 +46,15 @@ public final class SubmitCommand implements Callable<Integer> {
       names = "--in",
       paramLabel = "NAME=URL",
       description =
-          "An input: a folder of JSON Lines files, a partition a file. End the URL with"
-              + " ?follow=true to keep reading as the files grow, or ?rate=N to read N records a"
-              + " second.")
+          "An input: kafka://HOST:PORT/TOPIC, or a folder, a partition a file. End a folder's URL"
+              + " with ?follow=true to keep reading as the files grow, or ?rate=N to read N records"
+              + " a second.")
   List<String> inputs = new ArrayList<>();
 
   @Option(
       names = "--out",
       paramLabel = "NAME=URL",
-      description = "An output: a folder for JSON Lines files.")
+      description = "An output: kafka://HOST:PORT/TOPIC, or a folder.")
   List<String> outputs = new ArrayList<>();
 
   @Option(
