@@ -81,3 +81,15 @@ Flags, in CPU seconds for 30M scans on two cores, each beside the defaults:
 | `-Xmn512m` | 40.6; 32.1 with 1 GB | 37.1; 35.2 |
 
 A larger young generation won by 6 to 10% in four runs on a busy machine, and lost in all four on the quiet one. It stayed at 128 MB.
+
+## What is left
+
+- Whole runs of one build on the quiet machine took from 1,224 to 1,987 ns in their tasks, with every method inflated alike, so the host's
+  other tenants set the figure. `-XX:+UseCondCardMark` changed nothing there. One method did grow from one core to four, 33 to 93 ns:
+  `KeyedTask.process`, which is the first to read a batch that another core wrote.
+- The first series of the final runs wrote to a shared disk at a load average of 80 to 180. Both recorded runs had gaps (3,299 and 2,648
+  thousand scans a second on one node and three, against Flink's 1,324), so the series was started again on a disk in memory.
+- Bytes are now the limit before CPU: eight cores write 3 GB/s. Fewer of them needs a smaller record on edges (each has an 8-byte time)
+  or packed source lines.
+- On 16 cores a run of 30M scans costs twice the CPU a scan that it does on 4. We suspect warm-up, when every core updates the same
+  profile counters, but did not profile it.
