@@ -93,3 +93,9 @@ A larger young generation won by 6 to 10% in four runs on a busy machine, and lo
   or packed source lines.
 - On 16 cores a run of 30M scans costs twice the CPU a scan that it does on 4. We suspect warm-up, when every core updates the same
   profile counters, but did not profile it.
+
+## The headline was taken twice
+
+The first table gave 3.0x Flink on four cores, and 4.8x on two. It came from a busy machine, with Reprise on a disk in memory and Flink on
+the shared disk, and Jet had not run in turn. On a quiet machine with one device for all, four cores gave 2.7x. On two cores Jet turned out to be
+the faster peer, which left 3.1x. The headline is the 2.7.
