@@ -41,6 +41,15 @@ processes:
 
 The price is that when most nodes really do die at once, pipelines that they led wait about 4 s.
 
+That hold had two holes, which restarted 2 of 327 bystanders on real processes, both when a cut healed at about 4.5 s. The simulation had
+missed them because it healed every link at once, and only after long cuts. With cuts of 3 to 5.5 s, and links that come back over 1.5 s as
+TCP's retries do, all 12 seeds failed.
+
+- The hold ended as soon as the lost were no longer a majority, though the rest were on their way. Now the first to come back extends it.
+- A node that came back did not get its own pipelines back, even if nobody else had them, since its fence was equal and not higher.
+
+After that, 3,300 such cuts restarted nothing.
+
 ## Measured
 
 `faults/run --timing` on real processes: 4 nodes on 8 cores, 5,000 records a second, 1 s epochs, three

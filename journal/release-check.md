@@ -24,7 +24,7 @@ Kafka's transaction protocol, which the sink does not use, prevents it is not kn
 ## A controller that comes back too soon
 
 A controller that loses most nodes holds off appointing, but stops holding off once some have joined again; and half is not most. If its cut heals
-at about 4.5 s, a healthy pipeline gets a new leader. That was 2 of 327, and cost a restart and no gap. It is not fixed.
+at about 4.5 s, a healthy pipeline gets a new leader. That was 2 of 327, and cost a restart and no gap. [The fix](failover.md#electing-through-the-store) came later.
 
 ## The harness on starved cores
 

@@ -9,10 +9,8 @@ import dev.reprise.cluster.control.Message.Orders;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Fence;
 import dev.reprise.store.manifest.Manifest;
-import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,9 +37,6 @@ final class Controller {
   private static final long LONGEST_GATHER_MILLIS = 30_000;
   private static final long BALANCE_MILLIS = 2_000;
 
-  /** How long a majority that has gone gets to elect a controller of its own. */
-  private static final long SECESSION_MILLIS = 4_000;
-
   private static final long DISCOVER_MILLIS = 10_000;
 
   /** A roster goes to every node, so a larger cluster gets one less often. */
@@ -62,6 +57,11 @@ final class Controller {
       this.member = member;
       this.joinedAt = joinedAt;
       last = first;
+      heardAt = joinedAt;
+    }
+
+    boolean quiet(long now) {
+      return reconnecting || now - heardAt > SILENCE_MILLIS / 2;
     }
   }
 
@@ -78,7 +78,7 @@ final class Controller {
   private final Map<String, Integer> widths = new TreeMap<>();
 
   private final Set<String> vacant = new LinkedHashSet<>();
-  private final Deque<Long> departedAt = new ArrayDeque<>();
+  private final Doubt doubt = new Doubt();
   private final Set<Member> awaited;
   private final boolean inherited;
   private final long electedAt;
@@ -172,6 +172,7 @@ final class Controller {
       discover();
     }
     step();
+    countQuiet();
     if (ready() && context.now() - balancedAt >= BALANCE_MILLIS) {
       balancedAt = context.now();
       balancer.balance(
@@ -215,6 +216,7 @@ final class Controller {
       joinedAt = context.now();
     }
     Node node = nodes.computeIfAbsent(member, _ -> new Node(member, beat, context.now()));
+    doubt.heard(member, node.quiet(context.now()), context.now());
     rosterStale |= node.last.draining() != beat.draining();
     node.last = beat;
     node.roster = beat.roster();
@@ -224,7 +226,9 @@ final class Controller {
     awaited.remove(member);
     beat.leading()
         .forEach((pipeline, fence) -> {
-          if (fence.outranks(fence(pipeline))) {
+          // A node that was given up keeps what has not yet been given to another.
+          if (fence.outranks(fence(pipeline))
+              || (fence.equals(fence(pipeline)) && vacant.contains(pipeline))) {
             appoint(pipeline, node, fence);
           }
           if (node.appointed.containsKey(pipeline)) {
@@ -246,7 +250,7 @@ final class Controller {
     if (node != null) {
       LOG.warn("{} {}, and is out of the cluster", member, why);
       rosterStale = true;
-      departedAt.add(context.now());
+      doubt.departed(member, context.now());
       new TreeMap<>(node.appointed).forEach((pipeline, fence) -> appoint(pipeline, null, fence));
     }
   }
@@ -259,8 +263,11 @@ final class Controller {
     if (nodes.isEmpty() || !(ready() || (gathered && discoveredAt >= 0))) {
       return;
     }
-    if ((rosterStale || !vacant.isEmpty()) && outnumbered()) {
-      return;
+    if (rosterStale || !vacant.isEmpty()) {
+      countQuiet();
+      if (doubt.holds(context.now())) {
+        return;
+      }
     }
     Set<Node> toTell = new LinkedHashSet<>();
     if (rosterStale
@@ -279,19 +286,9 @@ final class Controller {
     toTell.forEach(node -> context.env.send(node.member, orders(node.member, node.last)));
   }
 
-  /**
-   * Whether most nodes have just gone or are going. Then this one is more likely to be the one cut
-   * off, and by taking their pipelines it would only fence healthy leaders.
-   */
-  private boolean outnumbered() {
+  private void countQuiet() {
     long now = context.now();
-    departedAt.removeIf(time -> now - time > SECESSION_MILLIS);
-    long quiet =
-        nodes.values().stream()
-            .filter(node -> node.reconnecting || now - node.heardAt > SILENCE_MILLIS / 2)
-            .count();
-    return !departedAt.isEmpty()
-        && 2 * (quiet + departedAt.size()) > nodes.size() + departedAt.size();
+    doubt.count(nodes.size(), nodes.values().stream().filter(node -> node.quiet(now)).count(), now);
   }
 
   private void fillVacancies(Set<Node> toTell) {

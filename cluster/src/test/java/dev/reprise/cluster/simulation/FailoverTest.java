@@ -124,6 +124,32 @@ class FailoverTest {
         .allSatisfy(name -> assertThat(rig.status(name).attempt()).isOne());
   }
 
+  /** Links come back one by one, as TCP's retries fall due. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aControllerThatComesBackAsItGivesNodesUpDisturbsNoOtherPipeline(long seed) {
+    for (long cutMillis = 3_000; cutMillis <= 5_500; cutMillis += 250) {
+      var rig = new Rig(seed * cutMillis, 3 + (int) seed % 3);
+      List<String> names = List.of("a", "b", "c", "d", "e");
+      names.forEach(name -> rig.start(name, 1));
+      SimulatedNode victim = rig.controller();
+      List<String> elsewhere =
+          names.stream().filter(name -> !rig.leader(name).equals(victim)).toList();
+      for (SimulatedNode other : rig.except(victim)) {
+        rig.world.network.cut(victim.member, other.member);
+        rig.world.network.cut(other.member, victim.member);
+        rig.time.after(
+            cutMillis + rig.time.between(0, 1_500),
+            () -> rig.world.network.heal(victim.member, other.member));
+      }
+      rig.time.run(25_000);
+      assertThat(elsewhere)
+          .as("after a cut of %d ms", cutMillis)
+          .isNotEmpty()
+          .allSatisfy(name -> assertThat(rig.status(name).attempt()).isOne());
+    }
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void aNodeThatLosesTheStoreIsLeftOut(long seed) {

@@ -69,14 +69,24 @@ final class Network {
   void heal() {
     cuts.clear();
     vanished.clear();
-    for (Way way : List.copyOf(queues.keySet())) {
-      int held = queues.containsKey(way) ? queues.get(way).size() : 0;
-      if (held > 2 && time.chance(0.5)) {
-        reset(way.from, way.to);
-      }
-      for (int i = 0; i < held; i++) {
-        time.after(time.between(0, 300), () -> deliver(way));
-      }
+    List.copyOf(queues.keySet()).forEach(this::unstall);
+  }
+
+  /** Ends the cuts between two nodes alone. */
+  void heal(Member one, Member other) {
+    for (Way way : List.of(new Way(one, other), new Way(other, one))) {
+      cuts.remove(List.of(way.from.port(), way.to.port()));
+      unstall(way);
+    }
+  }
+
+  private void unstall(Way way) {
+    int held = queues.containsKey(way) ? queues.get(way).size() : 0;
+    if (held > 2 && time.chance(0.5)) {
+      reset(way.from, way.to);
+    }
+    for (int i = 0; i < held; i++) {
+      time.after(time.between(0, 300), () -> deliver(way));
     }
   }
 
