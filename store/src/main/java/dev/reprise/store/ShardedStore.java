@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,12 +35,14 @@ public final class ShardedStore implements Store {
   private final IntFunction<Store> opener;
   private final Map<Integer, Store> opened = new ConcurrentHashMap<>();
   private final Set<Integer> labelled = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger pinged;
 
   /** Each server is opened when it is first needed, but the first at once, to check the URL. */
   public ShardedStore(String url, int count, IntFunction<Store> opener) {
     this.url = url;
     this.count = count;
     this.opener = opener;
+    pinged = new AtomicInteger(ThreadLocalRandom.current().nextInt(count));
     shard(0);
   }
 
@@ -81,6 +85,18 @@ public final class ShardedStore implements Store {
         .filter(object -> !object.name().equals(LABEL))
         .sorted(Comparator.comparing(Listed::name))
         .toList();
+  }
+
+  /** Keeps to one server, and so to one connection, for as long as that answers. */
+  @Override
+  public void ping(String name) throws IOException {
+    int place = pinged.getAndUpdate(last -> (last + 1) % count);
+    try {
+      shard(place).read(LABEL);
+    } catch (NoSuchFileException _) {
+      // Nothing has been written there yet, which is an answer too.
+    }
+    pinged.set(place);
   }
 
   @Override

@@ -60,6 +60,14 @@ public interface Store extends AutoCloseable {
     return UUID.randomUUID().toString();
   }
 
+  /**
+   * Throws unless the store answers. It may read {@code name}, but a store on several servers may
+   * ask any of them, so that callers don't all wait on one.
+   */
+  default void ping(String name) throws IOException {
+    read(name);
+  }
+
   /** The names, without the slash, of the folders directly under {@code folder}, in order. */
   List<String> folders(String folder) throws IOException;
 

@@ -2,6 +2,7 @@ package dev.reprise.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -65,6 +66,24 @@ class ShardedStoreTest {
     servers.getLast().put("pipelines/p/code");
     assertThatThrownBy(() -> new ShardedStore("two", 2, _ -> servers.getLast()).put("data/0"))
         .hasMessageContaining("a store of its own");
+  }
+
+  @Test
+  void pingsSpreadOverTheServersAndLeaveOneThatIsDown() throws IOException {
+    int failures = 0;
+    for (int node = 0; node < 400; node++) {
+      Store own =
+          new ShardedStore("four", 4, i -> i == 2 ? fail("server 3 is down") : servers.get(i));
+      try {
+        own.ping("cluster/terms/1");
+      } catch (AssertionError _) {
+        failures++;
+      }
+      for (int later = 0; later < 4; later++) {
+        own.ping("cluster/terms/1");
+      }
+    }
+    assertThat(failures).isBetween(40, 160);
   }
 
   @Test

@@ -29,6 +29,9 @@ final class Election {
   /** Only the oldest few nodes canvass, so that a large cluster's election is no storm. */
   private static final int ELECTORS = 6;
 
+  /** While the controller talks, the other nodes only check that they can reach the store. */
+  private static final int WATCHERS = 16;
+
   private static final long PULSE_MILLIS = 1_000;
   private static final long QUIET_POLL_MILLIS = 3_000;
 
@@ -83,8 +86,16 @@ final class Election {
       long wall = context.env.wallMillis();
       if (known == null || (uneasy && !leading)) {
         poll(() -> Term.current(store));
-      } else {
+      } else if (leading || watchesPulse()) {
         poll(() -> Optional.of(leading ? known.pulse(store, wall) : known.reread(store)));
+      } else {
+        ping(known);
+      }
+      // If only the pulse's server is down, its watchers must not look cut off to the others.
+      if (known != null
+          && context.storeSilentMillis() > SILENCE_MILLIS
+          && (leading || watchesPulse())) {
+        ping(known);
       }
     }
     if (context.now() - canvassedAt >= BEAT_MILLIS) {
@@ -162,6 +173,21 @@ final class Election {
     }
   }
 
+  /** Whether this node is one of a few, spread over the roster, that read the pulse. */
+  private boolean watchesPulse() {
+    List<Member> members = context.roster().members();
+    int place = members.indexOf(context.self);
+    return place < 0 || place % Math.ceilDiv(members.size(), WATCHERS) == 0;
+  }
+
+  private void ping(Term known) {
+    Store store = context.env.store();
+    poll(() -> {
+      store.ping(known.name());
+      return Optional.empty();
+    });
+  }
+
   private void poll(Environment.Work<Optional<Term>> read) {
     polls++;
     long begunAt = context.now();
@@ -172,7 +198,7 @@ final class Election {
           polls--;
           context.storeAnswered();
           found.ifPresent(this::learn);
-          if (term == null || abandoned(term, begunAt)) {
+          if (term == null || (found.isPresent() && abandoned(term, begunAt))) {
             claim();
           }
         },

@@ -67,7 +67,7 @@ public record Term(long number, Member controller, long pulseMillis) {
     }
   }
 
-  private String name() {
+  String name() {
     return FOLDER + Layout.number(number);
   }
 }

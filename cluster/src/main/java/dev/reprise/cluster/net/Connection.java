@@ -9,6 +9,8 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
@@ -41,17 +43,23 @@ final class Connection extends ChannelInboundHandlerAdapter implements PacketRea
 
   static void call(Transport transport, Channel channel, Link link) {
     if (Tls.guards(link.remote())) {
-      channel.pipeline().addLast(transport.tls().calling().newHandler(channel.alloc()));
+      channel.pipeline().addLast(encrypting(transport.tls().calling(), channel));
     }
     new Connection(transport, channel, link).install(Handshake.Role.CALLER, link.remote().id());
   }
 
   static void answer(Transport transport, Channel channel) {
     if (Tls.guards(transport.self())) {
-      channel.pipeline().addLast(transport.tls().answering().newHandler(channel.alloc()));
+      channel.pipeline().addLast(encrypting(transport.tls().answering(), channel));
     }
     new Connection(transport, channel, null)
         .install(Handshake.Role.LISTENER, transport.self().id());
+  }
+
+  private static SslHandler encrypting(SslContext tls, Channel channel) {
+    SslHandler handler = tls.newHandler(channel.alloc());
+    handler.setHandshakeTimeoutMillis(0); // Our own handshake's limit covers it.
+    return handler;
   }
 
   /** A write that fails closes the connection, so nothing is ever sent after something lost. */

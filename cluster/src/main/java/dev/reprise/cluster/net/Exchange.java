@@ -3,8 +3,12 @@ package dev.reprise.cluster.net;
 import dev.reprise.cluster.control.Member;
 import dev.reprise.engine.exchange.Batch;
 import dev.reprise.engine.exchange.Peer;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /** One attempt's batches and grants, between this node and the others. */
@@ -19,10 +23,15 @@ public final class Exchange implements AutoCloseable {
         public void grant(int task, int route, int bytes, long consumerWatermark) {}
       };
 
+  private static final int CALLS_AT_ONCE = 8;
+
   private final Transport transport;
   private final String attempt;
   private final Consumer<String> onLoss;
   private final Map<String, Link.Stream> streams = new HashMap<>();
+  private final List<Link> toCall = new ArrayList<>();
+  private final Semaphore calls = new Semaphore(CALLS_AT_ONCE);
+  private volatile boolean lost;
   private boolean closed;
 
   Exchange(Transport transport, String attempt, Consumer<String> onLoss) {
@@ -38,13 +47,42 @@ public final class Exchange implements AutoCloseable {
 
   private Link.Stream open(Member node) {
     Link link = transport.link(node);
-    Link.Stream stream = link.open(attempt, onLoss);
-    // Both nodes get here at about the same time. One calls now, and the other only if it has
-    // something to send before that call arrives, so that they end up with one connection.
-    if (transport.self().id().compareTo(node.id()) < 0) {
-      link.call();
+    // One of each two nodes calls, and each calls about half of its peers.
+    String self = transport.self().id();
+    if ((self.compareTo(node.id()) < 0) == ((self.hashCode() ^ node.id().hashCode()) % 2 == 0)) {
+      toCall.add(link);
     }
-    return stream;
+    return link.open(attempt, this::lose);
+  }
+
+  private void lose(String why) {
+    lost = true;
+    calls.release(CALLS_AT_ONCE);
+    onLoss.accept(why);
+  }
+
+  /**
+   * Makes this node's share of the calls to its peers, and returns when all are answered or a loss
+   * is reported. Once every node has returned, each two are connected. It calls only a few at once,
+   * because handshakes share a thread with the messages that show a node to be alive.
+   */
+  public void connect() throws InterruptedException {
+    List<Link> links;
+    synchronized (this) {
+      links = new ArrayList<>(toCall);
+    }
+    Collections.shuffle(links); // Or all would call the same node first.
+    for (Link link : links) {
+      calls.acquire();
+      if (lost) {
+        return;
+      }
+      link.call();
+      link.whenSettled(calls::release);
+    }
+    if (!lost) {
+      calls.acquire(CALLS_AT_ONCE);
+    }
   }
 
   /** Names this node's tasks. No other node may start its own until this has returned. */

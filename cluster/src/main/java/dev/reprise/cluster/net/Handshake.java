@@ -38,7 +38,12 @@ final class Handshake extends ByteToMessageDecoder {
 
   private static final int CHALLENGE_BYTES = 32;
   private static final int GREETING_BYTES = 2 * Integer.BYTES + CHALLENGE_BYTES;
-  private static final int TIMEOUT_SECONDS = 5;
+
+  /**
+   * Generous, since a node that is starved of CPU is slow here first. The control plane gives up a
+   * node that hangs much sooner, by its silence.
+   */
+  private static final int TIMEOUT_SECONDS = 20;
 
   private final Secret secret;
   private final Role role;

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -35,6 +36,8 @@ final class Link {
 
   /** Only the socket's event loop uses it. */
   private final PacketWriter packet = new PacketWriter();
+
+  private final CompletableFuture<Void> settled = new CompletableFuture<>();
 
   // The rest is guarded by this.
   private final Queue<Consumer<PacketWriter>> messages = new ArrayDeque<>();
@@ -68,6 +71,11 @@ final class Link {
     }
   }
 
+  /** Runs {@code action}, which must not block, once this link has connected or closed. */
+  void whenSettled(Runnable action) {
+    var _ = settled.thenRun(action);
+  }
+
   /** Whether the other end may be calling for this link. It calls once for each of its own. */
   synchronized boolean answerOnce() {
     boolean first = !answered;
@@ -81,6 +89,7 @@ final class Link {
       return;
     }
     sockets.add(socket);
+    settled.complete(null);
     flushSoon();
   }
 
@@ -126,6 +135,7 @@ final class Link {
     }
     transport.listener().disconnected(remote, reason);
     lost.forEach(stream -> stream.lose(reason));
+    settled.complete(null);
   }
 
   synchronized void flushSoon() {

@@ -41,8 +41,27 @@ final class Deployer {
     this.background = background;
   }
 
-  /** Blocks while the jar is fetched. Both callbacks come on any thread. */
+  /**
+   * Blocks while the jar is fetched and the other nodes are called. Both callbacks come on any
+   * thread.
+   */
   Connected deploy(
+      Assignment assignment,
+      List<Member> nodeOfTask,
+      Consumer<Report> reports,
+      Consumer<String> onLoss)
+      throws IOException, InterruptedException {
+    Connected deployed = prepare(assignment, nodeOfTask, reports, onLoss);
+    try {
+      deployed.exchange.connect();
+    } catch (InterruptedException e) {
+      deployed.close();
+      throw e;
+    }
+    return deployed;
+  }
+
+  private Connected prepare(
       Assignment assignment,
       List<Member> nodeOfTask,
       Consumer<Report> reports,

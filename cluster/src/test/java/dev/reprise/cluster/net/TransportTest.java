@@ -2,6 +2,7 @@ package dev.reprise.cluster.net;
 
 import static dev.reprise.cluster.net.Party.next;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.cluster.control.Member;
 import dev.reprise.cluster.net.Party.Delivered;
@@ -16,6 +17,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -129,6 +133,48 @@ class TransportTest {
     a.join("p/1").peer(gone).grant(1, 0, 1, 0);
 
     assertThat(next(a.losses)).contains(gone.address());
+  }
+
+  @Test
+  void connectingWaitsForAHandshakeThatTakesSeconds() throws Exception {
+    try (Relay toA = new Relay(a.member);
+        Relay toB = new Relay(b.member)) {
+      toA.stall();
+      toB.stall();
+      Exchange atA = a.join("p/1");
+      Exchange atB = b.join("p/1");
+      Peer peer = atA.peer(toB.member());
+      atB.peer(toA.member());
+      var both =
+          new FutureTask<>(() -> {
+            atA.connect();
+            atB.connect();
+            return true;
+          });
+      Thread.startVirtualThread(both);
+
+      assertThatThrownBy(() -> both.get(6, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+      toA.resume();
+      toB.resume();
+
+      both.get(30, TimeUnit.SECONDS);
+      peer.grant(1, 0, 1, 0);
+      assertThat(next(b.received)).isEqualTo(new Granted(1, 0, 1, 0));
+      assertThat(a.losses).isEmpty();
+      assertThat(b.losses).isEmpty();
+    }
+  }
+
+  @Test
+  void connectingEndsWhenAPeerIsGone() throws Exception {
+    Exchange exchange = a.join("p/1");
+    for (int i = 0; i < 100; i++) {
+      exchange.peer(new Member("gone" + i, b.member.host(), b.member.port(), 1));
+    }
+
+    exchange.connect();
+
+    assertThat(next(a.losses)).contains(b.member.address());
   }
 
   @Test

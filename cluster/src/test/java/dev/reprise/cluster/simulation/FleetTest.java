@@ -2,14 +2,34 @@ package dev.reprise.cluster.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.cluster.control.Reply;
+import dev.reprise.cluster.control.Request;
 import dev.reprise.store.manifest.Retention;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The control plane's traffic in a large cluster. */
 class FleetTest {
   private static final int NODES = Integer.getInteger("nodes", 200);
+
+  @Test
+  void theStoresLossIsNoticedThoughFewNodesReadThePulse() {
+    var rig = new Rig(1, 50);
+    rig.time.run(30_000);
+    List<SimulatedNode> victims =
+        Stream.concat(Stream.of(rig.controller()), rig.world.nodes.stream().limit(8)).toList();
+
+    victims.forEach(node -> node.store.cutOff = true);
+    rig.time.run(40_000);
+
+    assertThat(rig.controller()).isNotIn(victims);
+    assertThat(((Reply.Cluster) rig.world.call(new Request.Overview())).nodes())
+        .hasSize(50 - Set.copyOf(victims).size())
+        .doesNotContainAnyElementsOf(victims.stream().map(node -> node.member).toList());
+  }
 
   @Test
   void losingATenthOfTheNodesAndTheControllerIsNoStorm() {
