@@ -138,7 +138,7 @@ public final class LogWriter {
   }
 
   private void seal(ByteBuffer block, int crc32c, LogIndex.Kind kind) {
-    recording.add(new Recording.Sealed(this, blocks++, block, crc32c, kind));
+    recording.add(new Recording.Sealed(this, blocks++, block, crc32c, kind, block.remaining()));
   }
 
   /** Ends the log, whose last entry was its trailer. */

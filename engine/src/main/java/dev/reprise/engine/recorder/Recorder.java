@@ -19,11 +19,17 @@ public final class Recorder implements AutoCloseable {
   /** The chunks that wait for the store. */
   final AtomicLong uploading = new AtomicLong();
 
+  final SpareCores spare;
   final BlockCompressor compressor = new BlockCompressor();
   final ExecutorService packer = Executors.newSingleThreadExecutor(Threads.shared("recorder"));
 
   public Recorder(long memoryBytes) {
+    this(memoryBytes, new SpareCores());
+  }
+
+  Recorder(long memoryBytes, SpareCores spare) {
     this.chunks = new ChunkPool(memoryBytes);
+    this.spare = spare;
   }
 
   @Override

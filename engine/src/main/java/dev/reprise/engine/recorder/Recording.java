@@ -29,7 +29,13 @@ public final class Recording {
   public record Result(
       List<TaskLog> logs, List<StoredObject> objects, Map<String, String> abandoned) {}
 
-  record Sealed(LogWriter log, int number, ByteBuffer chunk, int crc32c, LogIndex.Kind kind) {}
+  record Sealed(
+      LogWriter log, int number, ByteBuffer chunk, int crc32c, LogIndex.Kind kind, int rawLength) {
+    /** The same block, once its chunk has been compressed in place. */
+    Sealed compressed() {
+      return new Sealed(log, number, chunk, Checked.crc32c(chunk), LogIndex.Kind.ZSTD, rawLength);
+    }
+  }
 
   private static final int CHUNKS_AN_OBJECT = 32;
 
@@ -68,7 +74,7 @@ public final class Recording {
    *
    * @param logCount how many logs will be opened
    * @param names gives a fresh object name each time
-   * @param behind whether the pipeline has a backlog, and so no time for compression
+   * @param behind whether the pipeline has a backlog, so that only idle cores may compress
    */
   public Recording(
       Recorder recorder,
@@ -159,9 +165,8 @@ public final class Recording {
   /** Uploads the blocks as one object, followed by the indexes of the logs that have ended. */
   private void pack(List<Sealed> blocks, List<LogWriter> ended) {
     String name = names.get();
-    // Memory that waits for the store is no reason to stop: a slow store needs fewer bytes.
-    long backlog = recorder.backlog.addAndGet(-blocks.size());
-    boolean keepingUp = recorder.chunks.share(backlog) < SPARE_MEMORY;
+    recorder.backlog.addAndGet(-blocks.size());
+    blocks.replaceAll(block -> worthCompressing(block) ? compress(block) : block);
     // Whole chunks go first, so that they stay aligned for direct writes. A log's stand together,
     // so that one read gets them all.
     blocks.sort(
@@ -174,7 +179,7 @@ public final class Recording {
     int crc = 0;
     for (Sealed block : blocks) {
       if (!abandoned.containsKey(block.log.operator)) {
-        Extent extent = place(block, name, offset, keepingUp && !behind.getAsBoolean());
+        Extent extent = place(block, name, offset);
         crc = Checked.concatenate(crc, extent.crc32c(), extent.length());
         content.add(block.chunk);
         offset += block.chunk.remaining();
@@ -212,21 +217,31 @@ public final class Recording {
     }
   }
 
-  private Extent place(Sealed block, String object, long offset, boolean compress) {
-    int rawLength = block.chunk.remaining();
-    boolean compressed =
-        compress && block.kind == LogIndex.Kind.PLAIN && recorder.compressor.compress(block.chunk);
-    if (compressed) {
-      Background.giveWay();
+  /** Memory that waits for the store is no reason to stop: a slow store needs fewer bytes. */
+  private boolean worthCompressing(Sealed block) {
+    long backlog = recorder.backlog.get();
+    if (block.kind != LogIndex.Kind.PLAIN
+        || abandoned.containsKey(block.log.operator)
+        || recorder.chunks.share(backlog) >= SPARE_MEMORY) {
+      return false;
     }
-    int crc = compressed ? Checked.crc32c(block.chunk) : block.crc32c;
+    return (recorder.spare.any() && backlog < MOST_CHUNKS_AN_OBJECT) || !behind.getAsBoolean();
+  }
+
+  private Sealed compress(Sealed block) {
+    long start = System.nanoTime();
+    boolean smaller = recorder.compressor.compress(block.chunk);
+    recorder.spare.spend(System.nanoTime() - start);
+    Background.giveWay();
+    return smaller ? block.compressed() : block;
+  }
+
+  private static Extent place(Sealed block, String object, long offset) {
     while (block.log.stored.size() <= block.number) {
       block.log.stored.add(null);
     }
-    var extent = new Extent(object, offset, block.chunk.remaining(), crc);
-    block.log.stored.set(
-        block.number,
-        new LogIndex.Block(extent, compressed ? LogIndex.Kind.ZSTD : block.kind, rawLength));
+    var extent = new Extent(object, offset, block.chunk.remaining(), block.crc32c);
+    block.log.stored.set(block.number, new LogIndex.Block(extent, block.kind, block.rawLength));
     return extent;
   }
 

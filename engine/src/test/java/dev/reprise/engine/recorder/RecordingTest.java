@@ -10,6 +10,7 @@ import dev.reprise.store.StoredObject;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** The recorder in front of a store that takes nothing. */
@@ -22,8 +23,23 @@ class RecordingTest {
       };
 
   @Test
+  void aPipelineWithABacklogIsCompressedWhileCoresAreIdle() throws Exception {
+    var now = new AtomicLong();
+    var idle = new SpareCores(64, now::get, () -> 64 * now.get(), () -> 0);
+    assertThat(idle.any()).isFalse();
+    now.set(SpareCores.PERIOD_NANOS);
+    try (var recorder = new Recorder(64 << 20, idle)) {
+      LogWriter log =
+          new Recording(recorder, 1, stuck, () -> "log", () -> true).open("a", 0, false);
+      log.append(new LogEntry.Output(0, Bytes.of(new byte[9 << 20])));
+      recorder.packer.submit(() -> {}).get();
+      assertThat(lengths).hasSize(1).allMatch(length -> length < 1 << 20);
+    }
+  }
+
+  @Test
   void objectsStayLargeAndAWithdrawalFreesThem() throws Exception {
-    try (var recorder = new Recorder(64 << 20)) {
+    try (var recorder = new Recorder(64 << 20, new SpareCores(1, () -> 0, () -> 0, () -> 0))) {
       var recording = new Recording(recorder, 1, stuck, () -> "log", () -> true);
       LogWriter log = recording.open("count", 0, false);
       var entry = new LogEntry.Output(0, new Bytes(new byte[1 << 20], 0, 1 << 20));
