@@ -78,13 +78,20 @@ class FormatsIT {
       String url = "http://app:${secret:registry}@127.0.0.1:" + registry.getAddress().getPort();
       List<Object> submit = new ArrayList<>(List.of("submit", PipelineJar.of(dir, Formats.class)));
       submit.addAll(
-          List.of("--name", "formats", "--parallelism", 1, "--wait", "--set", "registry=" + url));
+          List.of("--name", "formats", "--parallelism", 1, "--set", "registry=" + url));
       List.of("csv", "avro", "wire")
           .forEach(name ->
               submit.addAll(
                   List.of("--in", name + "=" + name, "--out", "to-" + name + "=to-" + name)));
       submit.addAll(List.of("--out", "dead=dead"));
       shell.ok(submit.toArray());
+      String status;
+      do {
+        status = shell.ok("status", "formats").out();
+        assertThat(status).doesNotContain("finished");
+      } while (!status.contains("reprise.missing-schemas=8"));
+      shell.ok("upgrade", "formats", "--set", "reprise.missing-schemas=8");
+      shell.ok("wait", "formats");
     } finally {
       registry.stop(0);
     }
@@ -170,7 +177,7 @@ class FormatsIT {
         .build();
   }
 
-  /** A registry with one schema, whose first answer is an error. */
+  /** A registry with one schema, whose first answer is an error, and whose second denies it. */
   private void answer(HttpExchange call) throws IOException {
     String path = call.getRequestURI().getPath();
     String login = "Basic " + Base64.getEncoder().encodeToString("app:hunter2".getBytes(UTF_8));
@@ -185,7 +192,7 @@ class FormatsIT {
     } else if (call.getRequestMethod().equals("POST")) {
       registered.put(path, Json.MAPPER.readTree(call.getRequestBody()).get("schema").asText());
       reply = Map.of("id", 41);
-    } else if (path.equals("/schemas/ids/7")) {
+    } else if (path.equals("/schemas/ids/7") && calls.get() > 2) {
       reply = Map.of("schema", THEIRS.toString());
     } else {
       status = 404;

@@ -119,7 +119,8 @@ final class Attempt {
               history.snapshots(),
               share,
               capture,
-              restored.equals(version.plan()) ? null : restored);
+              restored.equals(version.plan()) ? null : restored,
+              history.committedAttempt());
       context.env.send(member, new Message.Deploy(pipeline, number, assignment, members));
     }
   }
@@ -165,7 +166,7 @@ final class Attempt {
     }
   }
 
-  /** Says which operator is stuck, or who is holding up a barrier for longer than an epoch. */
+  /** Says which operator is stuck, who is holding up a barrier, or which input is held up. */
   @Nullable String delay() {
     for (Gauge gauge : phase == Phase.RUNNING ? gauges() : List.<Gauge>of()) {
       if (gauge.stuckMillis() > STUCK_MILLIS) {
@@ -183,7 +184,13 @@ final class Attempt {
             && !late.isEmpty()
             && context.env.monotonicMillis() > barrierDue + 2_000
         ? "epoch " + barrier.epoch() + " is waiting for " + late
-        : null;
+        : heldInput();
+  }
+
+  private @Nullable String heldInput() {
+    return phase != Phase.RUNNING
+        ? null
+        : gauges().stream().map(Gauge::held).filter(Objects::nonNull).findFirst().orElse(null);
   }
 
   /** The entry that commits the epoch after {@code history}'s last, once every node has it. */

@@ -120,6 +120,12 @@ final class Collector {
               || (object.attempt() == history.attempt() && forfeited.contains(object.epoch()));
       case OUTPUT ->
           decided && !captured && (epoch == null || epoch.number() <= history.published());
+      // A commit covers all that was seen by earlier attempts, and by its own up to its barrier.
+      case SEEN ->
+          history.ended()
+              || object.attempt() < history.committedAttempt()
+              || (object.attempt() == history.committedAttempt()
+                  && object.epoch() <= history.lastEpoch());
       case CRASH ->
           over
               && history.crashes().stream()

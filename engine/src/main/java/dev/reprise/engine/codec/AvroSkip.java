@@ -8,7 +8,8 @@ import org.apache.avro.Schema;
 
 /** Passes over Avro values. Avro's own way has no limit on their depth. */
 public final class AvroSkip {
-  private static final int MAX_WEIGHTLESS = 1000;
+  /** The most values that take no bytes in a record's fields, and again in its collections. */
+  public static final int MAX_WEIGHTLESS = 1000;
 
   private AvroSkip() {}
 

@@ -1,5 +1,10 @@
 package dev.reprise.engine.connect;
 
+import static java.util.stream.Collectors.toSet;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.net.URLDecoder;
+import java.util.stream.Stream;
+import java.util.Set;
 /**
  * An input folder's URL.
  *
@@ -9,6 +14,20 @@ public record FolderUrl(String folder, boolean follow) {
   public static FolderUrl parse(String inputUrl) {
     var options = new Options(InputUrl.parse(inputUrl).url());
     boolean follow = "true".equals(options.take("follow", "true|false", "true or false"));
+    takeLost(options);
     return new FolderUrl(options.rest(), follow);
+  }
+
+  /** {@code lost=FILE,FILE}: followed files that may be missing though they were not read. */
+  public static Set<String> lost(String inputUrl) {
+    return takeLost(new Options(inputUrl));
+  }
+
+  private static Set<String> takeLost(Options options) {
+    String files = options.take("lost", ".+", "files' names, URL-encoded, with commas between");
+    return Stream.ofNullable(files)
+        .flatMap(list -> Stream.of(list.split(",")))
+        .map(file -> URLDecoder.decode(file, UTF_8))
+        .collect(toSet());
   }
 }

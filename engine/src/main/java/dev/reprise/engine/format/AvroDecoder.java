@@ -85,8 +85,7 @@ final class AvroDecoder<T> implements Decoder<T> {
                 .filter(line -> line.startsWith(id + " "))
                 .map(line -> line.substring(line.indexOf(' ') + 1))
                 .findFirst()
-                .orElseThrow(
-                    () -> new BadLine("the registry has no Avro schema with the id " + id));
+                .orElseThrow(() -> missing(id));
     try {
       return bySchema.computeIfAbsent(
           schema,
@@ -99,5 +98,12 @@ final class AvroDecoder<T> implements Decoder<T> {
     } catch (AvroRuntimeException e) {
       throw new BadLine("its schema is not valid Avro: " + e.getMessage(), e);
     }
+  }
+
+  private static BadLine missing(int id) {
+    return BadLine.missingSchema(
+        id,
+        "the registry has no Avro schema with the id %d. It may lag, or be the wrong one, so such records go to deadLettersTo only after `reprise upgrade --set %s=%d`"
+            .formatted(id, SetAside.MISSING_SCHEMAS, id));
   }
 }

@@ -1,5 +1,6 @@
 package dev.reprise.engine.format;
 
+import dev.reprise.engine.record.Records;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.codec.AvroSkip;
@@ -28,10 +29,18 @@ final class ForeignAvro {
 
   private final Map<Shape, Map<Schema, Step>> records = new HashMap<>();
 
+  /** The items of the value in hand that took no bytes, of which it can claim any number. */
+  private int weightless;
+
   private ForeignAvro() {}
 
   static Step of(Schema written, Shape wanted) {
-    return new ForeignAvro().step(written, wanted);
+    var copier = new ForeignAvro();
+    Step whole = copier.step(written, wanted);
+    return (in, out, depth) -> {
+      copier.weightless = 0;
+      whole.copy(in, out, depth);
+    };
   }
 
   static Step refusal(String why) {
@@ -115,14 +124,21 @@ final class ForeignAvro {
         step(entry.getField("value").schema(), wanted.element()));
   }
 
-  private static Step items(Shape wanted, Step key, Step value) {
+  private Step items(Shape wanted, Step key, Step value) {
     return (in, out, depth) -> {
       var items = new Items(wanted, out);
       for (int left = Items.readCount(in); left > 0; left = Items.next(left, in)) {
+        int start = in.position();
         items.beginKey();
         key.copy(in, out, depth);
         items.endKey(out.size());
         value.copy(in, out, depth);
+        if (in.position() == start && ++weightless > AvroSkip.MAX_WEIGHTLESS) {
+          throw new BadLine("it has over " + AvroSkip.MAX_WEIGHTLESS + " items that take no bytes");
+        }
+        if (out.size() > Records.MAX_BYTES) {
+          throw new BadLine("once decoded, " + Unreadable.TOO_LONG);
+        }
       }
       if (!items.finish()) {
         throw new BadLine("it has the same key twice");

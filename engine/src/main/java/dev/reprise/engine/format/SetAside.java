@@ -1,5 +1,6 @@
 package dev.reprise.engine.format;
 
+import java.util.List;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.json.BadLine;
 import dev.reprise.engine.record.Bytes;
@@ -21,6 +22,9 @@ import java.util.Set;
 public final class SetAside {
   /** The output that they go to if the code names none. */
   public static final String OUTPUT = "dead-letters";
+
+  /** The parameter with the ids, between commas, that a registry is known to be right to lack. */
+  static final String MISSING_SCHEMAS = "reprise.missing-schemas";
 
   /** A record's bytes, and its offset if it has one or else its line's number. */
   public record Found(long position, boolean isOffset, Bytes value) {
@@ -51,7 +55,10 @@ public final class SetAside {
   private final Set<String> marks = new HashSet<>();
   private final Set<String> partitions = new HashSet<>();
 
+  private final List<String> missingSchemas;
+
   public SetAside(String input, Map<String, String> parameters) {
+    missingSchemas = List.of(parameters.getOrDefault(MISSING_SCHEMAS, "").split(" *, *"));
     for (String mark : parameters.getOrDefault(parameter(input), "").lines().toList()) {
       marks.add(mark);
       partitions.add(mark.substring(mark.indexOf(' ', mark.indexOf(' ') + 1) + 1));
@@ -64,6 +71,12 @@ public final class SetAside {
 
   public boolean isEmpty() {
     return marks.isEmpty();
+  }
+
+  /** Whether the fault is surely the record's, rather than its registry's. */
+  public boolean isToBlame(BadLine problem) {
+    Integer id = problem.missingSchema();
+    return id == null || missingSchemas.contains(id.toString());
   }
 
   /** Whether the line at the cursor is one of them. The cursor stays. */

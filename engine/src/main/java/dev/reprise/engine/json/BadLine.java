@@ -1,5 +1,6 @@
 package dev.reprise.engine.json;
 
+import org.jspecify.annotations.Nullable;
 /**
  * A record of input can't be decoded. The message names the field; the source adds file and line.
  */
@@ -9,6 +10,7 @@ public final class BadLine extends RuntimeException {
 
   private final String path;
   private final String problem;
+  private @Nullable Integer missingSchema;
 
   public BadLine(String message) {
     this("", message);
@@ -23,6 +25,18 @@ public final class BadLine extends RuntimeException {
     super(path.isEmpty() ? problem : "field " + path + ": " + problem);
     this.path = path;
     this.problem = problem;
+  }
+
+  /** The record may be good: the fault is in it only if the registry is right to lack its id. */
+  public static BadLine missingSchema(int id, String message) {
+    var bad = new BadLine(message);
+    bad.missingSchema = id;
+    return bad;
+  }
+
+  /** The id that the registry lacks, if that is the problem. */
+  public @Nullable Integer missingSchema() {
+    return missingSchema;
   }
 
   public static BadLine missing() {

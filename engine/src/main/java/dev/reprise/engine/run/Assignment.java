@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param tasks the ids of the tasks to run here
  * @param capture the operators to record in the first epoch
  * @param restoredPlan the plan that took those snapshots, if it is another
+ * @param restoredAttempt the attempt that took them, or 0
  */
 public record Assignment(
     Submission submission,
@@ -25,9 +26,10 @@ public record Assignment(
     List<TaskSnapshot> restore,
     Set<Integer> tasks,
     Set<String> capture,
-    @Nullable Plan restoredPlan) {
+    @Nullable Plan restoredPlan,
+    long restoredAttempt) {
 
-  /** One that starts from snapshots of the same plan, or none. */
+  /** One that starts from snapshots that the attempt before took with the same plan, or none. */
   public Assignment(
       Submission submission,
       Plan plan,
@@ -36,7 +38,7 @@ public record Assignment(
       List<TaskSnapshot> restore,
       Set<Integer> tasks,
       Set<String> capture) {
-    this(submission, plan, attempt, firstEpoch, restore, tasks, capture, null);
+    this(submission, plan, attempt, firstEpoch, restore, tasks, capture, null, restore.isEmpty() ? 0 : attempt - 1);
   }
 
   /** The same, less the runs of other nodes' tasks. */
@@ -49,6 +51,7 @@ public record Assignment(
         Runs.neededBy(tasks, plan, restore),
         tasks,
         capture,
-        restoredPlan);
+        restoredPlan,
+        restoredAttempt);
   }
 }

@@ -1,5 +1,6 @@
 package dev.reprise.engine.run;
 
+import org.jspecify.annotations.Nullable;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
  * @param stuckMillis the longest that one of them has been busy without finishing a batch
  * @param behind whether a source has a backlog
  * @param idle whether the input of all is idle. Otherwise, the watermark leaves out those whose is
+ * @param held what in a source's input keeps the records after it from being read
  */
 public record Gauge(
     String operator,
@@ -30,7 +32,8 @@ public record Gauge(
     int slowestTask,
     long stuckMillis,
     boolean behind,
-    boolean idle) {
+    boolean idle,
+    @Nullable String held) {
 
   /** One gauge for each operator, in the order that they first appear. */
   public static List<Gauge> byOperator(Stream<Gauge> gauges) {
@@ -56,6 +59,7 @@ public record Gauge(
         slower.slowestTask,
         Math.max(stuckMillis, other.stuckMillis),
         behind || other.behind,
-        idle && other.idle);
+        idle && other.idle,
+        held != null ? held : other.held);
   }
 }

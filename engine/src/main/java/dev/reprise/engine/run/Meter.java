@@ -1,5 +1,6 @@
 package dev.reprise.engine.run;
 
+import org.jspecify.annotations.Nullable;
 /** Adds up how one task spends its time. The task's thread writes it, and any may read it. */
 final class Meter {
   enum Activity {
@@ -42,7 +43,7 @@ final class Meter {
     idle = isIdle;
   }
 
-  synchronized Gauge read(String operator, int task, boolean behind, long now) {
+  synchronized Gauge read(String operator, int task, boolean behind, @Nullable String held, long now) {
     var totals =
         new Totals(now, events, spent(Activity.BUSY, now), spent(Activity.BACK_PRESSURED, now));
     if (now - newer.at >= WINDOW_NANOS) {
@@ -64,7 +65,8 @@ final class Meter {
         task,
         activity == Activity.BUSY ? Math.max(0, now - since) / 1_000_000 : 0,
         behind,
-        idle);
+        idle,
+        held);
   }
 
   @SuppressWarnings("EnumOrdinal")

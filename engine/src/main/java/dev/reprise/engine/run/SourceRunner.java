@@ -1,5 +1,8 @@
 package dev.reprise.engine.run;
 
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.engine.source.Sightings;
+import dev.reprise.engine.source.FolderSource;
 import dev.reprise.api.connect.Source;
 import dev.reprise.engine.connect.InputUrl;
 import dev.reprise.engine.exchange.Barrier;
@@ -56,6 +59,8 @@ final class SourceRunner extends TaskRunner {
 
   private volatile long committedBefore;
   private @Nullable Source source;
+  private volatile @Nullable FolderSource followed;
+  private final Sightings sightings;
   private boolean bounded;
 
   /**
@@ -83,6 +88,7 @@ final class SourceRunner extends TaskRunner {
     this.url =
         Objects.requireNonNull(owner.assignment.submission().inputs().get(self.operator().name()));
     this.input = InputUrl.parse(url);
+    this.sightings = new Sightings(self.operator().name(), owner.uploads, () -> objectName(Layout.Kind.SEEN));
     this.lead = new Lead(self.operator().parallelism());
     this.hasPartitions = self.index() < self.operator().partitions().size();
   }
@@ -91,6 +97,12 @@ final class SourceRunner extends TaskRunner {
   Task open(Dataflow dataflow) throws IOException {
     source = owner.connectors().source(self.operator().name(), url, self.operator().encoding());
     bounded = source.bounded();
+    if (!bounded && source instanceof FolderSource folder) {
+      Assignment from = owner.assignment;
+      sightings.recall(owner.worker.store, owner.pipeline(), from.restoredAttempt(), from.firstEpoch());
+      folder.noteIn(sightings);
+      followed = folder;
+    }
     patient =
         bounded
             && dataflow.stages().stream()
@@ -139,10 +151,13 @@ final class SourceRunner extends TaskRunner {
 
   @Override
   long step(long now) throws IOException {
-    Barrier barrier = barriers.poll();
+    sightings.write(now);
+    // A commit stands in for earlier attempts' sightings, so their files must be opened first.
+    Barrier barrier = followed != null && !discovered ? null : barriers.poll();
     tellCommitted(barrier == null ? committedBefore : barrier.epoch());
     if (barrier != null) {
       closed.put(barrier.epoch(), intake.cursors());
+      sightings.endEpoch();
       endEpoch(barrier);
       return 0;
     }
@@ -224,6 +239,12 @@ final class SourceRunner extends TaskRunner {
   /** Whether it has been a while since the task ran out of input. */
   boolean behind() {
     return hasPartitions && System.nanoTime() - caughtUpAt >= BEHIND_AFTER_NANOS;
+  }
+
+  /** As {@link Gauge#held}. Any thread may ask. */
+  @Nullable String held() {
+    FolderSource folder = followed;
+    return folder == null ? null : folder.held();
   }
 
   @Override

@@ -392,7 +392,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   final Gauge gauge() {
     boolean behind = this instanceof SourceRunner source && source.behind();
-    return meter.read(self.operator().name(), self.index(), behind, System.nanoTime());
+    String held = this instanceof SourceRunner source ? source.held() : null;
+    return meter.read(self.operator().name(), self.index(), behind, held, System.nanoTime());
   }
 
   final long threadId() {

@@ -20,6 +20,7 @@ public final class Worker implements AutoCloseable {
   /** What a node may use, besides its heap. */
   public record Limits(long stateBytes, long recorderBytes, long outputBytes, long diskBytes) {}
 
+  final Store store;
   final StateEngine state;
   final Recorder recorder;
   final UploadQueue uploads;
@@ -29,6 +30,7 @@ public final class Worker implements AutoCloseable {
   final Set<RunningTasks> running = ConcurrentHashMap.newKeySet();
 
   public Worker(Store store, @Nullable Path cacheDir, Limits limits) {
+    this.store = store;
     this.state = new StateEngine(store, cacheDir, limits.stateBytes, limits.diskBytes);
     this.recorder = new Recorder(limits.recorderBytes);
     this.output = new OutputMemory(limits.outputBytes);

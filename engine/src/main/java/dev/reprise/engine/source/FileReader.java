@@ -1,5 +1,8 @@
 package dev.reprise.engine.source;
 
+import java.net.URLEncoder;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.connect.Source;
@@ -36,6 +39,13 @@ final class FileReader implements Source.Reader {
   /** Holds the reading of followed files for a second time to 10 MB a second for each task. */
   private static final long PATROL_PAUSE_NANOS = 100_000_000;
 
+  private static final Logger LOG = LoggerFactory.getLogger(FileReader.class);
+
+  /** How long a followed file may end inside a quote, or inside any record, before it is named. */
+  private static final long OPEN_QUOTE_NANOS = 5_000_000_000L;
+
+  private static final long HALF_RECORD_NANOS = 60_000_000_000L;
+
   private final FolderSource source;
   private final Store folder;
   private final String name;
@@ -55,6 +65,12 @@ final class FileReader implements Source.Reader {
   /** The file's length when it last had no whole line left, or -1. */
   private long lengthSeen = -1;
 
+  /** Whether whole lines then remained, which only an open quote keeps from being records. */
+  private boolean inQuote;
+
+  /** When the file last gave a record, or had no part of one left. */
+  private long wholeAt = System.nanoTime();
+
   FileReader(FolderSource source, Source.Partition file, Cursor from) {
     this.source = source;
     this.folder = source.folder;
@@ -64,6 +80,36 @@ final class FileReader implements Source.Reader {
     this.framed = source.framed(name);
     this.read = ReadSoFar.of(from);
     this.checkedVersion = read.version();
+  }
+
+  /** Checks that a followed file still has what attempts that were rolled back saw in it. */
+  void takeUp(boolean isNew) throws IOException {
+    for (ReadSoFar reached : source.sightings().claim(name)) {
+      read = read.with(0, false);
+      if (!source.lost.contains(name) && !stillHas(reached)) {
+        throw missing("was deleted or replaced before what was read of it had been committed");
+      }
+    }
+    if (isNew) {
+      source.sightings().saw(name, read);
+    }
+  }
+
+  private boolean stillHas(ReadSoFar reached) throws IOException {
+    var tail = ByteBuffer.allocate(reached.tailBytes());
+    try {
+      return folder.read(name, reached.offset() - tail.capacity(), tail) == tail.capacity()
+          && Checked.crc32c(tail.array()) == reached.tailCrc32c();
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  private IOException missing(String how) throws IOException {
+    source.sightings().await();
+    return new IOException(
+        "%s in %s %s: put it back. To go on without those records, add lost=%s to the input's options with `reprise upgrade --in`"
+            .formatted(name, folder.url(), how, URLEncoder.encode(name, UTF_8)));
   }
 
   @Override
@@ -94,27 +140,50 @@ final class FileReader implements Source.Reader {
   private Status follow(int maxLines, Source.Receiver into) throws IOException {
     long now = System.nanoTime();
     if ((source.remote || now - grewAt > QUIET_NANOS) && lengthSeen >= 0 && seemsUnchanged(now)) {
-      return Status.CAUGHT_UP;
+      return noteHoldUp(Status.CAUGHT_UP, now);
     }
     lookedAt = now;
-    long before = read.offset();
+    ReadSoFar before = read;
     try {
       Status status = readLines(Long.MAX_VALUE, maxLines, into);
-      grewAt = read.offset() > before ? now : grewAt;
+      if (read.offset() > before.offset()) {
+        grewAt = wholeAt = now;
+      }
       read = read.with(0, lengthSeen == read.offset());
-      return status;
-    } catch (NoSuchFileException e) {
+      if (read.offset() > before.offset() || (before.all() && !read.all())) {
+        source.sightings().saw(name, read);
+      }
+      return noteHoldUp(status, now);
+    } catch (NoSuchFileException _) {
       if (!read.all()) {
-        throw new IOException(
-            "%s in %s was deleted before all of it had been read: put it back, or cancel the pipeline"
-                .formatted(name, folder.url()),
-            e);
+        if (!source.lost.contains(name)) {
+          throw missing("was deleted before all of it had been read");
+        }
+        LOG.warn("Going on without {} in {} from byte {}", name, folder.url(), read.offset());
       }
       checkNotRenamed();
       source.ended();
+      source.sightings().gone(name);
+      source.holdUps.remove(name);
       gone = true;
       return Status.GONE;
     }
+  }
+
+  /** Rows that wait behind an open quote are a backlog, so their file must not become idle. */
+  private Status noteHoldUp(Status status, long now) {
+    boolean half = status == Status.CAUGHT_UP && lengthSeen > read.offset();
+    wholeAt = half ? wholeAt : now;
+    if (now - wholeAt < (inQuote ? OPEN_QUOTE_NANOS : HALF_RECORD_NANOS)) {
+      source.holdUps.remove(name);
+    } else {
+      String what =
+          inQuote
+              ? "has a quote in line %d that is not closed, and the rows after it wait. Close it, or after 16 MiB that line is a bad record"
+              : "ends in the middle of record %d, which is read once it is whole. A line needs its line feed";
+      source.holdUps.put(name, name + " in " + folder.url() + " " + what.formatted(linesRead + 1));
+    }
+    return half && inQuote ? Status.WAITING : status;
   }
 
   /** Under its new name it would be a new file, and be read a second time. */
@@ -162,6 +231,7 @@ final class FileReader implements Source.Reader {
       }
       if (end > 0 || got < wanted || left == 0) {
         lengthSeen = got < wanted && !limited ? read.offset() + got : -1;
+        inQuote = lengthSeen >= 0 && framed != null && framed.framing.isLines() && endOfLastLine(buffer, got) > end;
         if (end > 0) {
           read = read.plus(buffer, START, end);
           if (framed == null) {

@@ -1,5 +1,10 @@
 package dev.reprise.engine.source;
 
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.Set;
 import dev.reprise.api.connect.Source;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.format.Framing;
@@ -28,6 +33,12 @@ public final class FolderSource implements Source {
   final Store folder;
   final boolean follow;
   final boolean remote;
+  final Set<String> lost;
+
+  /** For each file that has long ended in half a record, a sentence that says so. */
+  final NavigableMap<String, String> holdUps = new ConcurrentSkipListMap<>();
+
+  private @Nullable Sightings sightings;
   private final @Nullable Encoding encoding;
   private final ByteWriter framedLines = new ByteWriter();
 
@@ -44,11 +55,27 @@ public final class FolderSource implements Source {
   record Listing(long nanos, Map<String, Long> lengths) {}
 
   /** The source closes the folder. */
-  public FolderSource(Store folder, boolean follow, @Nullable Encoding encoding) {
+  public FolderSource(Store folder, boolean follow, Set<String> lost, @Nullable Encoding encoding) {
+    this.lost = lost;
     this.encoding = encoding;
     this.folder = folder;
     this.follow = follow;
     this.remote = !(folder instanceof DirectoryStore);
+  }
+
+  /** A task that follows the folder calls this before it opens a file. */
+  public void noteIn(Sightings seen) {
+    sightings = seen;
+  }
+
+  Sightings sightings() {
+    return Objects.requireNonNull(sightings);
+  }
+
+  /** Names a file whose records wait behind one that does not end. Any thread may ask. */
+  public @Nullable String held() {
+    var first = holdUps.firstEntry();
+    return first == null ? null : first.getValue();
   }
 
   @Override
@@ -76,6 +103,9 @@ public final class FolderSource implements Source {
       last = list();
       lister.start();
       patrol.start();
+      var names = new TreeSet<>(last.lengths().keySet());
+      names.addAll(sightings().rolledBack());
+      return List.copyOf(names);
     }
     lister.rethrow();
     patrol.rethrow();
@@ -108,10 +138,11 @@ public final class FolderSource implements Source {
   }
 
   @Override
-  public Reader open(Partition partition, Cursor from) {
+  public Reader open(Partition partition, Cursor from) throws IOException {
     unfinished++;
     var file = new FileReader(this, partition, from);
     if (follow) {
+      file.takeUp(from.equals(Cursor.START));
       toPatrol.add(file);
     }
     return file;

@@ -35,7 +35,7 @@ final class DeadLetters {
       try {
         return handler.handle(line);
       } catch (BadLine e) {
-        if (!rule.undecodable()) {
+        if (!rule.undecodable() || !rule.chosen().isToBlame(e)) {
           throw e;
         }
         error = String.valueOf(e.getMessage());

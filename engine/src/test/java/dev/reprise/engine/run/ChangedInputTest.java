@@ -133,4 +133,68 @@ class ChangedInputTest {
       assertThat(run.committed.get("out")).isEqualTo(lines(100, 2));
     }
   }
+
+  @Test
+  void aFileThatCameAndWentSinceTheLastCommitStopsTheNextAttempt() throws Exception {
+    try (var run = new LocalPipeline(COPY, in + "?follow=true").start(1)) {
+      run.commit();
+      Path file = Files.write(in.resolve("drop"), lines(100, 10));
+      readUncommitted(10, run);
+      Files.delete(file);
+
+      for (int parallelism : new int[] {1, 3}) {
+        assertThat(run.start(parallelism).await(Report.Failed.class).exception())
+            .contains("drop in " + in + " was deleted", "lost=drop");
+      }
+      Files.write(file, lines(200, 10));
+      assertThat(run.start(1).await(Report.Failed.class).exception()).contains("replaced");
+
+      Files.write(file, lines(100, 10));
+      commitAtLeast(10, run.start(2));
+      Files.delete(file);
+      run.start(1).commit();
+      assertThat(run.committed.get("out")).isEqualTo(lines(100, 10));
+    }
+  }
+
+  @Test
+  void soDoesOneThatGrewAndWentUntilItIsGivenUp() throws Exception {
+    Path file = Files.write(Files.createDirectory(in.resolve("a")).resolve("log"), lines(100, 10));
+    try (var run = new LocalPipeline(COPY, in + "?follow=true").start(1)) {
+      commitAtLeast(10, run);
+      Files.write(file, lines(110, 5), APPEND);
+      readUncommitted(15, run);
+      Files.delete(file);
+
+      assertThat(run.start(1).await(Report.Failed.class).exception()).contains("lost=a%2Flog");
+
+      Files.write(in.resolve("next"), lines(110, 1));
+      run.input += "&lost=a%2Flog";
+      commitAtLeast(11, run.start(1));
+      assertThat(run.committed.get("out")).isEqualTo(lines(100, 11));
+    }
+  }
+
+  @Test
+  void theRestartThatAMissingFileCausesDoesNotForgetIt() throws Exception {
+    try (var run = new LocalPipeline(COPY, in + "?follow=true&rate=20").start(1)) {
+      run.commit();
+      Path file = Files.write(in.resolve("drop"), lines(1_000, 1_000));
+      while (run.gauge().events() == 0) {
+        Thread.sleep(5);
+      }
+      Files.delete(file);
+
+      assertThat(run.await(Report.Failed.class).exception()).contains("was deleted");
+      assertThat(run.start(1).await(Report.Failed.class).exception()).contains("was deleted");
+    }
+  }
+
+  /** Waits until the attempt has read so many lines, and has had time to note it. */
+  private static void readUncommitted(int lines, LocalPipeline run) throws Exception {
+    while (run.gauge().events() < lines) {
+      Thread.sleep(5);
+    }
+    Thread.sleep(1_000);
+  }
 }

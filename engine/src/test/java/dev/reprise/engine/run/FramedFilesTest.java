@@ -1,5 +1,9 @@
 package dev.reprise.engine.run;
 
+import dev.reprise.engine.bytes.ByteWriter;
+import java.nio.ByteBuffer;
+import org.apache.avro.SchemaBuilder;
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -102,6 +106,61 @@ class FramedFilesTest {
           .asString()
           .contains("\"position\":2,", "longer than the limit")
           .hasSizeLessThan(2 << 20);
+    }
+  }
+
+  @Test
+  void anOpenQuoteInAFollowedFileIsNamedUntilTheLimitEndsItsRow() throws Exception {
+    append("n,text\n1,a\n2,\"b\n3,c\n".getBytes(UTF_8));
+    try (var run = new LocalPipeline(numbers(Format.csv()), in + "?follow=true&idle=1ms")) {
+      run.start(1);
+      for (int i = 0; i < 300 && !run.gauge().toString().contains("quote"); i++) {
+        Thread.sleep(50);
+      }
+      assertThat(run.gauge().toString()).contains("file in " + in, "quote", "line 3");
+      assertThat(run.gauge().idle()).as("idle, which would make the held rows late").isFalse();
+
+      append(("4," + "x".repeat(1 << 20) + "\n").repeat(16).getBytes(UTF_8));
+      while (run.committed.getOrDefault("out", List.of()).size() < 18) {
+        run.commit();
+      }
+      run.commit();
+      assertThat(run.committed.get("out")).hasSize(18).startsWith("1", "3", "4");
+      assertThat(run.committed.get("dead")).singleElement().asString().contains("never closed");
+      assertThat(run.gauge().toString()).doesNotContain("quote");
+    }
+  }
+
+  record Holes(List<@Nullable String> holes) {}
+
+  /** Each block of an array may claim as many items as there are bytes left in the record. */
+  @Test
+  void anAvroRecordOfBillionsOfNullsIsOneDeadLetter() throws Exception {
+    Schema schema =
+        SchemaBuilder.record("Holes")
+            .fields()
+            .name("holes")
+            .type(Schema.createArray(Schema.create(Schema.Type.NULL)))
+            .noDefault()
+            .endRecord();
+    var record = new ByteWriter();
+    for (int left = 100_000; left > 0; left--) {
+      record.writeZigzag(left);
+    }
+    record.writeByte(0);
+    var bytes = new ByteArrayOutputStream();
+    try (var file = new DataFileWriter<>(new GenericDatumWriter<>(schema)).create(schema, bytes)) {
+      file.appendEncoded(ByteBuffer.wrap(record.toArray()));
+      file.appendEncoded(ByteBuffer.wrap(new byte[] {2, 0}));
+    }
+    append(bytes.toByteArray());
+    PipelineDefinition copy =
+        pipeline ->
+            pipeline.read("in", Holes.class, Format.avro()).deadLettersTo("dead").untimed().writeTo("out");
+
+    try (var run = new LocalPipeline(copy, in.toString()).start(1).finish()) {
+      assertThat(run.committed.get("out")).containsExactly("{\"holes\":[null]}");
+      assertThat(run.committed.get("dead")).singleElement().asString().contains("take no bytes");
     }
   }
 

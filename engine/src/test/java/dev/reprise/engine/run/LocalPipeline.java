@@ -30,14 +30,15 @@ final class LocalPipeline implements AutoCloseable {
   final Map<String, List<String>> committed = new HashMap<>();
   List<TaskSnapshot> snapshots = List.of();
   long late;
+  String input;
 
   private final Worker worker;
   private final PipelineDefinition definition;
-  private final String input;
   private BlockingQueue<Report> reports;
   private Deployment deployment;
   private Set<String> capture;
   private long attempt;
+  private long committedAttempt;
   private long epoch = 1;
 
   LocalPipeline(PipelineDefinition definition, String input) {
@@ -68,15 +69,21 @@ final class LocalPipeline implements AutoCloseable {
     Set<Integer> tasks = plan.tasks().stream().map(Plan.Task::id).collect(toSet());
     capture = Set.of(captured);
     reports = new LinkedBlockingQueue<>();
-    var assignment = new Assignment(submission, plan, ++attempt, epoch, snapshots, tasks, capture);
+    var assignment = new Assignment(submission, plan, ++attempt, epoch, snapshots, tasks, capture, null, committedAttempt);
     deployment = worker.deploy(assignment, () -> definition, null, reports::add);
     deployment.start();
     return this;
   }
 
+  /** How the source is doing. */
+  Gauge gauge() {
+    return deployment.gauges().getFirst();
+  }
+
   /** Forgets every commit, so that the next attempt runs epoch 1 again. */
   void rollBackToStart() {
     epoch = 1;
+    committedAttempt = 0;
     snapshots = List.of();
   }
 
@@ -84,6 +91,7 @@ final class LocalPipeline implements AutoCloseable {
   boolean commit() throws Exception {
     deployment.inject(new Barrier(epoch++, capture));
     snapshots = await(Report.Checkpointed.class).snapshots();
+    committedAttempt = attempt;
     for (TaskSnapshot snapshot : snapshots) {
       late += snapshot.late();
       for (StagedPart part : snapshot.staged()) {

@@ -93,7 +93,12 @@ public record History(
 
   /** The version that took {@link #snapshots}, or the newest if there are none. */
   public Version committed() {
-    return snapshots.isEmpty() ? version() : version(epochs.getLast().attempt());
+    return snapshots.isEmpty() ? version() : version(committedAttempt());
+  }
+
+  /** The attempt that took {@link #snapshots}, or 0 if there are none. */
+  public long committedAttempt() {
+    return snapshots.isEmpty() ? 0 : epochs.getLast().attempt();
   }
 
   /** The version that took the snapshots which an epoch started from, or for the first its own. */

@@ -10,7 +10,9 @@ public final class Layout {
     STATE,
     OUTPUT,
     LOG,
-    CRASH
+    CRASH,
+    /** Which files of a followed folder a task has seen since the last commit. */
+    SEEN
   }
 
   /** What the name of a data object says. */
@@ -20,7 +22,7 @@ public final class Layout {
   static final int DIGITS = 10;
 
   private static final Pattern DATA =
-      Pattern.compile("/data/(\\d{10})/(\\d{10})/(STATE|OUTPUT|LOG|CRASH)-");
+      Pattern.compile("/data/(\\d{10})/(\\d{10})/(STATE|OUTPUT|LOG|CRASH|SEEN)-");
 
   private Layout() {}
 
@@ -41,9 +43,14 @@ public final class Layout {
     return pipeline(pipeline) + "data/";
   }
 
+  /** What the names of an attempt's objects of one epoch start with. */
+  public static String data(String pipeline, long attempt, long epoch) {
+    return data(pipeline) + number(attempt) + "/" + number(epoch) + "/";
+  }
+
   /** {@code unique} must differ between any two objects of one attempt, epoch and kind. */
   public static String data(String pipeline, long attempt, long epoch, Kind kind, String unique) {
-    return data(pipeline) + number(attempt) + "/" + number(epoch) + "/" + kind + "-" + unique;
+    return data(pipeline, attempt, epoch) + kind + "-" + unique;
   }
 
   /** Empty if the name is not a data object's. */
