@@ -71,6 +71,9 @@ final class FileReader implements Source.Reader {
   /** When the file last gave a record, or had no part of one left. */
   private long wholeAt = System.nanoTime();
 
+  /** The last listing that was seen to have the file. */
+  private FolderSource.@Nullable Listing listedIn;
+
   FileReader(FolderSource source, Source.Partition file, Cursor from) {
     this.source = source;
     this.folder = source.folder;
@@ -86,7 +89,7 @@ final class FileReader implements Source.Reader {
   void takeUp(boolean isNew) throws IOException {
     for (ReadSoFar reached : source.sightings().claim(name)) {
       read = read.with(0, false);
-      if (!source.lost.contains(name) && !stillHas(reached)) {
+      if (!source.lost.contains(name) && !has(name, reached)) {
         throw missing("was deleted or replaced before what was read of it had been committed");
       }
     }
@@ -95,10 +98,11 @@ final class FileReader implements Source.Reader {
     }
   }
 
-  private boolean stillHas(ReadSoFar reached) throws IOException {
+  /** Whether a file has the bytes that came last before that place. */
+  private boolean has(String file, ReadSoFar reached) throws IOException {
     var tail = ByteBuffer.allocate(reached.tailBytes());
     try {
-      return folder.read(name, reached.offset() - tail.capacity(), tail) == tail.capacity()
+      return folder.read(file, reached.offset() - tail.capacity(), tail) == tail.capacity()
           && Checked.crc32c(tail.array()) == reached.tailCrc32c();
     } catch (NoSuchFileException _) {
       return false;
@@ -139,6 +143,10 @@ final class FileReader implements Source.Reader {
 
   private Status follow(int maxLines, Source.Receiver into) throws IOException {
     long now = System.nanoTime();
+    FolderSource.Listing listing = source.listing();
+    if (listing != null && listing.lengths().containsKey(name)) {
+      listedIn = listing;
+    }
     if ((source.remote || now - grewAt > QUIET_NANOS) && lengthSeen >= 0 && seemsUnchanged(now)) {
       return noteHoldUp(Status.CAUGHT_UP, now);
     }
@@ -191,8 +199,13 @@ final class FileReader implements Source.Reader {
     String stem = name.replaceFirst("\\.[^/]*$", "") + ".";
     for (var other : source.list().lengths().entrySet()) {
       long left = other.getValue() - read.offset();
+      boolean isNew = listedIn == null || !listedIn.lengths().containsKey(other.getKey());
+      // Files that are no kin may share a short start, such as a header.
+      boolean mayBeKin =
+          (other.getKey() + ".").startsWith(stem) || (isNew && (linesRead > 1 || framed == null));
       if (read.offset() > read.from()
-          && (left == 0 || (left > 0 && (other.getKey() + ".").startsWith(stem)))
+          && (left == 0 || (left > 0 && mayBeKin))
+          && has(other.getKey(), read)
           && read.isStillIn(folder, other.getKey(), 0)) {
         throw new IOException(
             "%s in %s seems to have been renamed %s, which would be read again: rename it back. A file that is being written needs a name that starts with '.' or '_'"

@@ -124,6 +124,19 @@ class ChangedInputTest {
   }
 
   @Test
+  void norIsOneThatGrewAndTookQuiteAnotherName() throws Exception {
+    Path file = Files.write(in.resolve("current"), lines(100, 10));
+    try (var run = new LocalPipeline(COPY, in + "?follow=true").start(1)) {
+      commitAtLeast(10, run);
+      Path hidden = Files.move(file, in.resolve(".moving"));
+      Files.write(hidden, lines(110, 1), APPEND);
+      Files.move(hidden, in.resolve("monday"));
+
+      assertThat(run.start(1).await(Report.Failed.class).exception()).contains("renamed monday");
+    }
+  }
+
+  @Test
   void aFollowedLineIsReadOnceItIsWhole() throws Exception {
     Path file = Files.writeString(in.resolve("log"), "{\"n\":100}\n{\"n\":1");
     try (var run = new LocalPipeline(COPY, in + "?follow=true").start(1)) {
