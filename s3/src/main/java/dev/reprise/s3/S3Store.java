@@ -1,5 +1,7 @@
 package dev.reprise.s3;
 
+import dev.reprise.store.Deferring;
+import dev.reprise.store.Content;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Names;
@@ -51,7 +53,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** A store under a prefix of an S3 bucket. The server checks every write against its CRC32C. */
-final class S3Store implements Store {
+final class S3Store implements Deferring {
   /** How long the server may stay silent before a try fails. */
   static final Duration PATIENCE = Duration.ofSeconds(20);
 
@@ -258,7 +260,7 @@ final class S3Store implements Store {
 
   @Override
   public void copy(Store source, StoredObject original, String name) throws IOException {
-    if (source instanceof S3Store other && Objects.equals(other.url.endpoint(), url.endpoint())) {
+    if (source instanceof S3Store other && sharesServerWith(other)) {
       other.check(original);
       call(
           name,
@@ -277,13 +279,44 @@ final class S3Store implements Store {
   }
 
   @Override
+  public String defer(String name, Content content) throws IOException {
+    try {
+      return upload(name).upload(content);
+    } catch (SdkException e) {
+      throw failure(name, e);
+    }
+  }
+
+  @Override
+  public boolean redeem(String name, String ticket) throws IOException {
+    return call(name, () -> upload(name).complete(ticket));
+  }
+
+  @Override
+  public void discard(String name) throws IOException {
+    call(name, () -> upload(name).abortAll());
+  }
+
+  private DeferredUpload upload(String name) {
+    return new DeferredUpload(this, client, url, key(name));
+  }
+
+  boolean sharesServerWith(S3Store other) {
+    return Objects.equals(other.url.endpoint(), url.endpoint());
+  }
+
+  String bucket() {
+    return url.bucket();
+  }
+
+  @Override
   public void close() {
     client.close();
     credentials.close();
   }
 
   /** Checks an object against the length and checksum that the server holds for it. */
-  private void check(StoredObject object) throws IOException {
+  void check(StoredObject object) throws IOException {
     String name = object.name();
     HeadObjectResponse head =
         call(
@@ -297,7 +330,7 @@ final class S3Store implements Store {
     }
   }
 
-  private String key(String name) {
+  String key(String name) {
     return url.prefix() + Names.check(name);
   }
 
@@ -337,10 +370,7 @@ final class S3Store implements Store {
   }
 
   private void send(PutObjectRequest.Builder request, ByteBuffer... content) {
-    long length = Checked.length(content);
-    // A socket's timeout doesn't cover writes, so each try gets time for 100 bytes a millisecond.
-    Duration limit = patience.plusMillis(length / 100);
-    var call = AwsRequestOverrideConfiguration.builder().apiCallAttemptTimeout(limit);
+    var call = timeToSend(Checked.length(content));
     if (url.endpoint() != null && request.build().ifNoneMatch() != null) {
       // MinIO hangs up after a 412 without saying so, and a few such connections in the pool would
       // use up all of another request's tries.
@@ -348,8 +378,18 @@ final class S3Store implements Store {
     }
     client.putObject(
         request.overrideConfiguration(call.build()).build(),
-        RequestBody.fromContentProvider(
-            () -> new BufferStream(content), length, "application/octet-stream"));
+        body(content));
+  }
+
+  /** A socket's timeout doesn't cover writes, so each try gets time for 100 bytes a millisecond. */
+  AwsRequestOverrideConfiguration.Builder timeToSend(long bytes) {
+    return AwsRequestOverrideConfiguration.builder()
+        .apiCallAttemptTimeout(patience.plusMillis(bytes / 100));
+  }
+
+  static RequestBody body(ByteBuffer... content) {
+    return RequestBody.fromContentProvider(
+        () -> new BufferStream(content), Checked.length(content), "application/octet-stream");
   }
 
   private GetObjectRequest.Builder getRequest(String name) {
@@ -391,7 +431,7 @@ final class S3Store implements Store {
     return into.position();
   }
 
-  private static String base64(int crc32c) {
+  static String base64(int crc32c) {
     byte[] bytes = new byte[Integer.BYTES];
     ByteBuffer.wrap(bytes).putInt(crc32c);
     return Base64.getEncoder().encodeToString(bytes);
@@ -412,7 +452,7 @@ final class S3Store implements Store {
         || String.valueOf(e.getMessage()).contains("no space left on device");
   }
 
-  private static String errorCode(S3Exception e) {
+  static String errorCode(S3Exception e) {
     return e.awsErrorDetails() == null ? "" : String.valueOf(e.awsErrorDetails().errorCode());
   }
 

@@ -1,5 +1,6 @@
 package dev.reprise.engine.sink;
 
+import dev.reprise.store.Content;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.OutputFolder;
@@ -32,7 +33,7 @@ public final class FolderSink implements Sink {
     if (claimed == null) {
       claimed = OutputFolder.claim(store, pipeline, name, folder);
     }
-    Map<String, OutputFolder.File> files = new HashMap<>();
+    Map<String, Content> files = new HashMap<>();
     output.parts().forEach(part -> files.put(part.name(), ((StagedOutput) part)::writeTo));
     claimed.publish(output.epoch(), files, threads);
   }

@@ -1,5 +1,6 @@
 package dev.reprise.engine.sink;
 
+import dev.reprise.store.Content;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.format.Outgoing;
@@ -129,16 +130,16 @@ public record StagedOutput(
   }
 
   /** Writes it to a folder. JSON Lines is copied, which need not pass through this node. */
-  void writeTo(Store folder, String target) throws IOException {
+  void writeTo(Content.Target target) throws IOException {
     if (encoding == null) {
-      folder.copy(store, object, target);
+      target.copy(store, object);
       return;
     }
     IN_MEMORY.acquireUninterruptibly();
     try {
       var file = new OutputFile(encoding, name);
       readInto(file);
-      folder.put(target, file.finish());
+      target.put(file.finish());
     } finally {
       IN_MEMORY.release();
     }

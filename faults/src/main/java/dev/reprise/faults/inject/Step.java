@@ -34,7 +34,11 @@ enum Step {
     boolean data = target.contains(Layout.data(pipeline));
     return switch (this) {
       case UPLOAD_STATE, STAGE_OUTPUT, UPLOAD_LOG -> put && data && target.contains("/" + upload);
-      case PUBLISH -> put && target.contains("/" + pipeline + "-out/");
+      // Completing its upload is what brings a file into view.
+      case PUBLISH ->
+          request.method().equals("POST")
+              && target.contains("/" + pipeline + "-out/")
+              && target.contains("uploadId=");
       case COLLECT -> data && request.method().equals("DELETE");
       default ->
           put

@@ -1,5 +1,7 @@
 package dev.reprise.store.manifest;
 
+import dev.reprise.store.Deferring;
+import dev.reprise.store.Content;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
@@ -24,14 +26,14 @@ import java.util.concurrent.Executor;
  * <pre>
  * .owner                     which pipeline of that name may publish here
  * OUTPUT/.EPOCH              the mark: earlier epochs are out, and this one needs no more copying
- * OUTPUT/.EPOCH-BATCH-PART   a part that waits to be renamed into view
- * OUTPUT/.last               instead of those two, where nothing can be renamed: the last epoch out
+ * OUTPUT/.EPOCH-BATCH-PART   in a directory, a part that waits to be renamed into view
+ * OUTPUT/.last               instead of those two, in a store that has no batches: the last epoch out
  * </pre>
  *
- * <p>Where a store can rename, each try copies the parts to a batch of its own, and the mark, which
- * only one can create, names the batch that counts. A part leaves that batch as it comes into view,
- * so it appears once however many leaders try. Elsewhere the mark follows the copies, so a leader
- * that dies between the two leaves one epoch to be copied twice, and one that stalls may go on.
+ * <p>Each try writes the parts to a hidden batch of its own, and the mark, which only one can
+ * create, names the batch that counts. A part leaves that batch as it comes into view, so it
+ * appears once however many leaders try. A store on several servers has no batches. There the mark
+ * follows the copies, so a leader that dies or stalls between the two can repeat an epoch.
  */
 public final class OutputFolder {
   private final Store folder;
@@ -39,14 +41,25 @@ public final class OutputFolder {
   private boolean markRead;
   private long marked;
 
+  /** Whether this instance's own batch counted last time, so that no other try is likely. */
+  private boolean alone;
+
   private OutputFolder(Store folder, String marks) {
     this.folder = folder;
     this.marks = marks;
   }
 
-  /** A file's content, which is the same each time. */
-  public interface File {
-    void write(Store folder, String name) throws IOException;
+  /** A way to write an epoch's files unseen, so that each can then come into view only once. */
+  interface Batches {
+    /** Writes a new batch, and returns what a mark must hold to name it. */
+    byte[] hide(String mark, Map<String, Content> files, Executor threads) throws IOException;
+
+    /** Shows whatever is still in the batch that the mark names. */
+    void show(String mark, byte[] marked, Map<String, Content> files, Executor threads)
+        throws IOException;
+
+    /** Once the files are out, clears away other tries' batches that are not among the marks. */
+    default void discardOthers(Map<String, Content> files, Executor threads) {}
   }
 
   /** The folder belongs to a pipeline of the same name on another store. */
@@ -79,40 +92,40 @@ public final class OutputFolder {
    *
    * @param files by name
    */
-  public void publish(long epoch, Map<String, File> files, Executor threads) throws IOException {
-    if (folder instanceof Renaming renaming) {
-      renameIntoView(renaming, marks + Layout.number(epoch), files, threads);
-      return;
+  public void publish(long epoch, Map<String, Content> files, Executor threads) throws IOException {
+    String mark = marks + Layout.number(epoch);
+    switch (folder) {
+      case Renaming renaming -> publish(new HiddenCopies(renaming), mark, files, threads);
+      case Deferring deferring -> publish(new Tickets(deferring), mark, files, threads);
+      default -> copyThenMark(epoch, files, threads);
     }
-    if (!markRead) {
-      marked = used() ? Long.parseLong(new String(folder.read(marks + "last"), UTF_8)) : 0;
-      markRead = true;
-    }
-    if (marked < epoch) {
-      copy(files, files.keySet().stream().collect(toMap(n -> n, n -> n)), threads);
-      marked = epoch;
-    }
-    folder.put(marks + "last", ByteBuffer.wrap(Long.toString(marked).getBytes(UTF_8)));
   }
 
-  private void renameIntoView(
-      Renaming renaming, String mark, Map<String, File> files, Executor threads)
+  private void publish(Batches batches, String mark, Map<String, Content> files, Executor threads)
       throws IOException {
-    List<String> names = files.keySet().stream().sorted().toList();
     List<String> notes = notes();
+    byte[] own = null;
     if (newestMark(notes).compareTo(mark) < 0) {
-      String batch = UUID.randomUUID().toString();
-      copy(files, waiting(mark, batch, names), threads);
-      folder.create(mark, batch.getBytes(UTF_8));
+      byte[] batch = batches.hide(mark, files, threads);
+      own = folder.create(mark, batch) ? batch : null;
     } else if (!notes.contains(mark)) {
       return;
     }
-    String batch = new String(folder.read(mark), UTF_8);
+    byte[] named = own != null ? own : folder.read(mark);
     // A slow leader may have re-created a deleted mark, so look for a later one after reading.
     notes = notes();
     String newest = newestMark(notes);
-    if (newest.equals(mark)) {
-      renaming.rename(waiting(mark, batch, names));
+    if (newest.compareTo(mark) < 0) {
+      throw new IOException("a listing of " + folder.url() + " lacks " + mark + " and any later mark");
+    }
+    boolean counts = newest.equals(mark);
+    if (counts) {
+      batches.show(mark, named, files, threads);
+    }
+    boolean wasAlone = alone;
+    alone = own != null && counts;
+    if (!(wasAlone && alone)) {
+      batches.discardOthers(files, threads);
     }
     for (String name : notes) {
       if (name.compareTo(newest) < 0 || name.startsWith(mark + "-")) {
@@ -121,22 +134,20 @@ public final class OutputFolder {
     }
   }
 
-  /** {@code targets} says which file to copy to each name. */
-  private void copy(Map<String, File> files, Map<String, String> targets, Executor threads)
+  private void copyThenMark(long epoch, Map<String, Content> files, Executor threads)
       throws IOException {
-    Parallel.forEach(
-        threads,
-        new ArrayList<>(targets.entrySet()),
-        target -> requireNonNull(files.get(target.getValue())).write(folder, target.getKey()));
-  }
-
-  /** Each file's hidden name in a batch, with its name in view, in the order of the latter. */
-  private static Map<String, String> waiting(String mark, String batch, List<String> names) {
-    Map<String, String> waiting = new TreeMap<>();
-    for (int part = 0; part < names.size(); part++) {
-      waiting.put(mark + "-" + batch + "-" + Layout.number(part), names.get(part));
+    if (!markRead) {
+      marked = used() ? Long.parseLong(new String(folder.read(marks + "last"), UTF_8)) : 0;
+      markRead = true;
     }
-    return waiting;
+    if (marked < epoch) {
+      Parallel.forEach(
+          threads,
+          List.copyOf(files.entrySet()),
+          file -> file.getValue().writeTo(folder, file.getKey()));
+      marked = epoch;
+    }
+    folder.put(marks + "last", ByteBuffer.wrap(Long.toString(marked).getBytes(UTF_8)));
   }
 
   private String newestMark(List<String> notes) {

@@ -1,5 +1,6 @@
 package dev.reprise.store.manifest;
 
+import dev.reprise.store.Content;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -100,12 +101,12 @@ class OutputFolderTest {
   }
 
   private void publish(Store folder, String output, int epoch) throws IOException {
-    Map<String, OutputFolder.File> files = new HashMap<>();
+    Map<String, Content> files = new HashMap<>();
     for (int part = 0; part < 2; part++) {
       String name = "p-" + output + "-" + epoch + "-" + part;
       var bytes = ByteBuffer.wrap(name.getBytes(UTF_8));
       store.put(name, bytes);
-      files.put(name, (into, target) -> into.copy(store, Checked.describe(name, bytes), target));
+      files.put(name, target -> target.copy(store, Checked.describe(name, bytes)));
     }
     OutputFolder.claim(store, "p", output, folder).publish(epoch, files, Runnable::run);
   }

@@ -1,0 +1,154 @@
+package dev.reprise.s3;
+
+import dev.reprise.store.Checked;
+import dev.reprise.store.Content;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.MultipartUpload;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/**
+ * An object as a multipart upload of one part. Completing it is S3's only step that both makes an
+ * object and uses something up.
+ *
+ * <pre>
+ * ticket = the upload's id, a space, the part's ETag [, a space, its CRC32C]
+ * </pre>
+ */
+final class DeferredUpload implements Content.Target {
+  /** The copies from another server that may be in this process's heap at once. */
+  private static final Semaphore IN_MEMORY = new Semaphore(4);
+
+  private final S3Store store;
+  private final S3Client client;
+  private final S3Url url;
+  private final String key;
+  private @Nullable String ticket;
+
+  DeferredUpload(S3Store store, S3Client client, S3Url url, String key) {
+    this.store = store;
+    this.client = client;
+    this.url = url;
+    this.key = key;
+  }
+
+  String upload(Content content) throws IOException {
+    content.writeTo(this);
+    return Objects.requireNonNull(ticket);
+  }
+
+  @Override
+  public void put(ByteBuffer bytes) {
+    String id = begin(ChecksumAlgorithm.CRC32_C);
+    String crc = S3Store.base64(Checked.crc32c(bytes));
+    var part =
+        client.uploadPart(
+            request ->
+                request
+                    .bucket(url.bucket())
+                    .key(key)
+                    .uploadId(id)
+                    .partNumber(1)
+                    .checksumCRC32C(crc)
+                    .overrideConfiguration(store.timeToSend(bytes.remaining()).build()),
+            S3Store.body(bytes));
+    ticket = id + " " + part.eTag() + " " + crc;
+  }
+
+  @Override
+  public void copy(Store source, StoredObject original) throws IOException {
+    if (source instanceof S3Store other && store.sharesServerWith(other)) {
+      other.check(original);
+      String id = begin(null);
+      var part =
+          client.uploadPartCopy(
+              request ->
+                  request
+                      .sourceBucket(other.bucket())
+                      .sourceKey(other.key(original.name()))
+                      .destinationBucket(url.bucket())
+                      .destinationKey(key)
+                      .uploadId(id)
+                      .partNumber(1));
+      ticket = id + " " + part.copyPartResult().eTag();
+      return;
+    }
+    IN_MEMORY.acquireUninterruptibly();
+    try {
+      put(ByteBuffer.wrap(Checked.read(source, original)));
+    } finally {
+      IN_MEMORY.release();
+    }
+  }
+
+  private String begin(@Nullable ChecksumAlgorithm checksum) {
+    return client
+        .createMultipartUpload(
+            request ->
+                request
+                    .bucket(url.bucket())
+                    .key(key)
+                    .checksumAlgorithm(checksum)
+                    .serverSideEncryption(url.sse())
+                    .ssekmsKeyId(url.sseKey()))
+        .uploadId();
+  }
+
+  /** Returns false if the upload is gone. */
+  boolean complete(String given) {
+    String[] words = given.split(" ", 3);
+    var part =
+        CompletedPart.builder()
+            .partNumber(1)
+            .eTag(words[1])
+            .checksumCRC32C(words.length > 2 ? words[2] : null)
+            .build();
+    try {
+      client.completeMultipartUpload(
+          request ->
+              request
+                  .bucket(url.bucket())
+                  .key(key)
+                  .uploadId(words[0])
+                  .multipartUpload(parts -> parts.parts(part)));
+      return true;
+    } catch (S3Exception e) {
+      if (isGone(e)) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  /** Aborts every upload to the key, and returns how many there were. */
+  int abortAll() {
+    List<MultipartUpload> uploads =
+        client.listMultipartUploads(request -> request.bucket(url.bucket()).prefix(key)).uploads().stream()
+            .filter(upload -> upload.key().equals(key))
+            .toList();
+    for (MultipartUpload upload : uploads) {
+      try {
+        client.abortMultipartUpload(
+            request -> request.bucket(url.bucket()).key(key).uploadId(upload.uploadId()));
+      } catch (S3Exception e) {
+        if (!isGone(e)) {
+          throw e;
+        }
+      }
+    }
+    return uploads.size();
+  }
+
+  private static boolean isGone(S3Exception e) {
+    return S3Store.errorCode(e).equals("NoSuchUpload");
+  }
+}

@@ -1,0 +1,198 @@
+package dev.reprise.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.fixtures.Minio;
+import dev.reprise.fixtures.NeedsMinio;
+import dev.reprise.store.Checked;
+import dev.reprise.store.Content;
+import dev.reprise.store.Deferring;
+import dev.reprise.store.MemoryStore;
+import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.OutputFolder;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An output folder on S3, whose reader moves files away. */
+@NeedsMinio
+class PublishingTest {
+  private interface Interruption {
+    void before(Method call) throws IOException;
+  }
+
+  private static Minio minio;
+  private static Store staging;
+
+  private final Store store = new MemoryStore();
+  private final List<String> taken = new ArrayList<>();
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    minio = Minio.start(dir);
+    staging = Stores.open(minio.url("staging"));
+  }
+
+  @AfterAll
+  static void stop() {
+    staging.close();
+    minio.close();
+  }
+
+  /** Before each call of one leader in turn, another takes over and gets so many epochs out. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void eachFileAppearsOnceWhereverALeaderStalls(int epochs) throws IOException {
+    for (int call = 0; ; call++) {
+      taken.clear();
+      try (Store folder = newFolder()) {
+        var callsLeft = new AtomicInteger(call);
+        Store stalling =
+            interrupted(
+                folder,
+                _ -> {
+                  for (int epoch = 1; callsLeft.get() == 0 && epoch <= epochs; epoch++) {
+                    takeFiles(folder);
+                    publish(folder, epoch);
+                    takeFiles(folder);
+                  }
+                  callsLeft.decrementAndGet();
+                });
+        if (!succeeds(stalling)) {
+          publish(stalling, 1);
+        }
+        if (taken.isEmpty()) {
+          assertThat(call).isGreaterThan(5);
+          return;
+        }
+        takeFiles(folder);
+        assertThat(taken).as("stalled at call %d", call).hasSize(2 * epochs).doesNotHaveDuplicates();
+      }
+    }
+  }
+
+  @Test
+  void leadersThatRaceLoseNoFile() throws Exception {
+    try (Store folder = newFolder();
+        var leaders = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int round = 1; round <= 10; round++) {
+        int epoch = round;
+        Callable<Void> leader =
+            () -> {
+              publish(folder, epoch);
+              return null;
+            };
+        leaders.invokeAll(List.of(leader, leader, leader));
+        takeFiles(folder);
+        publish(folder, epoch);
+        takeFiles(folder);
+      }
+      assertThat(taken).hasSize(20).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void theUploadsOfALeaderThatDiedAreAborted() throws IOException {
+    try (var folder = (Deferring) newFolder()) {
+      String ticket = folder.defer("p-1-put", target -> target.put(bytes("p-1-put")));
+
+      publish(folder, 1);
+
+      assertThat(folder.redeem("p-1-put", ticket)).isFalse();
+    }
+  }
+
+  @Test
+  void uploadsThatExpiredWhileNoLeaderRanAreMadeAgain() throws IOException {
+    try (var folder = (Deferring) newFolder()) {
+      Interruption death =
+          call -> {
+            if (call.getName().equals("redeem")) {
+              throw new IOException("died");
+            }
+          };
+      assertThat(succeeds(interrupted(folder, death))).isFalse();
+      String mark = ".reprise/p/out/.0000000001";
+      String marked = new String(folder.read(mark), UTF_8);
+      folder.put(mark, bytes(marked.replaceFirst("\"madeMillis\":\\d+", "\"madeMillis\":0")));
+      folder.discard("p-1-put");
+
+      for (int leader = 0; leader < 2; leader++) {
+        publish(folder, 1);
+        takeFiles(folder);
+      }
+
+      assertThat(taken).containsExactly("p-1-copy", "p-1-put");
+    }
+  }
+
+  private static Store newFolder() {
+    return Stores.open(minio.url(UUID.randomUUID().toString()));
+  }
+
+  private static ByteBuffer bytes(String text) {
+    return ByteBuffer.wrap(text.getBytes(UTF_8));
+  }
+
+  private boolean succeeds(Store folder) {
+    try {
+      publish(folder, 1);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private void publish(Store folder, int epoch) throws IOException {
+    String copied = "p-" + epoch + "-copy";
+    String put = "p-" + epoch + "-put";
+    String staged = UUID.randomUUID().toString();
+    staging.put(staged, bytes(copied));
+    Map<String, Content> files =
+        Map.of(
+            copied, target -> target.copy(staging, Checked.describe(staged, bytes(copied))),
+            put, target -> target.put(bytes(put)));
+    OutputFolder.claim(store, "p", "out", folder).publish(epoch, files, Runnable::run);
+  }
+
+  private void takeFiles(Store folder) throws IOException {
+    for (Store.Listed file : folder.list("p-", "")) {
+      assertThat(folder.read(file.name())).asString(UTF_8).isEqualTo(file.name());
+      taken.add(file.name());
+      folder.delete(file.name());
+    }
+  }
+
+  private static Store interrupted(Store folder, Interruption interruption) {
+    return (Store)
+        Proxy.newProxyInstance(
+            Store.class.getClassLoader(),
+            folder.getClass().getInterfaces(),
+            (_, method, arguments) -> {
+              interruption.before(method);
+              try {
+                return method.invoke(folder, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+  }
+}
