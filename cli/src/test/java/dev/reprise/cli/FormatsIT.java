@@ -77,8 +77,7 @@ class FormatsIT {
     try {
       String url = "http://app:${secret:registry}@127.0.0.1:" + registry.getAddress().getPort();
       List<Object> submit = new ArrayList<>(List.of("submit", PipelineJar.of(dir, Formats.class)));
-      submit.addAll(
-          List.of("--name", "formats", "--parallelism", 1, "--set", "registry=" + url));
+      submit.addAll(List.of("--name", "formats", "--parallelism", 1, "--set", "registry=" + url));
       List.of("csv", "avro", "wire")
           .forEach(name ->
               submit.addAll(

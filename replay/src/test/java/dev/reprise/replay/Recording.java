@@ -168,7 +168,8 @@ final class Recording implements AutoCloseable {
             history.snapshots(),
             tasks,
             captured,
-            restored);
+            restored,
+            0);
     deployment = worker.deploy(assignment, code, null, reports::add);
     deployment.start();
     return this;

@@ -70,15 +70,14 @@ final class DeferredUpload implements Content.Target {
       other.check(original);
       String id = begin(null);
       var part =
-          client.uploadPartCopy(
-              request ->
-                  request
-                      .sourceBucket(other.bucket())
-                      .sourceKey(other.key(original.name()))
-                      .destinationBucket(url.bucket())
-                      .destinationKey(key)
-                      .uploadId(id)
-                      .partNumber(1));
+          client.uploadPartCopy(request ->
+              request
+                  .sourceBucket(other.bucket())
+                  .sourceKey(other.key(original.name()))
+                  .destinationBucket(url.bucket())
+                  .destinationKey(key)
+                  .uploadId(id)
+                  .partNumber(1));
       ticket = id + " " + part.copyPartResult().eTag();
       return;
     }
@@ -92,14 +91,13 @@ final class DeferredUpload implements Content.Target {
 
   private String begin(@Nullable ChecksumAlgorithm checksum) {
     return client
-        .createMultipartUpload(
-            request ->
-                request
-                    .bucket(url.bucket())
-                    .key(key)
-                    .checksumAlgorithm(checksum)
-                    .serverSideEncryption(url.sse())
-                    .ssekmsKeyId(url.sseKey()))
+        .createMultipartUpload(request ->
+            request
+                .bucket(url.bucket())
+                .key(key)
+                .checksumAlgorithm(checksum)
+                .serverSideEncryption(url.sse())
+                .ssekmsKeyId(url.sseKey()))
         .uploadId();
   }
 
@@ -113,13 +111,12 @@ final class DeferredUpload implements Content.Target {
             .checksumCRC32C(words.length > 2 ? words[2] : null)
             .build();
     try {
-      client.completeMultipartUpload(
-          request ->
-              request
-                  .bucket(url.bucket())
-                  .key(key)
-                  .uploadId(words[0])
-                  .multipartUpload(parts -> parts.parts(part)));
+      client.completeMultipartUpload(request ->
+          request
+              .bucket(url.bucket())
+              .key(key)
+              .uploadId(words[0])
+              .multipartUpload(parts -> parts.parts(part)));
       return true;
     } catch (S3Exception e) {
       if (isGone(e)) {
@@ -132,7 +129,10 @@ final class DeferredUpload implements Content.Target {
   /** Aborts every upload to the key, and returns how many there were. */
   int abortAll() {
     List<MultipartUpload> uploads =
-        client.listMultipartUploads(request -> request.bucket(url.bucket()).prefix(key)).uploads().stream()
+        client
+            .listMultipartUploads(request -> request.bucket(url.bucket()).prefix(key))
+            .uploads()
+            .stream()
             .filter(upload -> upload.key().equals(key))
             .toList();
     for (MultipartUpload upload : uploads) {

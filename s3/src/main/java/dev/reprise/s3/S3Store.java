@@ -1,9 +1,9 @@
 package dev.reprise.s3;
 
-import dev.reprise.store.Deferring;
-import dev.reprise.store.Content;
 import dev.reprise.store.Checked;
+import dev.reprise.store.Content;
 import dev.reprise.store.Damaged;
+import dev.reprise.store.Deferring;
 import dev.reprise.store.Names;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
@@ -376,9 +376,7 @@ final class S3Store implements Deferring {
       // use up all of another request's tries.
       call.putHeader("Connection", "close");
     }
-    client.putObject(
-        request.overrideConfiguration(call.build()).build(),
-        body(content));
+    client.putObject(request.overrideConfiguration(call.build()).build(), body(content));
   }
 
   /** A socket's timeout doesn't cover writes, so each try gets time for 100 bytes a millisecond. */

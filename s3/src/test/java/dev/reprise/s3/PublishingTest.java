@@ -84,7 +84,10 @@ class PublishingTest {
           return;
         }
         takeFiles(folder);
-        assertThat(taken).as("stalled at call %d", call).hasSize(2 * epochs).doesNotHaveDuplicates();
+        assertThat(taken)
+            .as("stalled at call %d", call)
+            .hasSize(2 * epochs)
+            .doesNotHaveDuplicates();
       }
     }
   }

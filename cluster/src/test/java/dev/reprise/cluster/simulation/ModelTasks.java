@@ -126,7 +126,20 @@ final class ModelTasks implements Deployment {
         .filter(task -> load != null && task.operator().kind() == Plan.Kind.SOURCE)
         .map(task ->
             new Gauge(
-                "read", 1, 0, 0, load, 0, load, task.index(), 0, 0, 0, node.world.behind, false, null))
+                "read",
+                1,
+                0,
+                0,
+                load,
+                0,
+                load,
+                task.index(),
+                0,
+                0,
+                0,
+                node.world.behind,
+                false,
+                null))
         .toList();
   }
 

@@ -49,7 +49,8 @@ public final class Connectors {
   public Source source(String name, String url, @Nullable Encoding encoding) throws IOException {
     if (isFolder(url)) {
       FolderUrl folder = FolderUrl.parse(url);
-      return new FolderSource(Stores.open(folder.folder()), folder.follow(), FolderUrl.lost(url), encoding);
+      return new FolderSource(
+          Stores.open(folder.folder()), folder.follow(), FolderUrl.lost(url), encoding);
     }
     Connector connector = connector(url);
     Address address = address(name, InputUrl.parse(url).url());

@@ -1,10 +1,12 @@
 package dev.reprise.engine.connect;
 
-import static java.util.stream.Collectors.toSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
+
 import java.net.URLDecoder;
-import java.util.stream.Stream;
 import java.util.Set;
+import java.util.stream.Stream;
+
 /**
  * An input folder's URL.
  *

@@ -1,6 +1,5 @@
 package dev.reprise.engine.format;
 
-import dev.reprise.engine.record.Records;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.codec.AvroSkip;
@@ -9,6 +8,7 @@ import dev.reprise.engine.codec.Kind;
 import dev.reprise.engine.codec.Scalars;
 import dev.reprise.engine.codec.Shape;
 import dev.reprise.engine.json.BadLine;
+import dev.reprise.engine.record.Records;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -1,12 +1,12 @@
 package dev.reprise.engine.format;
 
-import java.util.List;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.json.BadLine;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.MessageLines;
 import dev.reprise.store.Checked;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;

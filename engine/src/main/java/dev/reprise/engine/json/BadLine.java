@@ -1,6 +1,7 @@
 package dev.reprise.engine.json;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * A record of input can't be decoded. The message names the field; the source adds file and line.
  */

@@ -38,7 +38,16 @@ public record Assignment(
       List<TaskSnapshot> restore,
       Set<Integer> tasks,
       Set<String> capture) {
-    this(submission, plan, attempt, firstEpoch, restore, tasks, capture, null, restore.isEmpty() ? 0 : attempt - 1);
+    this(
+        submission,
+        plan,
+        attempt,
+        firstEpoch,
+        restore,
+        tasks,
+        capture,
+        null,
+        restore.isEmpty() ? 0 : attempt - 1);
   }
 
   /** The same, less the runs of other nodes' tasks. */

@@ -1,10 +1,10 @@
 package dev.reprise.engine.run;
 
-import org.jspecify.annotations.Nullable;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How some tasks of one operator have been doing for the last few seconds.

@@ -1,6 +1,7 @@
 package dev.reprise.engine.run;
 
 import org.jspecify.annotations.Nullable;
+
 /** Adds up how one task spends its time. The task's thread writes it, and any may read it. */
 final class Meter {
   enum Activity {
@@ -43,7 +44,8 @@ final class Meter {
     idle = isIdle;
   }
 
-  synchronized Gauge read(String operator, int task, boolean behind, @Nullable String held, long now) {
+  synchronized Gauge read(
+      String operator, int task, boolean behind, @Nullable String held, long now) {
     var totals =
         new Totals(now, events, spent(Activity.BUSY, now), spent(Activity.BACK_PRESSURED, now));
     if (now - newer.at >= WINDOW_NANOS) {

@@ -1,8 +1,5 @@
 package dev.reprise.engine.run;
 
-import dev.reprise.store.manifest.Layout;
-import dev.reprise.engine.source.Sightings;
-import dev.reprise.engine.source.FolderSource;
 import dev.reprise.api.connect.Source;
 import dev.reprise.engine.connect.InputUrl;
 import dev.reprise.engine.exchange.Barrier;
@@ -11,13 +8,16 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.log.LogHeader;
+import dev.reprise.engine.source.FolderSource;
 import dev.reprise.engine.source.Intake;
 import dev.reprise.engine.source.Lead;
 import dev.reprise.engine.source.RateLimit;
+import dev.reprise.engine.source.Sightings;
 import dev.reprise.engine.source.Sweeps;
 import dev.reprise.engine.task.SourceTask;
 import dev.reprise.engine.task.Task;
 import dev.reprise.store.manifest.Encoding;
+import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.Run;
@@ -88,7 +88,8 @@ final class SourceRunner extends TaskRunner {
     this.url =
         Objects.requireNonNull(owner.assignment.submission().inputs().get(self.operator().name()));
     this.input = InputUrl.parse(url);
-    this.sightings = new Sightings(self.operator().name(), owner.uploads, () -> objectName(Layout.Kind.SEEN));
+    this.sightings =
+        new Sightings(self.operator().name(), owner.uploads, () -> objectName(Layout.Kind.SEEN));
     this.lead = new Lead(self.operator().parallelism());
     this.hasPartitions = self.index() < self.operator().partitions().size();
   }
@@ -99,7 +100,8 @@ final class SourceRunner extends TaskRunner {
     bounded = source.bounded();
     if (!bounded && source instanceof FolderSource folder) {
       Assignment from = owner.assignment;
-      sightings.recall(owner.worker.store, owner.pipeline(), from.restoredAttempt(), from.firstEpoch());
+      sightings.recall(
+          owner.worker.store, owner.pipeline(), from.restoredAttempt(), from.firstEpoch());
       folder.noteIn(sightings);
       followed = folder;
     }

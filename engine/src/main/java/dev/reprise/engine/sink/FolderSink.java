@@ -1,7 +1,7 @@
 package dev.reprise.engine.sink;
 
-import dev.reprise.store.Content;
 import dev.reprise.api.connect.Sink;
+import dev.reprise.store.Content;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.OutputFolder;
 import java.io.IOException;

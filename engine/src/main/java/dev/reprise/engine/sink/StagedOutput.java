@@ -1,12 +1,12 @@
 package dev.reprise.engine.sink;
 
-import dev.reprise.store.Content;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.format.Outgoing;
 import dev.reprise.engine.format.OutputFile;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.store.Checked;
+import dev.reprise.store.Content;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;

@@ -1,8 +1,5 @@
 package dev.reprise.engine.source;
 
-import java.net.URLEncoder;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.connect.Source;
@@ -16,9 +13,12 @@ import dev.reprise.engine.record.Records;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads whole lines from one file of a folder. It does not keep the file open between calls. */
 final class FileReader implements Source.Reader {
@@ -187,8 +187,10 @@ final class FileReader implements Source.Reader {
     } else {
       String what =
           inQuote
-              ? "has a quote in line %d that is not closed, and the rows after it wait. Close it, or after 16 MiB that line is a bad record"
-              : "ends in the middle of record %d, which is read once it is whole. A line needs its line feed";
+              ? "has a quote in line %d that is not closed, and the rows after it wait. Close it,"
+                    + " or after 16 MiB that line is a bad record"
+              : "ends in the middle of record %d, which is read once it is whole. A line needs its"
+                    + " line feed";
       source.holdUps.put(name, name + " in " + folder.url() + " " + what.formatted(linesRead + 1));
     }
     return half && inQuote ? Status.WAITING : status;
@@ -244,7 +246,11 @@ final class FileReader implements Source.Reader {
       }
       if (end > 0 || got < wanted || left == 0) {
         lengthSeen = got < wanted && !limited ? read.offset() + got : -1;
-        inQuote = lengthSeen >= 0 && framed != null && framed.framing.isLines() && endOfLastLine(buffer, got) > end;
+        inQuote =
+            lengthSeen >= 0
+                && framed != null
+                && framed.framing.isLines()
+                && endOfLastLine(buffer, got) > end;
         if (end > 0) {
           read = read.plus(buffer, START, end);
           if (framed == null) {

@@ -1,10 +1,5 @@
 package dev.reprise.engine.source;
 
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.TreeSet;
-import java.util.Set;
 import dev.reprise.api.connect.Source;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.format.Framing;
@@ -14,9 +9,14 @@ import dev.reprise.store.manifest.Encoding;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 

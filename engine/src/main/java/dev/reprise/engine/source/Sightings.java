@@ -52,13 +52,16 @@ public final class Sightings {
 
   /** Reads the notes that came after a commit, which was by that attempt and before that epoch. */
   public void recall(Store store, String pipeline, long attempt, long epoch) throws IOException {
-    for (Store.Listed object : store.list(Layout.data(pipeline), Layout.data(pipeline, attempt, epoch))) {
+    for (Store.Listed object :
+        store.list(Layout.data(pipeline), Layout.data(pipeline, attempt, epoch))) {
       if (Layout.parseData(object.name()).filter(it -> it.kind() == Layout.Kind.SEEN).isEmpty()) {
         continue;
       }
       Note note = Json.parse(store.read(object.name()), Note.class);
       for (Sighting each : note.input.equals(input) ? note.sightings : List.<Sighting>of()) {
-        rolledBack.computeIfAbsent(each.file, _ -> new ArrayList<>()).add(ReadSoFar.of(each.reached));
+        rolledBack
+            .computeIfAbsent(each.file, _ -> new ArrayList<>())
+            .add(ReadSoFar.of(each.reached));
         noted.merge(each.file, each.reached.offset() > 0, Boolean::logicalOr);
       }
     }
@@ -100,7 +103,9 @@ public final class Sightings {
     if (!unwritten.isEmpty()) {
       var note = ByteBuffer.wrap(Json.bytes(new Note(input, unwritten)));
       unwritten.clear();
-      written = CompletableFuture.allOf(written, uploads.put(Uploads.Priority.CHECKPOINT, names.get(), note));
+      written =
+          CompletableFuture.allOf(
+              written, uploads.put(Uploads.Priority.CHECKPOINT, names.get(), note));
     }
   }
 

@@ -1,9 +1,5 @@
 package dev.reprise.engine.run;
 
-import dev.reprise.engine.bytes.ByteWriter;
-import java.nio.ByteBuffer;
-import org.apache.avro.SchemaBuilder;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -11,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Format;
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.codec.Codecs;
 import dev.reprise.engine.record.Records;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -22,10 +20,12 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
 import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecordBuilder;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -156,7 +156,11 @@ class FramedFilesTest {
     append(bytes.toByteArray());
     PipelineDefinition copy =
         pipeline ->
-            pipeline.read("in", Holes.class, Format.avro()).deadLettersTo("dead").untimed().writeTo("out");
+            pipeline
+                .read("in", Holes.class, Format.avro())
+                .deadLettersTo("dead")
+                .untimed()
+                .writeTo("out");
 
     try (var run = new LocalPipeline(copy, in.toString()).start(1).finish()) {
       assertThat(run.committed.get("out")).containsExactly("{\"holes\":[null]}");

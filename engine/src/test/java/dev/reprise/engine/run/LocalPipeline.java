@@ -69,7 +69,9 @@ final class LocalPipeline implements AutoCloseable {
     Set<Integer> tasks = plan.tasks().stream().map(Plan.Task::id).collect(toSet());
     capture = Set.of(captured);
     reports = new LinkedBlockingQueue<>();
-    var assignment = new Assignment(submission, plan, ++attempt, epoch, snapshots, tasks, capture, null, committedAttempt);
+    var assignment =
+        new Assignment(
+            submission, plan, ++attempt, epoch, snapshots, tasks, capture, null, committedAttempt);
     deployment = worker.deploy(assignment, () -> definition, null, reports::add);
     deployment.start();
     return this;

@@ -32,7 +32,8 @@ record HiddenCopies(Renaming folder) implements OutputFolder.Batches {
   }
 
   /** Each file's hidden name in a batch, with its name in view, in the order of the latter. */
-  private static Map<String, String> waiting(String mark, String batch, Map<String, Content> files) {
+  private static Map<String, String> waiting(
+      String mark, String batch, Map<String, Content> files) {
     Map<String, String> waiting = new TreeMap<>();
     for (String name : files.keySet().stream().sorted().toList()) {
       waiting.put(mark + "-" + batch + "-" + Layout.number(waiting.size()), name);

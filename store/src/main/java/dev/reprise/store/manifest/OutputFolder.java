@@ -1,22 +1,17 @@
 package dev.reprise.store.manifest;
 
-import dev.reprise.store.Deferring;
-import dev.reprise.store.Content;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toMap;
 
+import dev.reprise.store.Content;
+import dev.reprise.store.Deferring;
 import dev.reprise.store.Identity;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Renaming;
 import dev.reprise.store.Store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.Executor;
 
 /**
@@ -116,7 +111,8 @@ public final class OutputFolder {
     notes = notes();
     String newest = newestMark(notes);
     if (newest.compareTo(mark) < 0) {
-      throw new IOException("a listing of " + folder.url() + " lacks " + mark + " and any later mark");
+      throw new IOException(
+          "a listing of " + folder.url() + " lacks " + mark + " and any later mark");
     }
     boolean counts = newest.equals(mark);
     if (counts) {

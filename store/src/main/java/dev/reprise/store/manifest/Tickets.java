@@ -20,7 +20,9 @@ import org.slf4j.LoggerFactory;
 final class Tickets implements OutputFolder.Batches {
   private static final Logger LOG = LoggerFactory.getLogger(Tickets.class);
 
-  /** A server may discard tickets by itself after a day, and those look like ones that were used. */
+  /**
+   * A server may discard tickets by itself after a day, and those look like ones that were used.
+   */
   private static final long TRUSTED_MILLIS = Duration.ofHours(20).toMillis();
 
   private record Batch(long madeMillis, Map<String, String> tickets) {}
@@ -57,7 +59,10 @@ final class Tickets implements OutputFolder.Batches {
               && System.currentTimeMillis() - batch.madeMillis > TRUSTED_MILLIS
               && folder.list(name, "").stream().map(Store.Listed::name).noneMatch(name::equals)
               && folder.read(mark).length > 0) {
-            LOG.warn("Publishing {} in {}, perhaps again: its upload may have expired", name, folder.url());
+            LOG.warn(
+                "Publishing {} in {}, perhaps again: its upload may have expired",
+                name,
+                folder.url());
             Objects.requireNonNull(files.get(name)).writeTo(folder, name);
           }
         });

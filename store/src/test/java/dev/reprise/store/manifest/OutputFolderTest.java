@@ -1,11 +1,11 @@
 package dev.reprise.store.manifest;
 
-import dev.reprise.store.Content;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.reprise.store.Checked;
+import dev.reprise.store.Content;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Renaming;
