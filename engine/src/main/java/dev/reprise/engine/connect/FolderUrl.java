@@ -27,9 +27,8 @@ public record FolderUrl(String folder, boolean follow) {
 
   private static Set<String> takeLost(Options options) {
     String files = options.take("lost", ".+", "files' names, URL-encoded, with commas between");
-    return Stream.ofNullable(files)
-        .flatMap(list -> Stream.of(list.split(",")))
-        .map(file -> URLDecoder.decode(file, UTF_8))
-        .collect(toSet());
+    return files == null
+        ? Set.of()
+        : Stream.of(files.split(",")).map(file -> URLDecoder.decode(file, UTF_8)).collect(toSet());
   }
 }

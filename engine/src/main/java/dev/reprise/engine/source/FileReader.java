@@ -188,9 +188,9 @@ final class FileReader implements Source.Reader {
       String what =
           inQuote
               ? "has a quote in line %d that is not closed, and the rows after it wait. Close it,"
-                    + " or after 16 MiB that line is a bad record"
+                  + " or after 16 MiB that line is a bad record"
               : "ends in the middle of record %d, which is read once it is whole. A line needs its"
-                    + " line feed";
+                  + " line feed";
       source.holdUps.put(name, name + " in " + folder.url() + " " + what.formatted(linesRead + 1));
     }
     return half && inQuote ? Status.WAITING : status;
