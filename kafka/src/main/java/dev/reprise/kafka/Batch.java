@@ -27,7 +27,6 @@ final class Batch {
   private final int keptBytes;
   private ByteBufferOutputStream out = new ByteBufferOutputStream(FIRST_BYTES);
   private int count;
-  private int sequence;
   private long firstTimestamp;
   private long maxTimestamp;
 
@@ -39,6 +38,10 @@ final class Batch {
 
   boolean isEmpty() {
     return count == 0;
+  }
+
+  int records() {
+    return count;
   }
 
   /**
@@ -94,7 +97,7 @@ final class Batch {
   }
 
   /** Ends the batch and starts the next. The result is valid until a record is added. */
-  MemoryRecords take(long producerId, short producerEpoch, Compression compression)
+  MemoryRecords take(long producerId, short producerEpoch, int sequence, Compression compression)
       throws IOException {
     ByteBuffer bytes = out.buffer().duplicate().flip();
     if (compression.type() != CompressionType.NONE) {
@@ -126,7 +129,6 @@ final class Batch {
         /* isDeleteHorizonSet= */ false,
         RecordBatch.NO_PARTITION_LEADER_EPOCH,
         count);
-    sequence = DefaultRecordBatch.incrementSequence(sequence, count);
     count = 0;
     if (out.buffer().capacity() > keptBytes) {
       out = new ByteBufferOutputStream(FIRST_BYTES);

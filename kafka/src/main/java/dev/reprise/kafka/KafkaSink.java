@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class KafkaSink implements Sink {
   static final String ID_HEADER = "reprise-id";
 
-  /** It can never change: each lane's marker says how far the tasks in that lane have come. */
+  /** It can never change: each lane's marker is about the tasks in that lane. */
   private static final int LANES = 4;
 
   /** The producer's whole buffer. Left alone, it refuses 1 MiB whatever the topic takes. */
@@ -41,6 +42,9 @@ final class KafkaSink implements Sink {
   private final Topics topics;
   private final Map<Integer, Lane> lanes = new ConcurrentHashMap<>();
   private @Nullable Producer<byte[], byte[]> direct;
+
+  /** An epoch that was seen to be whole in the topic, as all before it were; negative if unread. */
+  private long done = -1;
 
   KafkaSink(Address address) {
     settings =
@@ -63,12 +67,32 @@ final class KafkaSink implements Sink {
   @Override
   public void publish(Output output) throws IOException {
     var places = topics.await(topics.partitions());
+    var first = new TopicPartition(topic, 0);
+    String doneGroup = id(output, "done");
+    if (done < 0) {
+      done = topics.offsetsOf(doneGroup).getOrDefault(first, 0L);
+    }
+    if (output.epoch() > done) {
+      publish(output, places);
+      // It only spares a successor from reading back, so a stale leader may lower it.
+      topics.await(
+          topics.setOffsets(doneGroup, Map.of(first, new OffsetAndMetadata(output.epoch()))));
+      done = output.epoch();
+    }
+  }
+
+  private void publish(Output output, Map<TopicPartition, Topics.Place> places) throws IOException {
     List<Callable<Boolean>> work = new ArrayList<>();
     output.parts().stream()
         .collect(groupingBy(part -> part.task() % LANES))
         .forEach((number, parts) ->
             work.add(() -> {
-              lane(output.publisher(), number, places).publish(output.epoch(), parts, places);
+              lanes
+                  .computeIfAbsent(
+                      number, _ -> new Lane(settings, options, topics, id(output, "" + number)))
+                  .publish(
+                      new Output(output.publisher(), output.epoch(), output.committed(), parts),
+                      places);
               return true;
             }));
     try (var threads = Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory())) {
@@ -87,16 +111,8 @@ final class KafkaSink implements Sink {
     return new IOException("writing to %s at %s".formatted(topic, settings.brokers()), cause);
   }
 
-  private Lane lane(String publisher, int number, Map<TopicPartition, Topics.Place> places)
-      throws IOException {
-    String id =
-        String.join("-", settings.option("prefix", "reprise"), publisher, name, "" + number);
-    Lane lane = lanes.get(number);
-    if (lane == null) {
-      lane = new Lane(settings, options, topics, places, id);
-      lanes.put(number, lane);
-    }
-    return lane;
+  private String id(Output output, String end) {
+    return String.join("-", settings.option("prefix", "reprise"), output.publisher(), name, end);
   }
 
   @SuppressWarnings("NullAway") // Kafka takes a null key or value, and does not say so.

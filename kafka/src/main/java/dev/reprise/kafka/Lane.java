@@ -1,6 +1,8 @@
 package dev.reprise.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.apache.kafka.common.IsolationLevel.READ_UNCOMMITTED;
 
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.Sink;
@@ -10,22 +12,22 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.OptionalLong;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes a sequence of records exactly once, whoever else tries to and whatever fails.
  *
- * <p>A <em>marker</em> says how much of the sequence is in the topic: an epoch, and a count of its
- * records. It is a consumer group's offset, so a transaction can commit it with the records. A lane
- * fences all earlier producers, which ends their transactions, and only then reads the marker. If
- * it is fenced in turn it commits nothing more, so the marker that it knows is never out of date
- * when a commit succeeds. An aborted transaction loses nothing: the records are still in the store.
+ * <p>Before it writes any of an epoch, it commits a {@link Marker} for each partition, in a
+ * transaction of their own, which a fenced producer can't. From those a successor finds how much of
+ * the epoch each partition holds ({@link Takeover}), and sends the rest. An epoch is finished only
+ * when each partition has been seen to commit it. An aborted transaction loses nothing: the records
+ * are still in the store.
  *
  * <p>After any failure, the lane must be closed.
  */
@@ -44,148 +46,200 @@ final class Lane implements AutoCloseable {
   private static final int ROUND_BYTES = 2 << 20;
 
   private final Options options;
-  private final TopicPartition markerPlace;
-  private final Transactions producer;
+  private final Topics topics;
+  private final String id;
+  private final Wire wire;
   private final List<Batch> batches = new ArrayList<>();
-  private Map<TopicPartition, Topics.Place> places;
-  private long markedEpoch;
-  private long markedRecords;
+  private @Nullable Transactions producer;
 
-  private long epoch;
+  /** The last that this producer has finished. */
+  private long finished;
 
-  /** How many of the epoch's records are published, or in the transaction or a batch. */
-  private long next;
-
-  private int roundBytes;
-  private long roundMillis;
-  private boolean open;
-  private long openedAt;
-
-  /** Records with no key fill one partition's batch after another. */
-  private int turn = ThreadLocalRandom.current().nextInt();
-
-  /** {@code id} is both the transactional id and the marker's group. */
-  Lane(
-      Settings settings,
-      Options options,
-      Topics topics,
-      Map<TopicPartition, Topics.Place> places,
-      String id)
-      throws IOException {
+  /** {@code id} is both the transactional id and the markers' group. */
+  Lane(Settings settings, Options options, Topics topics, String id) {
     this.options = options;
-    this.places = places;
-    this.markerPlace = new TopicPartition(settings.topics.getFirst(), 0);
-    Node broker =
-        places.values().stream()
-            .map(Topics.Place::leader)
-            .filter(Objects::nonNull)
-            .findFirst()
-            .orElseThrow(() -> new IOException("no partition has a leader"));
-    this.producer =
-        new Transactions(
-            settings,
-            id,
-            markerPlace.topic(),
-            broker,
-            options.transactionTimeout,
-            options.compression);
-    try {
-      OffsetAndMetadata marker = topics.settledOffset(id, markerPlace);
-      if (marker != null) {
-        markedEpoch = marker.offset();
-        markedRecords = Long.parseLong(marker.metadata());
-      }
-    } catch (IOException | RuntimeException e) {
-      producer.close();
-      throw e;
-    }
+    this.topics = topics;
+    this.id = id;
+    this.wire = new Wire(settings);
   }
 
-  void publish(long newEpoch, List<Sink.Part> parts, Map<TopicPartition, Topics.Place> newPlaces)
-      throws IOException {
-    if (newEpoch < markedEpoch) {
-      return;
-    }
-    epoch = newEpoch;
-    places = newPlaces;
-    while (batches.size() < places.size()) {
-      batches.add(new Batch(2 * ROUND_BYTES / places.size()));
-    }
-    long published = epoch == markedEpoch ? markedRecords : 0;
-    next = 0;
-    roundMillis = System.currentTimeMillis();
-    for (Sink.Part part : parts) {
-      if (next + part.records() <= published) {
-        next += part.records();
-        continue;
+  /** Takes this lane's parts of an epoch. */
+  void publish(Sink.Output output, Map<TopicPartition, Topics.Place> places) throws IOException {
+    long[] held = new long[places.size()];
+    if (producer == null || output.epoch() <= finished) {
+      producer = null;
+      var takeover = new Takeover(wire, topics, options, id, output, places);
+      Takeover.Found found = takeover.run();
+      held = found.held();
+      if (held == null) {
+        return;
       }
-      part.readInto((id, message) -> {
-        if (next >= published) {
-          add(id.getBytes(UTF_8), message);
+      if (!found.unsure().isEmpty()) {
+        long[] all = count(output, held.length);
+        for (int partition : found.unsure()) {
+          if (all[partition] > held[partition]) {
+            throw takeover.refusal("partition " + partition + " has deleted what would show it");
+          }
         }
-        next++;
-      });
+      }
+      producer = found.producer();
     }
-    sendRound();
-    if (open) {
-      commit();
-    }
+    new Sending(producer, output.epoch(), held, places).send(output.parts());
+    finished = output.epoch();
   }
 
-  private void add(byte[] id, Message message) throws IOException {
-    if (roundBytes >= ROUND_BYTES || !tryAdd(id, message)) {
+  /** How many of the epoch's records go to each partition. */
+  private long[] count(Sink.Output output, int partitions) throws IOException {
+    long[] counts = new long[partitions];
+    var spread = new Spread(id, output.epoch(), partitions);
+    for (Sink.Part part : output.parts()) {
+      part.readInto((_, message) -> counts[spread.next(message)]++);
+    }
+    return counts;
+  }
+
+  /** Sends what the partitions lack of one epoch. */
+  private final class Sending {
+    private final Transactions producer;
+    private final long epoch;
+    private final long[] held;
+    private final Map<TopicPartition, Topics.Place> places;
+
+    private boolean marked;
+    private int roundBytes;
+    private long roundMillis = System.currentTimeMillis();
+    private boolean open;
+    private long openedAt;
+
+    Sending(
+        Transactions producer, long epoch, long[] held, Map<TopicPartition, Topics.Place> places) {
+      this.producer = producer;
+      this.epoch = epoch;
+      this.held = held;
+      this.places = places;
+    }
+
+    void send(List<Sink.Part> parts) throws IOException {
+      while (batches.size() < held.length) {
+        batches.add(new Batch(2 * ROUND_BYTES / held.length));
+      }
+      var spread = new Spread(id, epoch, held.length);
+      long[] skip = held.clone();
+      for (Sink.Part part : parts) {
+        part.readInto((recordId, message) -> {
+          int partition = spread.next(message);
+          if (skip[partition]-- <= 0) {
+            add(batches.get(partition), recordId.getBytes(UTF_8), message);
+          }
+        });
+      }
       sendRound();
-      // Short transactions can't time out, however large the epoch.
-      if (System.nanoTime() - openedAt > options.transactionTimeout.toNanos() / 10) {
+      if (open) {
         commit();
       }
-      tryAdd(id, message);
     }
-  }
 
-  /** Never false if the batches are empty. */
-  private boolean tryAdd(byte[] id, Message message) {
-    long timestamp = message.timestamp() < 0 ? roundMillis : message.timestamp();
-    byte[] key = message.key();
-    int partition =
-        key == null
-            ? Math.floorMod(turn, places.size())
-            : BuiltInPartitioner.partitionForKey(key, places.size());
-    int bytes = batches.get(partition).add(id, message, timestamp, options.batchBytes);
-    if (bytes == 0 && key == null) {
-      Batch following = batches.get(Math.floorMod(++turn, places.size()));
-      bytes = following.add(id, message, timestamp, options.batchBytes);
-    }
-    roundBytes += bytes;
-    return bytes > 0;
-  }
-
-  private void sendRound() throws IOException {
-    Map<Integer, Batch> filled = new HashMap<>();
-    for (int partition = 0; partition < batches.size(); partition++) {
-      if (!batches.get(partition).isEmpty()) {
-        filled.put(partition, batches.get(partition));
+    private void add(Batch batch, byte[] recordId, Message message) throws IOException {
+      if (roundBytes >= ROUND_BYTES || !tryAdd(batch, recordId, message)) {
+        sendRound();
+        // Short transactions can't time out, however large the epoch.
+        if (System.nanoTime() - openedAt > options.transactionTimeout.toNanos() / 10) {
+          commit();
+        }
+        tryAdd(batch, recordId, message);
       }
     }
-    if (!filled.isEmpty()) {
-      openedAt = open ? openedAt : System.nanoTime();
-      open = true;
-      producer.send(filled, places);
-    }
-    roundBytes = 0;
-    roundMillis = System.currentTimeMillis();
-  }
 
-  private void commit() throws IOException {
-    producer.commit(markerPlace, new OffsetAndMetadata(epoch, Long.toString(next)));
-    open = false;
-    markedEpoch = epoch;
-    markedRecords = next;
-    turn++;
+    /** Never false if the batch is empty. */
+    private boolean tryAdd(Batch batch, byte[] recordId, Message message) {
+      long timestamp = message.timestamp() < 0 ? roundMillis : message.timestamp();
+      int bytes = batch.add(recordId, message, timestamp, options.batchBytes);
+      roundBytes += bytes;
+      return bytes > 0;
+    }
+
+    private void sendRound() throws IOException {
+      Map<Integer, Batch> filled = new HashMap<>();
+      for (int partition = 0; partition < held.length; partition++) {
+        if (!batches.get(partition).isEmpty()) {
+          filled.put(partition, batches.get(partition));
+        }
+      }
+      if (!filled.isEmpty()) {
+        if (!marked) {
+          mark();
+          marked = true;
+        }
+        openedAt = open ? openedAt : System.nanoTime();
+        open = true;
+        producer.send(filled, places);
+      }
+      roundBytes = 0;
+      roundMillis = System.currentTimeMillis();
+    }
+
+    private void mark() throws IOException {
+      List<TopicPartition> partitions = List.copyOf(places.keySet()).subList(0, held.length);
+      var ends = topics.offsets(partitions, OffsetSpec.latest(), READ_UNCOMMITTED);
+      Map<TopicPartition, OffsetAndMetadata> markers = new HashMap<>();
+      for (TopicPartition partition : partitions) {
+        var marker =
+            new Marker(
+                requireNonNull(ends.get(partition)),
+                epoch,
+                held.length,
+                producer.producerId,
+                producer.producerEpoch,
+                producer.sequence(partition.partition()),
+                held[partition.partition()],
+                System.currentTimeMillis());
+        markers.put(partition, marker.stored());
+      }
+      producer.sendOffsets(markers);
+      producer.commit();
+      var stored = producer.settledOffsets(1).orElse(Map.of()).get(0);
+      if (!requireNonNull(markers.get(partitions.getFirst())).equals(stored)) {
+        throw new IOException("Kafka did not commit the offsets of group " + id);
+      }
+    }
+
+    /**
+     * A commit takes in all that its producer has open in a partition. So that must be just this
+     * transaction's records beforehand, and the first thing to end them must be a commit.
+     */
+    private void commit() throws IOException {
+      Map<TopicPartition, Transactions.Span> written = producer.written();
+      var states = topics.producer(producer.producerId, written.keySet());
+      Map<TopicPartition, Trail> trails = new HashMap<>();
+      for (var each : written.entrySet()) {
+        ProducerState state = states.get(each.getKey());
+        if (state == null
+            || !state
+                .currentTransactionStartOffset()
+                .equals(OptionalLong.of(each.getValue().first()))) {
+          throw torn(each.getKey());
+        }
+        trails.put(
+            each.getKey(),
+            Trail.after(producer.producerId, producer.producerEpoch, each.getValue().end()));
+      }
+      producer.commit();
+      new ReadBack(wire, places).read(trails, trail -> !trail.open());
+      for (var each : trails.entrySet()) {
+        if (each.getValue().committed() == 0) {
+          throw torn(each.getKey());
+        }
+      }
+      open = false;
+    }
+
+    private IOException torn(TopicPartition partition) {
+      return new IOException("the transaction of %s did not commit in %s".formatted(id, partition));
+    }
   }
 
   @Override
   public void close() {
-    producer.close();
+    wire.close();
   }
 }

@@ -6,17 +6,20 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
@@ -25,6 +28,8 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +50,15 @@ final class Topics implements AutoCloseable {
    * @param topicId which a new topic of the same name would not have
    */
   record Place(Uuid topicId, @Nullable Node leader) {}
+
+  static Node leader(TopicPartition partition, Map<TopicPartition, Place> places)
+      throws IOException {
+    Place place = places.get(partition);
+    if (place == null || place.leader == null) {
+      throw new IOException(partition + " has no leader");
+    }
+    return place.leader;
+  }
 
   /** Every partition, in order. */
   KafkaFuture<Map<TopicPartition, Place>> partitions() {
@@ -86,23 +100,37 @@ final class Topics implements AutoCloseable {
     return offsets;
   }
 
-  /** Waits until no transaction that is still being ended could change the offset. */
-  @Nullable OffsetAndMetadata settledOffset(String group, TopicPartition partition)
+  /** What each partition remembers of a producer, if anything. */
+  Map<TopicPartition, ProducerState> producer(long id, Collection<TopicPartition> partitions)
       throws IOException {
-    var one = new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(partition));
-    var stable = new ListConsumerGroupOffsetsOptions().requireStable(true);
-    // A partition whose offset is still in doubt is left out; one that has none maps to null.
-    var offsets =
-        await(
-            admin
-                .listConsumerGroupOffsets(Map.of(group, one), stable)
-                .partitionsToOffsetAndMetadata(group));
-    if (!offsets.containsKey(partition)) {
-      throw new IOException(
-          "the offset of group %s is in doubt. If that lasts, a transaction is hanging: see kafka-transactions.sh find-hanging"
-              .formatted(group));
+    Map<TopicPartition, ProducerState> states = new HashMap<>();
+    await(admin.describeProducers(partitions).all())
+        .forEach((partition, all) ->
+            all.activeProducers().stream()
+                .filter(state -> state.producerId() == id)
+                .forEach(state -> states.put(partition, state)));
+    return states;
+  }
+
+  /** The least of a topic's or a broker's settings in milliseconds, unless it will not say. */
+  Optional<Duration> least(ConfigResource.Type type, String name, String... keys)
+      throws IOException {
+    var owner = new ConfigResource(type, name);
+    Config config;
+    try {
+      config =
+          Objects.requireNonNull(await(admin.describeConfigs(List.of(owner)).all()).get(owner));
+    } catch (IOException e) {
+      if (e.getCause() instanceof AuthorizationException) {
+        return Optional.empty();
+      }
+      throw e;
     }
-    return offsets.get(partition);
+    return Stream.of(keys)
+        .map(config::get)
+        .filter(entry -> entry != null && entry.value() != null)
+        .map(entry -> Duration.ofMillis(Long.parseLong(entry.value())))
+        .min(Comparator.naturalOrder());
   }
 
   KafkaFuture<Void> setOffsets(String group, Map<TopicPartition, OffsetAndMetadata> offsets) {

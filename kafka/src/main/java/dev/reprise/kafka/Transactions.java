@@ -6,25 +6,31 @@ import static org.apache.kafka.common.requests.FindCoordinatorRequest.Coordinato
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.UnstableOffsetCommitException;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.AddOffsetsToTxnRequest;
@@ -35,17 +41,20 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.InitProducerIdResponse;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.ProduceResponse;
 import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
 
 /**
- * One transactional producer of one topic, on the protocol that every broker since 0.11 has.
+ * One transactional producer of one topic, on the first version of Kafka's protocol for them.
  *
  * <p>It waits for each answer before its next step, and never repeats a request whose outcome is
  * unknown. Any failure ends it for good, and its successor's fence aborts what it left open. So no
  * request of one transaction can arrive during the next.
  */
-final class Transactions implements AutoCloseable {
+final class Transactions {
   /** Each says that nothing was done, and that it can be shortly. */
   private static final Set<Errors> NOT_YET =
       Set.of(
@@ -61,40 +70,39 @@ final class Transactions implements AutoCloseable {
   private final Compression compression;
   private final Node coordinator;
   private final Node groupCoordinator;
-  private final long producerId;
-  private final short producerEpoch;
+  final long producerId;
+  final short producerEpoch;
 
-  /** The partitions of the open transaction. */
-  private final Set<Integer> joined = new HashSet<>();
+  /**
+   * Where a transaction's records are in a partition.
+   *
+   * @param first the offset of the first
+   * @param end the offset after the last
+   */
+  record Span(long first, long end) {}
+
+  /** Those of the open transaction. */
+  private final Map<TopicPartition, Span> written = new HashMap<>();
+
+  private final Map<Integer, Integer> sequences = new HashMap<>();
 
   /** Fences every earlier producer with this id, and returns once its transaction has ended. */
   Transactions(
-      Settings settings,
-      String id,
-      String topic,
-      Node anyBroker,
-      Duration timeout,
-      Compression compression)
+      Wire wire, String id, String topic, Node anyBroker, Duration timeout, Compression compression)
       throws IOException {
-    this.wire = new Wire(settings);
+    this.wire = wire;
     this.id = id;
     this.topic = topic;
     this.compression = compression;
-    try {
-      coordinator = find(TRANSACTION, anyBroker);
-      groupCoordinator = find(GROUP, anyBroker);
-      var fence =
-          new InitProducerIdRequestData()
-              .setTransactionalId(id)
-              .setTransactionTimeoutMs((int) timeout.toMillis());
-      var given =
-          (InitProducerIdResponse) ask(coordinator, new InitProducerIdRequest.Builder(fence));
-      producerId = given.data().producerId();
-      producerEpoch = given.data().producerEpoch();
-    } catch (IOException | RuntimeException e) {
-      wire.close();
-      throw e;
-    }
+    coordinator = find(TRANSACTION, anyBroker);
+    groupCoordinator = find(GROUP, anyBroker);
+    var fence =
+        new InitProducerIdRequestData()
+            .setTransactionalId(id)
+            .setTransactionTimeoutMs((int) timeout.toMillis());
+    var given = (InitProducerIdResponse) ask(coordinator, new InitProducerIdRequest.Builder(fence));
+    producerId = given.data().producerId();
+    producerEpoch = given.data().producerEpoch();
   }
 
   private Node find(CoordinatorType type, Node anyBroker) throws IOException {
@@ -105,33 +113,61 @@ final class Transactions implements AutoCloseable {
     return new Node(found.nodeId(), found.host(), found.port());
   }
 
+  /** The sequence number that the partition's next record will have. */
+  int sequence(int partition) {
+    return sequences.getOrDefault(partition, 0);
+  }
+
+  Map<TopicPartition, Span> written() {
+    return Map.copyOf(written);
+  }
+
+  /** Makes the transaction's end, whichever it is, reach these partitions. */
+  void join(List<TopicPartition> partitions) throws IOException {
+    if (!partitions.isEmpty()) {
+      ask(
+          coordinator,
+          AddPartitionsToTxnRequest.Builder.forClient(id, producerId, producerEpoch, partitions));
+    }
+  }
+
+  /** The same for the offsets of the group that has this producer's id. */
+  void joinGroup() throws IOException {
+    ask(
+        coordinator,
+        new AddOffsetsToTxnRequest.Builder(
+            new AddOffsetsToTxnRequestData()
+                .setTransactionalId(id)
+                .setProducerId(producerId)
+                .setProducerEpoch(producerEpoch)
+                .setGroupId(id)));
+  }
+
   /** Adds these partitions' batches to the transaction, which it opens if need be. */
   void send(Map<Integer, Batch> batches, Map<TopicPartition, Topics.Place> places)
       throws IOException {
-    List<TopicPartition> joining =
+    join(
         batches.keySet().stream()
-            .filter(joined::add)
-            .map(p -> new TopicPartition(topic, p))
-            .toList();
-    if (!joining.isEmpty()) {
-      ask(
-          coordinator,
-          AddPartitionsToTxnRequest.Builder.forClient(id, producerId, producerEpoch, joining));
-    }
+            .map(number -> new TopicPartition(topic, number))
+            .filter(partition -> !written.containsKey(partition))
+            .toList());
+    Map<Integer, Integer> counts = new HashMap<>();
     Map<Node, TopicProduceData> byLeader = new HashMap<>();
     for (var batch : batches.entrySet()) {
       var partition = new TopicPartition(topic, batch.getKey());
-      Node leader = Objects.requireNonNull(places.get(partition)).leader();
-      if (leader == null) {
-        throw new IOException(partition + " has no leader");
-      }
+      Node leader = Topics.leader(partition, places);
+      int sequence = sequence(batch.getKey());
+      int count = batch.getValue().records();
+      counts.put(batch.getKey(), count);
+      sequences.put(batch.getKey(), DefaultRecordBatch.incrementSequence(sequence, count));
       byLeader
           .computeIfAbsent(leader, _ -> new TopicProduceData().setName(topic))
           .partitionData()
           .add(
               new PartitionProduceData()
                   .setIndex(batch.getKey())
-                  .setRecords(batch.getValue().take(producerId, producerEpoch, compression)));
+                  .setRecords(
+                      batch.getValue().take(producerId, producerEpoch, sequence, compression)));
     }
     Map<Node, ProduceRequest.Builder> requests = new HashMap<>();
     byLeader.forEach((leader, data) -> {
@@ -145,32 +181,72 @@ final class Transactions implements AutoCloseable {
     });
     for (AbstractResponse answer : wire.ask(requests)) {
       errorIn(answer).maybeThrow();
+      for (var topicAnswer : ((ProduceResponse) answer).data().responses()) {
+        for (var each : topicAnswer.partitionResponses()) {
+          long end = each.baseOffset() + Objects.requireNonNull(counts.get(each.index()));
+          written.merge(
+              new TopicPartition(topic, each.index()),
+              new Span(each.baseOffset(), end),
+              (earlier, _) -> new Span(earlier.first, end));
+        }
+      }
     }
   }
 
-  /** Commits what was sent, together with an offset of the group that has this producer's id. */
-  void commit(TopicPartition place, OffsetAndMetadata offset) throws IOException {
-    ask(
-        coordinator,
-        new AddOffsetsToTxnRequest.Builder(
-            new AddOffsetsToTxnRequestData()
-                .setTransactionalId(id)
-                .setProducerId(producerId)
-                .setProducerEpoch(producerEpoch)
-                .setGroupId(id)));
-    var offsets =
+  /**
+   * The group's offsets in the topic's first so many partitions, unless a transaction that has not
+   * ended could change one. It asks the broker that will take the next ones, so if that has been
+   * deposed unawares and gives old ones, nothing can come of them.
+   */
+  Optional<Map<Integer, OffsetAndMetadata>> settledOffsets(int partitions) throws IOException {
+    var some =
+        new OffsetFetchRequestTopics()
+            .setName(topic)
+            .setPartitionIndexes(IntStream.range(0, partitions).boxed().toList());
+    var question = new OffsetFetchRequestData().setRequireStable(true);
+    question.groups().add(new OffsetFetchRequestGroup().setGroupId(id).setTopics(List.of(some)));
+    OffsetFetchResponse answer;
+    try {
+      answer =
+          (OffsetFetchResponse)
+              ask(groupCoordinator, OffsetFetchRequest.Builder.forTopicNames(question, true));
+    } catch (UnstableOffsetCommitException _) {
+      return Optional.empty();
+    }
+    Map<Integer, OffsetAndMetadata> offsets = new HashMap<>();
+    for (var topicAnswer : answer.group(id).topics()) {
+      for (var each : topicAnswer.partitions()) {
+        if (each.committedOffset() >= 0) {
+          offsets.put(
+              each.partitionIndex(),
+              new OffsetAndMetadata(each.committedOffset(), each.metadata()));
+        }
+      }
+    }
+    return Optional.of(offsets);
+  }
+
+  /** Adds offsets of the group to the transaction, which it opens if need be. */
+  void sendOffsets(Map<TopicPartition, OffsetAndMetadata> offsets) throws IOException {
+    joinGroup();
+    Map<TopicPartition, TxnOffsetCommitRequest.CommittedOffset> all = new HashMap<>();
+    offsets.forEach((partition, at) ->
+        all.put(
+            partition,
+            new TxnOffsetCommitRequest.CommittedOffset(
+                at.offset(), at.metadata(), at.leaderEpoch())));
+    var request =
         new TxnOffsetCommitRequestData()
             .setTransactionalId(id)
             .setProducerId(producerId)
             .setProducerEpoch(producerEpoch)
             .setGroupId(id)
-            .setTopics(
-                TxnOffsetCommitRequest.getTopics(
-                    Map.of(
-                        place,
-                        new TxnOffsetCommitRequest.CommittedOffset(
-                            offset.offset(), offset.metadata(), offset.leaderEpoch()))));
-    ask(groupCoordinator, TxnOffsetCommitRequest.Builder.forTopicNames(offsets, false));
+            .setTopics(TxnOffsetCommitRequest.getTopics(all));
+    ask(groupCoordinator, TxnOffsetCommitRequest.Builder.forTopicNames(request, false));
+  }
+
+  /** Returns once the coordinator says that every partition has been told, which may be untrue. */
+  void commit() throws IOException {
     var end =
         new EndTxnRequestData()
             .setTransactionalId(id)
@@ -180,7 +256,7 @@ final class Transactions implements AutoCloseable {
     ask(coordinator, new EndTxnRequest.Builder(end, false));
     // The first answer says that it is decided. The second waits until consumers can see it.
     ask(coordinator, new EndTxnRequest.Builder(end, false));
-    joined.clear();
+    written.clear();
   }
 
   private AbstractResponse ask(Node broker, AbstractRequest.Builder<?> request) throws IOException {
@@ -203,10 +279,5 @@ final class Transactions implements AutoCloseable {
         .filter(error -> error != Errors.NONE)
         .reduce((one, other) -> one == Errors.OPERATION_NOT_ATTEMPTED ? other : one)
         .orElse(Errors.NONE);
-  }
-
-  @Override
-  public void close() {
-    wire.close();
   }
 }

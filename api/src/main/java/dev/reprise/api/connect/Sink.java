@@ -3,6 +3,7 @@ package dev.reprise.api.connect;
 import dev.reprise.api.Message;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 
 /**
@@ -14,9 +15,10 @@ public interface Sink extends Closeable {
    * An epoch's output, which is the same whenever it is given.
    *
    * @param publisher tells this pipeline from every other, even one of its name on another cluster
+   * @param committed when the epoch committed, before which nobody can have published any of it
    * @param parts task by task, and each task's in order
    */
-  record Output(String publisher, long epoch, List<Part> parts) {}
+  record Output(String publisher, long epoch, Instant committed, List<Part> parts) {}
 
   /** Some consecutive records of one task. Any thread may read them. */
   interface Part {

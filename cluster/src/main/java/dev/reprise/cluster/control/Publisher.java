@@ -16,6 +16,7 @@ import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -152,7 +153,10 @@ final class Publisher {
                 submission,
                 target,
                 new Sink.Output(
-                    publisher, epoch.number(), requireNonNull(parts.get(target.output)))));
+                    publisher,
+                    epoch.number(),
+                    Instant.ofEpochMilli(epoch.commitMillis()),
+                    requireNonNull(parts.get(target.output)))));
     return epoch.number();
   }
 

@@ -17,9 +17,9 @@ import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Kafka's brokers and their controller, each a process run from this one's class path. A broker
- * listens on loopback twice: in the clear, and with TLS and SASL/SCRAM. It keeps its ports and data
- * across restarts.
+ * Kafka's brokers and controllers, in processes run from this one's class path. A broker listens on
+ * loopback twice: in the clear, and with TLS and SASL/SCRAM. It keeps its ports and data across
+ * restarts.
  */
 public final class Brokers implements AutoCloseable {
   private static final String STORE_PASSWORD = "broker-store";
@@ -29,13 +29,22 @@ public final class Brokers implements AutoCloseable {
   private final Path dir;
   private final List<String> java = new ArrayList<>();
   private final List<Server> servers = new ArrayList<>();
-  private final Process controller;
+  private final @Nullable Process controller;
+
+  /** Where the controller runs. */
+  public enum Controller {
+    /** In a process that is never killed. */
+    APART,
+    /** In each broker's process, so that they die together. */
+    WITHIN
+  }
 
   private final class Server {
     final String name = "broker-" + servers.size();
     final int id = servers.size() + 1;
     final String address = "127.0.0.1:" + Machine.freePort();
     final String secureAddress = "127.0.0.1:" + Machine.freePort();
+    final String controllerAddress = "127.0.0.1:" + Machine.freePort();
     volatile @Nullable Process process;
 
     Server() throws IOException {}
@@ -47,24 +56,37 @@ public final class Brokers implements AutoCloseable {
    * @param count each has a replica of every partition
    * @param launcher words to put before each command, such as {@code taskset -c 4-7}
    */
-  public Brokers(Path dir, int count, String... launcher) throws IOException, InterruptedException {
+  public Brokers(Path dir, int count, Controller place, String... launcher)
+      throws IOException, InterruptedException {
     this.dir = Files.createDirectories(dir);
     java.addAll(List.of(launcher));
     java.addAll(List.of(tool("java"), "-Xmx768m", "-XX:+UseSerialGC", "-XX:-UsePerfData"));
     java.add("-Dorg.slf4j.simpleLogger.defaultLogLevel=warn");
     java.addAll(List.of("-cp", System.getProperty("java.class.path")));
-    String quorum = "127.0.0.1:" + Machine.freePort();
+    while (servers.size() < count) {
+      servers.add(new Server());
+    }
+    boolean apart = place == Controller.APART;
     String cluster = "--cluster-id=" + Uuid.randomUuid();
     Map<String, String> settings = new HashMap<>();
-    settings.put(
-        "controller",
-        settings("controller", "controller", 0, quorum) + "listeners=CONTROLLER://" + quorum);
-    while (servers.size() < count) {
-      var server = new Server();
-      servers.add(server);
+    String quorum;
+    if (apart) {
+      String address = "127.0.0.1:" + Machine.freePort();
+      quorum = "0@" + address;
+      settings.put(
+          "controller",
+          settings("controller", "controller", 0, quorum) + "listeners=CONTROLLER://" + address);
+    } else {
+      quorum =
+          servers.stream()
+              .map(each -> each.id + "@" + each.controllerAddress)
+              .collect(joining(","));
+    }
+    for (Server server : servers) {
       settings.put(
           server.name,
-          settings("broker", server.name, server.id, quorum) + settings(server, count));
+          settings(apart ? "broker" : "broker,controller", server.name, server.id, quorum)
+              + settings(server, apart ? "" : ",CONTROLLER://" + server.controllerAddress));
     }
     List<Process> formats = new ArrayList<>();
     for (var each : settings.entrySet()) {
@@ -78,7 +100,7 @@ public final class Brokers implements AutoCloseable {
         throw new IOException("Kafka's disks were not formatted; see the logs in " + dir);
       }
     }
-    controller = run("controller", QUICK, "kafka.Kafka");
+    controller = apart ? run("controller", QUICK, "kafka.Kafka") : null;
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     start();
   }
@@ -88,7 +110,7 @@ public final class Brokers implements AutoCloseable {
     process.roles=%s
     node.id=%d
     log.dirs=%s
-    controller.quorum.voters=0@%s
+    controller.quorum.voters=%s
     controller.listener.names=CONTROLLER
     listener.security.protocol.map=PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL,CONTROLLER:PLAINTEXT
     broker.session.timeout.ms=%d
@@ -98,15 +120,16 @@ public final class Brokers implements AutoCloseable {
         .formatted(role, id, dir.resolve(name), quorum, SESSION.toMillis());
   }
 
-  private String settings(Server server, int count) {
+  private String settings(Server server, String moreListeners) {
     return """
-    listeners=PLAINTEXT://%1$s,SASL_SSL://%2$s
+    listeners=PLAINTEXT://%1$s,SASL_SSL://%2$s%6$s
     sasl.enabled.mechanisms=SCRAM-SHA-256
     listener.name.sasl_ssl.scram-sha-256.sasl.jaas.config=org.apache.kafka.common.security.scram.ScramLoginModule required;
     ssl.keystore.location=%3$s/broker.p12
     ssl.keystore.password=%4$s
     log.index.size.max.bytes=1048576
     log.cleaner.dedupe.buffer.size=4194304
+    log.cleaner.backoff.ms=500
     log.segment.delete.delay.ms=500
     auto.create.topics.enable=false
     socket.send.buffer.bytes=-1
@@ -118,7 +141,8 @@ public final class Brokers implements AutoCloseable {
     transaction.state.log.num.partitions=%5$d
     transaction.abort.timed.out.transaction.cleanup.interval.ms=500
     """
-        .formatted(server.address, server.secureAddress, dir, STORE_PASSWORD, count);
+        .formatted(
+            server.address, server.secureAddress, dir, STORE_PASSWORD, count(), moreListeners);
   }
 
   private Path settingsFile(String name) {
@@ -177,7 +201,7 @@ public final class Brokers implements AutoCloseable {
     }
   }
 
-  /** SIGKILL. The controller lives on. */
+  /** SIGKILL. */
   public void kill(int number) {
     Server server = servers.get(number);
     Process current = server.process;
@@ -190,6 +214,8 @@ public final class Brokers implements AutoCloseable {
   @Override
   public void close() {
     IntStream.range(0, count()).forEach(this::kill);
-    controller.destroyForcibly().onExit().join();
+    if (controller != null) {
+      controller.destroyForcibly().onExit().join();
+    }
   }
 }

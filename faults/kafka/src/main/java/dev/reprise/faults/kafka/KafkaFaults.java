@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -63,13 +64,18 @@ final class KafkaFaults {
     int scans = options.get("scans", 600_000, Integer::parseInt);
     int seconds = options.get("seconds", 120, Integer::parseInt);
     int brokers = options.get("brokers", 1, Integer::parseInt);
+    Brokers.Controller controller =
+        options.get(
+            "controller",
+            brokers == 1 ? Brokers.Controller.WITHIN : Brokers.Controller.APART,
+            word -> Brokers.Controller.valueOf(word.toUpperCase(Locale.ROOT)));
     long seed = options.get("seed", 1L, Long::parseLong);
     Path dir = options.emptyFolder("dir").toAbsolutePath();
     options.done();
     Path in = dir.resolve("in");
     Generator.generate(
         in, "--scans", "" + scans, "--scans-per-event-second", "50", "--seed", "" + seed);
-    try (var broker = new Brokers(dir.resolve("broker"), brokers);
+    try (var broker = new Brokers(dir.resolve("broker"), brokers, controller);
         var kafka = new Kafka(broker);
         var cluster = new Cluster(new Cluster.Shape(3, null, false, List.of(), List.of()), dir)) {
       cluster.startNodes();

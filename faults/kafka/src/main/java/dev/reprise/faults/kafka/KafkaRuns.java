@@ -8,6 +8,7 @@ public final class KafkaRuns {
   private static final String USAGE =
       """
       usage: faults/kafka/run faults --dir EMPTY [--scans 600000] [--seconds 120] [--brokers 1] [--seed 1]
+                                     [--controller within|apart]
              faults/kafka/run speed --dir EMPTY --in DIR --cores 0-3 --broker-cores 4-7 [--runs 3]
                                     [--engines reprise,flink] [--compression none] [--epoch 10s] [--work DIR]\
       """;

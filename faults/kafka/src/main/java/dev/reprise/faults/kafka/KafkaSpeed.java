@@ -48,7 +48,9 @@ final class KafkaSpeed {
     Path work = options.get("work", dir, Path::of).toAbsolutePath().resolve("run");
     options.done();
     boolean right = true;
-    try (var broker = new Brokers(dir.resolve("broker"), 1, "taskset", "-c", brokerCores);
+    try (var broker =
+            new Brokers(
+                dir.resolve("broker"), 1, Brokers.Controller.APART, "taskset", "-c", brokerCores);
         var kafka = new Kafka(broker)) {
       var topics = new ParcelTopics(broker, kafka, in);
       topics.load(compression);

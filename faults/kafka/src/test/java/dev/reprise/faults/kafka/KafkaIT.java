@@ -438,7 +438,7 @@ class KafkaIT {
   /** Items 0 to 999 of an epoch, with something done before one of them. */
   private record Part(long epoch, int at, Callable<?> action) implements Sink.Part {
     Sink.Output output() {
-      return new Sink.Output("test", epoch, List.of(this));
+      return new Sink.Output("test", epoch, Instant.now(), List.of(this));
     }
 
     @Override
@@ -509,11 +509,13 @@ class KafkaIT {
       // The pause ends one transaction early; the failure leaves the next one open.
       Sink.Part first = new Part(3, 100, () -> pause(2_100));
       Sink.Part second = new Part(4, 700, () -> Files.size(dir.resolve("absent")));
-      var output = new Sink.Output("test", 3, List.of(first, second));
+      var output = new Sink.Output("test", 3, Instant.now(), List.of(first, second));
       assertThatThrownBy(() -> slow.publish(output)).isInstanceOf(IOException.class);
     }
     eventually(() -> rig.values("sunk").size() > 2000);
-    var whole = new Sink.Output("test", 3, List.of(new Part(3, -1, null), new Part(4, -1, null)));
+    var whole =
+        new Sink.Output(
+            "test", 3, Instant.now(), List.of(new Part(3, -1, null), new Part(4, -1, null)));
     try (Sink next = sink("sunk", 60_000)) {
       next.publish(whole);
     }

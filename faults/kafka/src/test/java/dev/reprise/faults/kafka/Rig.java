@@ -35,7 +35,7 @@ final class Rig implements AutoCloseable {
     List<String> wrapper = List.of("env", "REPRISE_SECRETS=" + secrets);
     cluster = new Cluster(new Cluster.Shape(1, null, false, wrapper, List.of()), dir.resolve("c"));
     cluster.startNodes();
-    broker = new Brokers(dir.resolve("broker"), 1);
+    broker = new Brokers(dir.resolve("broker"), 1, Brokers.Controller.APART);
     kafka = new Kafka(broker);
     producer = kafka.producer(Map.of());
     jar = LedgerJar.write(dir.resolve("pipelines.jar"), Pipelines.class);

@@ -1,0 +1,449 @@
+package dev.reprise.faults.kafka;
+
+import static dev.reprise.faults.kafka.Rig.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+import static org.apache.kafka.common.requests.TransactionResult.ABORT;
+import static org.apache.kafka.common.requests.TransactionResult.COMMIT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
+
+import dev.reprise.api.Message;
+import dev.reprise.api.connect.Address;
+import dev.reprise.api.connect.Sink;
+import dev.reprise.kafka.KafkaConnector;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.TransactionResult;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceAccessMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
+
+/** The sink, when real brokers end a transaction differently in different partitions. */
+@Timeout(300)
+@Execution(ExecutionMode.CONCURRENT)
+class TornIT {
+  private static final String UP = "brokers";
+  private static final int RECORDS = 2000;
+  private static final int MIDWAY = 1500;
+
+  @TempDir static Path dir;
+  private static Brokers brokers;
+  private static Kafka kafka;
+
+  @BeforeAll
+  static void start() throws Exception {
+    brokers = new Brokers(dir, 2, Brokers.Controller.APART);
+    kafka = new Kafka(brokers);
+    // Kafka makes its own topics when they are first asked for.
+    kafka.admin().fenceProducers(List.of("first")).all().get();
+    kafka.admin().listConsumerGroupOffsets("first").all().get();
+  }
+
+  @AfterAll
+  static void stop() {
+    kafka.close();
+    brokers.close();
+  }
+
+  private static String key(int number) {
+    return "k" + number % 50;
+  }
+
+  private interface Step {
+    void run() throws Exception;
+  }
+
+  /** A topic of three partitions, whose epochs are runs of numbers. */
+  private static final class Output {
+    final String topic;
+    final String id;
+    private final IntFunction<String> keys;
+    Instant committed = Instant.now();
+
+    Output(String topic, IntFunction<String> keys) throws Exception {
+      this.topic = topic;
+      this.keys = keys;
+      id = "reprise-test-" + topic + "-0";
+      kafka.create(topic, 3);
+    }
+
+    TopicPartition partition(int number) {
+      return new TopicPartition(topic, number);
+    }
+
+    /** Gives a new sink the epoch, and takes a step while its transaction is open. */
+    void publish(int epoch, Step midway) throws IOException {
+      var part =
+          new Sink.Part() {
+            @Override
+            public String name() {
+              return "part";
+            }
+
+            @Override
+            public int task() {
+              return 0;
+            }
+
+            @Override
+            public long records() {
+              return RECORDS;
+            }
+
+            @Override
+            public void readInto(Sink.Receiver receiver) throws IOException {
+              for (int i = 0; i < RECORDS; i++) {
+                if (i == MIDWAY) {
+                  take(midway);
+                }
+                int n = (epoch - 1) * RECORDS + i;
+                byte[] key = keys.apply(n) == null ? null : keys.apply(n).getBytes(UTF_8);
+                receiver.accept("" + n, new Message(key, new byte[100], List.of(), -1));
+              }
+            }
+          };
+      var address =
+          new Address(brokers.address() + "/" + topic, Map.of("batch.size", "16000"), "p", topic);
+      try (Sink sink = new KafkaConnector().sink(address)) {
+        sink.publish(new Sink.Output("test", epoch, committed, List.of(part)));
+      }
+    }
+
+    private static void take(Step step) throws IOException {
+      try {
+        step.run();
+      } catch (IOException e) {
+        throw e;
+      } catch (Exception e) {
+        throw new AssertionError(e);
+      }
+    }
+
+    void publish(int epoch) throws IOException {
+      publish(epoch, () -> {});
+    }
+
+    /** The leader dies after the step. */
+    void dieIn(int epoch, Step step) {
+      Step last =
+          () -> {
+            step.run();
+            throw new IOException("killed");
+          };
+      assertThatThrownBy(() -> publish(epoch, last)).hasRootCauseMessage("killed");
+    }
+
+    Meddler meddler() throws Exception {
+      return new Meddler(kafka.admin(), id);
+    }
+
+    void end(int partition, TransactionResult result) throws Exception {
+      assertThat(meddler().end(partition(partition), result)).isEqualTo(Errors.NONE);
+    }
+
+    void fence() throws Exception {
+      kafka.admin().fenceProducers(List.of(id)).all().get();
+    }
+
+    /** The sink's committed records, in order, by partition and key. */
+    Map<String, List<Integer>> byKey() {
+      return kafka.records(topic).stream()
+          .filter(record -> record.headers().lastHeader("reprise-id") != null)
+          .collect(
+              groupingBy(
+                  record -> record.partition() + Arrays.toString(record.key()),
+                  mapping(record -> Integer.parseInt(Kafka.id(record)), toList())));
+    }
+
+    List<Integer> numbers() {
+      return byKey().values().stream().flatMap(List::stream).sorted().toList();
+    }
+
+    void assertHolds(int epochs) {
+      assertThat(numbers().size()).isEqualTo(epochs * RECORDS);
+      assertThat(numbers()).isEqualTo(IntStream.range(0, epochs * RECORDS).boxed().toList());
+      byKey().values().forEach(ofOneKey -> assertThat(ofOneKey).isSorted());
+    }
+
+    void deleteRecords() throws Exception {
+      var all = RecordsToDelete.beforeOffset(-1);
+      var each = Map.of(partition(0), all, partition(1), all, partition(2), all);
+      kafka.admin().deleteRecords(each).all().get();
+    }
+
+    void deleteGroups() throws Exception {
+      var groups = kafka.admin().listGroups().all().get().stream().map(GroupListing::groupId);
+      var own = groups.filter(group -> group.startsWith("reprise-test-" + topic + "-")).toList();
+      kafka.admin().deleteConsumerGroups(own).all().get();
+    }
+
+    void assertRefuses(int epoch, String reason) {
+      List<Integer> before = numbers();
+      assertThatThrownBy(() -> publish(epoch))
+          .rootCause()
+          .hasMessageContainingAll(reason, "--group " + id, "--reset-offsets");
+      assertThat(numbers()).isEqualTo(before);
+    }
+
+    /** What the refusal's command does. */
+    void reset() throws Exception {
+      var any = new OffsetAndMetadata(0);
+      var each = Map.of(partition(0), any, partition(1), any, partition(2), any);
+      kafka.admin().alterConsumerGroupOffsets(id, each).all().get();
+    }
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void whatOnlySomePartitionsCommittedIsNotSentAgain() throws Exception {
+    for (var out : List.of(new Output("keyed", TornIT::key), new Output("keyless", _ -> null))) {
+      out.publish(1);
+      out.dieIn(2, () -> out.end(0, COMMIT));
+      out.fence();
+      assertThat(out.numbers().size()).isGreaterThan(RECORDS);
+      kafka.admin().createPartitions(Map.of(out.topic, NewPartitions.increaseTo(5))).all().get();
+      out.dieIn(2, () -> out.end(1, COMMIT));
+      out.publish(2);
+      out.publish(3);
+      out.assertHolds(3);
+    }
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void whatOnePartitionAbortedIsSentAgainThoughTheCoordinatorWouldCommit() throws Exception {
+    var out = new Output("aborted", TornIT::key);
+    var _ = catchIOException(() -> out.publish(1, () -> out.end(1, ABORT)));
+    out.publish(1);
+    out.dieIn(
+        2,
+        () -> {
+          out.end(2, ABORT);
+          out.meddler().commit();
+        });
+    out.publish(2);
+    out.assertHolds(2);
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void otherWritersAreNeitherCountedNorWaitedFor() throws Exception {
+    var out = new Output("shared", TornIT::key);
+    try (var other = kafka.producer(Map.of("transactional.id", "other"))) {
+      Step write =
+          () -> {
+            for (int partition = 0; partition < 3; partition++) {
+              other.send(new ProducerRecord<>("shared", partition, "k", "x".repeat(90_000))).get();
+            }
+          };
+      other.initTransactions();
+      other.beginTransaction();
+      write.run();
+      out.publish(1, write);
+      out.dieIn(
+          2,
+          () -> {
+            write.run();
+            out.end(1, COMMIT);
+          });
+      out.publish(2, write);
+      other.commitTransaction();
+      other.beginTransaction();
+      write.run(); // It waits for the commit to reach every partition.
+      other.abortTransaction();
+    }
+    out.assertHolds(2);
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void whatCompactionHasRemovedSinceIsNotSentAgain() throws Exception {
+    var out = new Output("compact", TornIT::key);
+    out.dieIn(1, () -> out.end(0, COMMIT));
+    out.fence();
+    List<Integer> seen = new ArrayList<>(out.numbers());
+    configure(
+        "compact",
+        Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0"));
+    try (var other = kafka.producer(Map.of())) {
+      // Until the aborted records are gone, and all but the last committed one of each key.
+      eventually(() -> {
+        for (int partition = 0; partition < 3; partition++) {
+          var _ = other.send(new ProducerRecord<>("compact", partition, "roll", ""));
+        }
+        List<String> left = new ArrayList<>();
+        kafka.read("compact", false, record -> left.add(new String(record.key(), UTF_8)));
+        left.removeIf("roll"::equals);
+        return left.size() == seen.stream().map(TornIT::key).distinct().count();
+      });
+    }
+    configure("compact", Map.of("cleanup.policy", "delete", "segment.ms", "1000000"));
+    List<Integer> compacted = out.numbers();
+    seen.removeAll(compacted);
+    assertThat(seen).isNotEmpty();
+
+    out.publish(1);
+    seen.addAll(out.numbers());
+    assertThat(seen.stream().sorted()).isEqualTo(IntStream.range(0, RECORDS).boxed().toList());
+  }
+
+  private static void configure(String topic, Map<String, String> settings) throws Exception {
+    var changes =
+        settings.entrySet().stream()
+            .map(each -> new ConfigEntry(each.getKey(), each.getValue()))
+            .map(entry -> new AlterConfigOp(entry, AlterConfigOp.OpType.SET))
+            .toList();
+    var owner = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    kafka.admin().incrementalAlterConfigs(Map.of(owner, changes)).all().get();
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void retentionStopsOnlyAnEpochThatItHasMadeUnknowable() throws Exception {
+    var out = new Output("short", TornIT::key);
+    out.publish(1);
+    out.deleteRecords();
+    out.publish(1);
+    assertThat(out.numbers()).isEmpty();
+
+    out.dieIn(2, () -> out.end(0, COMMIT));
+    out.fence();
+    out.deleteRecords();
+    out.assertRefuses(2, "has deleted what would show it");
+    out.reset();
+    out.publish(2);
+    assertThat(out.numbers()).hasSize(RECORDS);
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void aMarkerThatIsGoneStopsAnEpochThatMayHaveBeenPublished() throws Exception {
+    var out = new Output("expired", TornIT::key);
+    out.committed = Instant.now().minus(Duration.ofDays(8));
+    out.publish(1); // Nothing can have been published to an empty topic.
+    out.deleteGroups();
+    out.assertRefuses(1, "expired or were deleted");
+
+    // By then Kafka has forgotten the producer too, and the topic might be anyone's.
+    var late = new Output("forgotten", TornIT::key);
+    try (var other = kafka.producer(Map.of())) {
+      other.send(new ProducerRecord<>("forgotten", "x")).get();
+    }
+    late.committed = out.committed;
+    late.assertRefuses(1, "may have expired");
+    late.committed = Instant.now();
+    late.publish(1);
+    late.assertHolds(1);
+  }
+
+  /** Kafka 4.4 takes a partition with no leader for a deleted one, and ends nothing there. */
+  @Test
+  @ResourceLock(UP)
+  void transactionsThatKafkaLeavesOpenForGoodAreEnded() throws Exception {
+    var committed = new Output("hung-commit", TornIT::key);
+    var aborted = new Output("hung-abort", TornIT::key);
+    var marked = new Output("hung-marker", TornIT::key);
+    marked.publish(1);
+    Map<TopicPartition, Integer> homes = new HashMap<>();
+    for (int number = 0; number < 3; number++) {
+      homes.put(committed.partition(number), number == 1 ? 2 : 1);
+      homes.put(aborted.partition(number), number == 1 ? 2 : 1);
+    }
+    for (int number = 0; number < 2; number++) {
+      homes.put(new TopicPartition("__transaction_state", number), 1);
+      homes.put(new TopicPartition("__consumer_offsets", number), 2);
+    }
+    move(homes);
+
+    var commit = new AtomicReference<Meddler>();
+    committed.dieIn(1, () -> commit.set(committed.meddler()));
+    aborted.dieIn(1, () -> {});
+    var dying = kafka.producer(Map.of("transactional.id", marked.id));
+    dying.initTransactions();
+    dying.beginTransaction();
+    dying.sendOffsetsToTransaction(
+        Map.of(marked.partition(0), new OffsetAndMetadata(9)), group(marked.id));
+    dying.close(Duration.ZERO);
+    brokers.kill(1);
+    eventually(() -> answer(kafka.admin().describeCluster().nodes()).size() == 1);
+    commit.get().commit();
+    aborted.fence();
+    marked.fence();
+    brokers.start();
+
+    for (var out : List.of(committed, aborted)) {
+      var hung = out.partition(1);
+      eventually(() -> answer(kafka.admin().describeCluster().nodes()).size() == 2);
+      assertThat(
+              kafka
+                  .admin()
+                  .describeProducers(List.of(hung))
+                  .all()
+                  .get()
+                  .get(hung)
+                  .activeProducers())
+          .as("Kafka has left it open")
+          .anyMatch(state -> state.currentTransactionStartOffset().isPresent());
+      out.publish(1);
+      out.publish(2);
+      out.assertHolds(2);
+    }
+    marked.publish(1);
+    marked.publish(2);
+    marked.assertHolds(2);
+  }
+
+  @SuppressWarnings("removal") // The other way needs a consumer that has joined.
+  private static ConsumerGroupMetadata group(String id) {
+    return new ConsumerGroupMetadata(id);
+  }
+
+  /** Leaves each partition with one replica, on that broker. */
+  private static void move(Map<TopicPartition, Integer> homes) throws Exception {
+    Map<TopicPartition, Optional<NewPartitionReassignment>> moves = new HashMap<>();
+    homes.forEach((partition, broker) ->
+        moves.put(partition, Optional.of(new NewPartitionReassignment(List.of(broker)))));
+    kafka.admin().alterPartitionReassignments(moves).all().get();
+    eventually(() -> answer(kafka.admin().listPartitionReassignments().reassignments()).isEmpty());
+    // Each broker hears of it in its own time, and before it hears of a later topic.
+    kafka.create("moved", 2);
+  }
+
+  private static <T> T answer(KafkaFuture<T> question) {
+    return question.toCompletionStage().toCompletableFuture().join();
+  }
+}

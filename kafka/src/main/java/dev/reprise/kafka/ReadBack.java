@@ -1,0 +1,100 @@
+package dev.reprise.kafka;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FetchResponse;
+
+/**
+ * Shows {@link Trail}s the batches of an output's partitions, committed or not, so that another
+ * writer's open transaction holds nothing up.
+ */
+final class ReadBack {
+  /** The last that names a topic. */
+  private static final short VERSION = 12;
+
+  private static final int MAX_BYTES = 2 << 20;
+  private static final int WAIT_MILLIS = 20;
+
+  private final Wire wire;
+  private final Map<TopicPartition, Topics.Place> places;
+
+  ReadBack(Wire wire, Map<TopicPartition, Topics.Place> places) {
+    this.wire = wire;
+    this.places = places;
+  }
+
+  /** Reads each partition until its trail has had enough, or to where it ended at first. */
+  void read(Map<TopicPartition, Trail> trails, Predicate<Trail> enough) throws IOException {
+    Map<TopicPartition, Trail> left = new HashMap<>(trails);
+    Map<TopicPartition, Long> stops = new HashMap<>();
+    // Most often all that is wanted is the next batch or so.
+    for (int bytes = 4 << 10; !left.isEmpty(); bytes = Math.min(8 * bytes, MAX_BYTES)) {
+      boolean moved = false;
+      for (var each : fetch(left, bytes).entrySet()) {
+        Trail trail = Objects.requireNonNull(left.get(each.getKey()));
+        long stop = stops.computeIfAbsent(each.getKey(), _ -> each.getValue().highWatermark());
+        for (RecordBatch batch : FetchResponse.recordsOrFail(each.getValue()).batches()) {
+          if (!enough.test(trail)) {
+            batch.ensureValid();
+            trail.take(batch);
+            moved = true;
+          }
+        }
+        if (enough.test(trail) || trail.position() >= stop) {
+          left.remove(each.getKey());
+          moved = true;
+        }
+      }
+      if (!moved) {
+        throw new IOException("can't read to the end of " + left.keySet());
+      }
+    }
+  }
+
+  private Map<TopicPartition, PartitionData> fetch(Map<TopicPartition, Trail> trails, int bytes)
+      throws IOException {
+    Map<Node, Map<TopicPartition, FetchRequest.PartitionData>> byLeader = new HashMap<>();
+    for (var each : trails.entrySet()) {
+      byLeader
+          .computeIfAbsent(Topics.leader(each.getKey(), places), _ -> new LinkedHashMap<>())
+          .put(
+              each.getKey(),
+              new FetchRequest.PartitionData(
+                  Uuid.ZERO_UUID,
+                  each.getValue().position(),
+                  FetchRequest.INVALID_LOG_START_OFFSET,
+                  bytes,
+                  Optional.empty()));
+    }
+    Map<Node, FetchRequest.Builder> requests = new HashMap<>();
+    byLeader.forEach((leader, from) ->
+        requests.put(
+            leader,
+            FetchRequest.Builder.forConsumer(VERSION, WAIT_MILLIS, 1, from)
+                .setMaxBytes(MAX_BYTES)));
+    Map<TopicPartition, PartitionData> fetched = new HashMap<>();
+    for (AbstractResponse answer : wire.ask(requests)) {
+      fetched.putAll(((FetchResponse) answer).responseData(Map.of(), VERSION));
+    }
+    for (var each : fetched.entrySet()) {
+      Errors error = Errors.forCode(each.getValue().errorCode());
+      if (error != Errors.NONE) {
+        throw new IOException("reading back " + each.getKey(), error.exception());
+      }
+    }
+    return fetched;
+  }
+}
