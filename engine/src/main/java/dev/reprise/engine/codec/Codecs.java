@@ -113,7 +113,7 @@ public final class Codecs {
     }
   }
 
-  private record Resolving<T>(Codec<T> present, Resolver.Step step) implements Codec<T> {
+  private record Resolving<T>(Codec<T> present, Copier step) implements Codec<T> {
     @Override
     public Schema schema() {
       return present.schema();

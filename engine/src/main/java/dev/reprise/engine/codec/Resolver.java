@@ -16,22 +16,18 @@ import java.util.Map;
  * survive, instead of failing when that value is read.
  */
 final class Resolver {
-  interface Step {
-    void copy(ByteReader in, ByteWriter out, int depth);
-  }
-
   private static final List<Kind> WIDENING =
       List.of(Kind.BYTE, Kind.SHORT, Kind.INT, Kind.LONG, Kind.FLOAT, Kind.DOUBLE);
 
-  private final Map<List<Shape>, Step> records = new HashMap<>();
+  private final Map<List<Shape>, Copier> records = new HashMap<>();
 
   private Resolver() {}
 
-  static Step resolve(Shape was, Shape now, String where) {
+  static Copier resolve(Shape was, Shape now, String where) {
     return new Resolver().step(was, now, where);
   }
 
-  private Step step(Shape was, Shape now, String where) {
+  private Copier step(Shape was, Shape now, String where) {
     if (now.kind() == Kind.NULLABLE) {
       return toNullable(was, now, where);
     }
@@ -63,13 +59,13 @@ final class Resolver {
     };
   }
 
-  private static Step scalar(Kind kind) {
+  private static Copier scalar(Kind kind) {
     return (in, out, _) -> Scalars.write(kind, Scalars.read(kind, in), out);
   }
 
-  private Step toNullable(Shape was, Shape now, String where) {
+  private Copier toNullable(Shape was, Shape now, String where) {
     boolean wasNullable = was.kind() == Kind.NULLABLE;
-    Step held = step(wasNullable ? was.element() : was, now.element(), where);
+    Copier held = step(wasNullable ? was.element() : was, now.element(), where);
     return (in, out, depth) -> {
       if (wasNullable && Scalars.readNull(in, was.nullBranch(), was.branches())) {
         Scalars.writeIndex(now.nullBranch(), out);
@@ -82,60 +78,44 @@ final class Resolver {
     };
   }
 
-  private Step toSealed(Shape was, Shape now, String where) {
+  private Copier toSealed(Shape was, Shape now, String where) {
     if (was.kind() == Kind.RECORD) {
       return toCase(new Member(was.toString(), was.toString(), false, was), now, where);
     }
-    List<Step> cases = was.members().stream().map(option -> toCase(option, now, where)).toList();
-    return (in, out, depth) -> cases.get(Scalars.readIndex(in, cases.size())).copy(in, out, depth);
+    return Copier.union(was.members().stream().map(option -> toCase(option, now, where)).toArray(Copier[]::new));
   }
 
-  private Step toCase(Member was, Shape now, String where) {
+  private Copier toCase(Member was, Shape now, String where) {
     int branch = surviving(was, now, where);
-    Step body = step(was.shape(), now.member(branch).shape(), where);
-    return (in, out, depth) -> {
-      Scalars.writeIndex(branch, out);
-      body.copy(in, out, depth);
-    };
+    return step(was.shape(), now.member(branch).shape(), where).asBranch(branch);
   }
 
-  private static Step constants(Shape was, Shape now, String where) {
+  private static Copier constants(Shape was, Shape now, String where) {
     int[] indexes = was.members().stream().mapToInt(old -> surviving(old, now, where)).toArray();
     return (in, out, _) -> Scalars.writeIndex(indexes[Scalars.readIndex(in, indexes.length)], out);
   }
 
-  private Step collection(Shape was, Shape now, String where) {
-    Step key = step(was.key(), now.key(), where);
-    Step value =
-        now.kind() == Kind.MAP ? step(was.element(), now.element(), where) : (_, _, _) -> {};
-    return (in, out, depth) -> {
-      var items = new Items(now, out);
-      for (int left = Items.readCount(in); left > 0; left = Items.next(left, in)) {
-        items.beginKey();
-        key.copy(in, out, depth);
-        items.endKey(out.size());
-        value.copy(in, out, depth);
-      }
-      if (!items.finish()) {
-        throw new Malformed("two stored keys of " + where + " are the same in the new version");
-      }
-    };
+  private Copier collection(Shape was, Shape now, String where) {
+    Copier key = step(was.key(), now.key(), where);
+    Copier value =
+        now.kind() == Kind.MAP ? step(was.element(), now.element(), where) : Copier.NOTHING;
+    return Copier.items(now, key, value, () -> new Malformed("two stored keys of " + where + " are the same in the new version"));
   }
 
-  private Step record(Shape was, Shape now) {
-    Step known = records.get(List.of(was, now));
+  private Copier record(Shape was, Shape now) {
+    Copier known = records.get(List.of(was, now));
     if (known != null) {
       return known;
     }
     int[] sources = new int[now.memberCount()];
-    var steps = new ArrayList<Step>();
-    Step step = (in, out, depth) -> copyFields(steps, sources, now, in, out, Shape.deeper(depth));
+    var steps = new ArrayList<Copier>();
+    Copier step = (in, out, depth) -> copyFields(steps, sources, now, in, out, Shape.deeper(depth));
     records.put(List.of(was, now), step);
 
     Arrays.fill(sources, -1);
     var lost = new ArrayList<Member>();
     for (Member old : was.members()) {
-      int index = indexOf(old, now);
+      int index = now.indexOf(old.name(), old.jsonName());
       String where = now + "." + (index < 0 ? old : now.member(index)).name();
       if (index < 0) {
         lost.add(old);
@@ -155,7 +135,7 @@ final class Resolver {
   }
 
   private static void copyFields(
-      List<Step> steps, int[] sources, Shape now, ByteReader in, ByteWriter out, int depth) {
+      List<Copier> steps, int[] sources, Shape now, ByteReader in, ByteWriter out, int depth) {
     var fields = new ByteWriter();
     int[] bounds = new int[steps.size() + 1];
     for (int i = 0; i < steps.size(); i++) {
@@ -198,19 +178,11 @@ final class Resolver {
   }
 
   private static int surviving(Member old, Shape now, String where) {
-    int index = indexOf(old, now);
+    int index = now.indexOf(old.name(), old.jsonName());
     if (index < 0) {
       throw refusal(where, "it may hold " + old.name() + ", which no longer exists");
     }
     return index;
-  }
-
-  /** Finds a member by its Java name, or else by its JSON name. */
-  private static int indexOf(Member old, Shape now) {
-    int index = now.members().stream().map(Member::name).toList().indexOf(old.name());
-    return index >= 0
-        ? index
-        : now.members().stream().map(Member::jsonName).toList().indexOf(old.jsonName());
   }
 
   private static IllegalArgumentException refusal(String where, String reason) {

@@ -163,4 +163,10 @@ public final class Shape {
     members.add(
         new Member(memberName, chosen == null ? memberName : chosen, chosen != null, shape));
   }
+
+  /** Finds a member by its Java name, or else by its JSON name. It is -1 if there is none. */
+  public int indexOf(String name, String jsonName) {
+    int index = members().stream().map(Member::name).toList().indexOf(name);
+    return index >= 0 ? index : members().stream().map(Member::jsonName).toList().indexOf(jsonName);
+  }
 }

@@ -1,5 +1,6 @@
 package dev.reprise.engine.format;
 
+import dev.reprise.engine.codec.Copier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.engine.bytes.ByteReader;
@@ -30,8 +31,8 @@ final class AvroDecoder<T> implements Decoder<T> {
   private final boolean registry;
   private final ByteReader in = new ByteReader();
   private final ByteWriter encoded = new ByteWriter();
-  private final Map<String, ForeignAvro.Step> bySchema = new HashMap<>();
-  private final Map<Integer, ForeignAvro.Step> byId = new HashMap<>();
+  private final Map<String, Copier> bySchema = new HashMap<>();
+  private final Map<Integer, Copier> byId = new HashMap<>();
   private Bytes context = Bytes.EMPTY;
 
   AvroDecoder(Codec<T> codec, boolean registry) {
@@ -62,7 +63,7 @@ final class AvroDecoder<T> implements Decoder<T> {
       throw new BadLine(
           "it does not start with a zero and a schema's id, as a registry's Avro does");
     }
-    ForeignAvro.Step step = byId.computeIfAbsent(id, this::step);
+    Copier step = byId.computeIfAbsent(id, this::step);
     in.reset(bytes.array(), bytes.from() + (registry ? PREFIX_BYTES : 0), bytes.to());
     encoded.clear();
     try {
@@ -76,7 +77,7 @@ final class AvroDecoder<T> implements Decoder<T> {
     return Canonical.read(codec, encoded);
   }
 
-  private ForeignAvro.Step step(int id) {
+  private Copier step(int id) {
     String text = new String(context.array(), UTF_8);
     String schema =
         !registry

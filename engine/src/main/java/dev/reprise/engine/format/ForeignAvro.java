@@ -1,5 +1,6 @@
 package dev.reprise.engine.format;
 
+import dev.reprise.engine.codec.Copier;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.codec.AvroSkip;
@@ -23,45 +24,38 @@ import org.apache.avro.Schema;
  * not fit fails the value that has it, so a union or an enum may have cases that never come.
  */
 final class ForeignAvro {
-  interface Step {
-    void copy(ByteReader in, ByteWriter out, int depth);
-  }
-
-  private final Map<Shape, Map<Schema, Step>> records = new HashMap<>();
+  private final Map<Shape, Map<Schema, Copier>> records = new HashMap<>();
 
   /** The items of the value in hand that took no bytes, of which it can claim any number. */
   private int weightless;
 
   private ForeignAvro() {}
 
-  static Step of(Schema written, Shape wanted) {
+  static Copier of(Schema written, Shape wanted) {
     var copier = new ForeignAvro();
-    Step whole = copier.step(written, wanted);
+    Copier whole = copier.step(written, wanted);
     return (in, out, depth) -> {
       copier.weightless = 0;
       whole.copy(in, out, depth);
     };
   }
 
-  static Step refusal(String why) {
+  static Copier refusal(String why) {
     return (_, _, _) -> {
       throw new BadLine(why);
     };
   }
 
-  static Step mismatch(Schema written, Shape wanted) {
+  static Copier mismatch(Schema written, Shape wanted) {
     String logical = written.getProp("logicalType");
     return refusal(
         "expected %s, but found Avro's %s"
             .formatted(wanted, logical == null ? written.getName() : logical));
   }
 
-  private Step step(Schema written, Shape wanted) {
+  private Copier step(Schema written, Shape wanted) {
     if (written.isUnion()) {
-      Step[] branches =
-          written.getTypes().stream().map(it -> step(it, wanted)).toArray(Step[]::new);
-      return (in, out, depth) ->
-          branches[Scalars.readIndex(in, branches.length)].copy(in, out, depth);
+      return Copier.union(written.getTypes().stream().map(it -> step(it, wanted)).toArray(Copier[]::new));
     }
     Schema.Type type = written.getType();
     return switch (wanted.kind()) {
@@ -69,44 +63,34 @@ final class ForeignAvro {
         if (type == Schema.Type.NULL) {
           yield (_, out, _) -> Scalars.writeIndex(wanted.nullBranch(), out);
         }
-        Step held = step(written, wanted.element());
-        yield wanted.nullBranch() == 0 ? branch(1, held) : held;
+        Copier held = step(written, wanted.element());
+        yield wanted.nullBranch() == 0 ? held.asBranch(1) : held;
       }
       case SEALED -> {
         int index = indexOf(written.getName(), wanted);
         yield index < 0
             ? mismatch(written, wanted)
-            : branch(index, step(written, wanted.member(index).shape()));
+            : step(written, wanted.member(index).shape()).asBranch(index);
       }
       case RECORD ->
           type == Schema.Type.RECORD ? record(written, wanted) : mismatch(written, wanted);
       case LIST, SET ->
           type == Schema.Type.ARRAY
-              ? items(wanted, step(written.getElementType(), wanted.element()), (_, _, _) -> {})
+              ? items(wanted, step(written.getElementType(), wanted.element()), Copier.NOTHING)
               : mismatch(written, wanted);
       case MAP -> map(written, wanted);
       default -> ForeignScalars.of(written, wanted);
     };
   }
 
-  private static Step branch(int index, Step body) {
-    return (in, out, depth) -> {
-      Scalars.writeIndex(index, out);
-      body.copy(in, out, depth);
-    };
-  }
-
-  /** Finds a member by its Java name, or else by its JSON name. */
+  /** Other programs' schemas have one name for a member, which may be either of Java's. */
   static int indexOf(String name, Shape of) {
-    int index = of.members().stream().map(Shape.Member::name).toList().indexOf(name);
-    return index >= 0
-        ? index
-        : of.members().stream().map(Shape.Member::jsonName).toList().indexOf(name);
+    return of.indexOf(name, name);
   }
 
-  private Step map(Schema written, Shape wanted) {
+  private Copier map(Schema written, Shape wanted) {
     if (written.getType() == Schema.Type.MAP) {
-      Step key = step(Schema.create(Schema.Type.STRING), wanted.key());
+      Copier key = step(Schema.create(Schema.Type.STRING), wanted.key());
       return items(wanted, key, step(written.getValueType(), wanted.element()));
     }
     Schema entry = written.getType() == Schema.Type.ARRAY ? written.getElementType() : written;
@@ -124,30 +108,23 @@ final class ForeignAvro {
         step(entry.getField("value").schema(), wanted.element()));
   }
 
-  private Step items(Shape wanted, Step key, Step value) {
-    return (in, out, depth) -> {
-      var items = new Items(wanted, out);
-      for (int left = Items.readCount(in); left > 0; left = Items.next(left, in)) {
-        int start = in.position();
-        items.beginKey();
-        key.copy(in, out, depth);
-        items.endKey(out.size());
-        value.copy(in, out, depth);
-        if (in.position() == start && ++weightless > AvroSkip.MAX_WEIGHTLESS) {
-          throw new BadLine("it has over " + AvroSkip.MAX_WEIGHTLESS + " items that take no bytes");
-        }
-        if (out.size() > Records.MAX_BYTES) {
-          throw new BadLine("once decoded, " + Unreadable.TOO_LONG);
-        }
-      }
-      if (!items.finish()) {
-        throw new BadLine("it has the same key twice");
-      }
-    };
+  private Copier items(Shape wanted, Copier key, Copier value) {
+    Copier limited =
+        (in, out, depth) -> {
+          int start = in.position();
+          key.copy(in, out, depth);
+          if (in.position() == start && ++weightless > AvroSkip.MAX_WEIGHTLESS) {
+            throw new BadLine("it has over " + AvroSkip.MAX_WEIGHTLESS + " items that take no bytes");
+          }
+          if (out.size() > Records.MAX_BYTES) {
+            throw new BadLine("once decoded, " + Unreadable.TOO_LONG);
+          }
+        };
+    return Copier.items(wanted, limited, value, () -> new BadLine("it has the same key twice"));
   }
 
-  private Step record(Schema written, Shape wanted) {
-    Map<Schema, Step> known = records.computeIfAbsent(wanted, _ -> new IdentityHashMap<>());
+  private Copier record(Schema written, Shape wanted) {
+    Map<Schema, Copier> known = records.computeIfAbsent(wanted, _ -> new IdentityHashMap<>());
     if (!known.containsKey(written)) {
       var fields = new Fields(written, wanted);
       known.put(written, fields); // Before its fields, which may hold another.
@@ -162,10 +139,10 @@ final class ForeignAvro {
     return Objects.requireNonNull(known.get(written));
   }
 
-  private static final class Fields implements Step {
+  private static final class Fields implements Copier {
     private static final int ABSENT = -1;
 
-    final List<Step> steps = new ArrayList<>();
+    final List<Copier> steps = new ArrayList<>();
     private final Schema written;
     private final Shape wanted;
 

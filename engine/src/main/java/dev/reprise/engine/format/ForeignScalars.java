@@ -1,11 +1,11 @@
 package dev.reprise.engine.format;
 
+import dev.reprise.engine.codec.Copier;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.codec.AvroSkip;
 import dev.reprise.engine.codec.Kind;
 import dev.reprise.engine.codec.Scalars;
 import dev.reprise.engine.codec.Shape;
-import dev.reprise.engine.format.ForeignAvro.Step;
 import dev.reprise.engine.json.AsText;
 import dev.reprise.engine.json.BadLine;
 import java.math.BigDecimal;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class ForeignScalars {
   private ForeignScalars() {}
 
-  static Step of(Schema written, Shape wanted) {
+  static Copier of(Schema written, Shape wanted) {
     Kind kind = wanted.kind();
     if (written.getType() == Schema.Type.NULL) {
       return ForeignAvro.refusal("it is null; if it may be, declare it @Nullable or Optional");
@@ -63,7 +63,7 @@ final class ForeignScalars {
         };
   }
 
-  private static Step constants(Schema written, Shape wanted) {
+  private static Copier constants(Schema written, Shape wanted) {
     int[] indexes =
         written.getEnumSymbols().stream().mapToInt(it -> ForeignAvro.indexOf(it, wanted)).toArray();
     return (in, out, _) -> {
