@@ -115,6 +115,11 @@ class FormatsIT {
     assertThat(shell.ok("audit", "formats").out()).contains("identical");
     assertThat(shell.ok("find", "formats", "--match", "3,1970-01-01T00:00:03Z,").out())
         .contains("all.0.");
+    for (int id = 1; id <= 2; id++) {
+      assertThat(shell.ok("find", "formats", "--field", "parcel_id=" + id, "--json").json())
+          .extracting(match -> match.get("output").asText())
+          .containsExactlyInAnyOrder("to-csv", "to-avro", "to-wire");
+    }
   }
 
   @Test

@@ -1,5 +1,8 @@
 package dev.reprise.replay;
 
+import dev.reprise.store.manifest.Encoding;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.engine.bytes.ByteWriter;
@@ -316,9 +319,12 @@ public final class Finder {
     Bytes bytes = part.bytes().read(buffer);
     byte[] array = bytes.array();
     List<Match> hits = new ArrayList<>();
+    CsvTrees csv = query.fields.isEmpty() ? null : csv(epoch, part);
+    // A row with a line feed is staged in Base64, where no field's value can be seen.
+    Needle sieve = csv == null ? needle : new Needle(query.text, Map.of());
     long line = part.firstLine();
     int counted = bytes.from();
-    int at = needle.indexOf(array, counted, bytes.to());
+    int at = sieve.indexOf(array, counted, bytes.to());
     while (at >= 0 && hits.size() < wanted) {
       int start = at;
       while (start > counted && array[start - 1] != '\n') {
@@ -326,7 +332,7 @@ public final class Finder {
       }
       int end = new Items(new Bytes(array, at, bytes.to()), true).next().to();
       String text = new String(array, start, end - 1 - start, UTF_8);
-      if (needle.matches(text)) {
+      if (needle.matches(text, csv == null ? Trees::of : csv::of)) {
         line += new Items(new Bytes(array, counted, start), true).skip(Long.MAX_VALUE);
         counted = start;
         var id =
@@ -334,9 +340,18 @@ public final class Finder {
                 part.operator(), part.task(), epoch.attempt(), epoch.number(), part.route(), line);
         hits.add(Match.of(id, epoch, part.operator(), part.output(), text));
       }
-      at = needle.indexOf(array, end, bytes.to());
+      at = sieve.indexOf(array, end, bytes.to());
     }
     buffers.add(buffer);
     return hits;
+  }
+
+  /** Null unless the part is CSV with a header. */
+  private @Nullable CsvTrees csv(Epoch epoch, CommittedOutput.Lines part) {
+    Plan plan = archive.history().version(epoch.attempt()).plan();
+    Plan.Task task = plan.tasks(part.operator()).get(part.task());
+    Plan.Port port = task.operator().ports().get(plan.routes(task).get(part.route()).port());
+    return port.encoding() instanceof Encoding.Csv(char separator, String header) && header != null
+        ? new CsvTrees(separator, header) : null;
   }
 }

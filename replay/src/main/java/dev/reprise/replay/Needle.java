@@ -1,5 +1,6 @@
 package dev.reprise.replay;
 
+import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -42,10 +43,15 @@ final class Needle {
   }
 
   boolean matches(String line) {
+    return matches(line, Trees::of);
+  }
+
+  /** {@code parser} finds a line's fields. */
+  boolean matches(String line, Function<String, JsonNode> parser) {
     if (!line.contains(text)) {
       return false;
     }
-    JsonNode tree = fields.isEmpty() ? TextNode.valueOf(line) : Trees.of(line);
+    JsonNode tree = fields.isEmpty() ? TextNode.valueOf(line) : parser.apply(line);
     return fields.entrySet().stream()
         .allMatch(field ->
             Trees.fields(tree, field.getKey()).stream().anyMatch(it -> has(it, field.getValue())));

@@ -13,7 +13,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts rows into cells. Making a parser costs more than a row does, so one is fed row by row. */
-final class CsvRows {
+public final class CsvRows {
   private final char separator;
   private final List<@Nullable String> cells = new ArrayList<>();
   private @Nullable Iterator<?> parser;
@@ -21,12 +21,12 @@ final class CsvRows {
   private int fed;
   private boolean starved;
 
-  CsvRows(char separator) {
+  public CsvRows(char separator) {
     this.separator = separator;
   }
 
   /** A row's cells, until the next call. An empty one is null, unless it has quotes. */
-  List<@Nullable String> split(String text) {
+  public List<@Nullable String> split(String text) {
     Iterator<?> rows = parser == null ? open() : parser;
     parser = null; // One that throws is not used again.
     row = text + '\n';
