@@ -22,6 +22,12 @@ final class StatusText {
     lines.add(status.name() + ": " + status.state().name().toLowerCase(Locale.ROOT));
     if (status.problem() != null) {
       lines.add("problem   " + status.problem());
+      if (status.problem().startsWith("can't publish")) {
+        lines.add(
+            "          if it never will: reprise upgrade "
+                + status.name()
+                + " --out OUTPUT=URL --redirect OUTPUT");
+      }
     }
     if (!status.nodes().isEmpty()) {
       lines.add(

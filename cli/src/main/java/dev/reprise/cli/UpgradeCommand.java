@@ -4,9 +4,12 @@ import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.control.PipelineStatus;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -21,7 +24,8 @@ import picocli.CommandLine.Parameters;
       "",
       "Examples:",
       "  reprise upgrade eta fixed.jar",
-      "  reprise upgrade eta fixed.jar --from-epoch 41 --republish"
+      "  reprise upgrade eta fixed.jar --from-epoch 41 --republish",
+      "  reprise upgrade eta --out estimates=rescued --redirect estimates"
     })
 final class UpgradeCommand extends ControlCommand {
   @Parameters(
@@ -33,8 +37,16 @@ final class UpgradeCommand extends ControlCommand {
 
   @Mixin UpgradeOptions options;
 
+  @Option(
+      names = "--redirect",
+      paramLabel = "OUTPUT",
+      description =
+          "Give up on where this output was going: what is committed and not yet published goes"
+              + " where the new version publishes.")
+  List<String> redirected = new ArrayList<>();
+
   @Override
   PipelineStatus ask(ClusterClient client) throws IOException {
-    return options.send(jar, change -> client.upgrade(name, change));
+    return options.send(jar, change -> client.upgrade(name, change.redirecting(redirected)));
   }
 }

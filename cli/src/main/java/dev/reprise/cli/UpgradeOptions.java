@@ -85,6 +85,7 @@ final class UpgradeOptions {
         was -> capture == null ? was : SubmitCommand.operators(capture),
         dropped,
         fromEpoch == null ? 0 : fromEpoch,
-        republish);
+        republish,
+        List.of());
   }
 }

@@ -1,12 +1,13 @@
 package dev.reprise.replay;
 
-import dev.reprise.engine.bytes.ByteReader;
-import dev.reprise.engine.record.MessageLines;
-import dev.reprise.engine.record.Bytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.format.CsvRows;
+import dev.reprise.engine.record.Bytes;
+import dev.reprise.engine.record.MessageLines;
 import dev.reprise.store.Json;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,5 @@
 package dev.reprise.replay;
 
-import dev.reprise.store.manifest.Encoding;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.engine.bytes.ByteWriter;
@@ -16,6 +13,7 @@ import dev.reprise.store.Ahead;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.ReadAhead;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
@@ -352,6 +350,7 @@ public final class Finder {
     Plan.Task task = plan.tasks(part.operator()).get(part.task());
     Plan.Port port = task.operator().ports().get(plan.routes(task).get(part.route()).port());
     return port.encoding() instanceof Encoding.Csv(char separator, String header) && header != null
-        ? new CsvTrees(separator, header) : null;
+        ? new CsvTrees(separator, header)
+        : null;
   }
 }

@@ -100,7 +100,7 @@ public final class ClusterClient implements AutoCloseable {
     if (!overview().leaders().containsKey(job.name())) {
       Folders.claim(job, store, _ -> true);
     }
-    Submission submission = submission(job, storeJar(job, ""), captured);
+    Submission submission = submission(job, storeJar(job, ""), captured, Map.of());
     return ask(new Request.Submit(UUID.randomUUID().toString(), submission, plan));
   }
 
@@ -112,7 +112,8 @@ public final class ClusterClient implements AutoCloseable {
     return operators.map(Plan.Operator::name).toList();
   }
 
-  static Submission submission(Job job, StoredObject code, List<String> captured) {
+  static Submission submission(
+      Job job, StoredObject code, List<String> captured, Map<String, Long> redirected) {
     return new Submission(
         job.name(),
         code,
@@ -122,7 +123,8 @@ public final class ClusterClient implements AutoCloseable {
         job.epoch().toMillis(),
         captured,
         job.retention(),
-        job.capture() == null);
+        job.capture() == null,
+        redirected.isEmpty() ? null : redirected);
   }
 
   /** Returns once the new version has started, or at once if the pipeline is stopped. */

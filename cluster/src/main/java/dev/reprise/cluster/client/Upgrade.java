@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param dropped the operators whose state may be lost
  * @param fromEpoch the first epoch to run again
  * @param republish whether output that was committed may be published again
+ * @param redirected the outputs whose unpublished epochs go where the new version publishes
  */
 public record Upgrade(
     @Nullable Path jar,
@@ -26,11 +27,28 @@ public record Upgrade(
     UnaryOperator<@Nullable List<String>> capture,
     List<String> dropped,
     long fromEpoch,
-    boolean republish) {
+    boolean republish,
+    List<String> redirected) {
 
   /** Changes only these, and carries on from the last committed epoch. */
   public static Upgrade of(
       @Nullable Path jar, Map<String, String> parameters, Map<String, String> outputs) {
-    return new Upgrade(jar, parameters, Map.of(), outputs, 0, null, it -> it, List.of(), 0, false);
+    return new Upgrade(
+        jar, parameters, Map.of(), outputs, 0, null, it -> it, List.of(), 0, false, List.of());
+  }
+
+  public Upgrade redirecting(List<String> names) {
+    return new Upgrade(
+        jar,
+        parameters,
+        inputs,
+        outputs,
+        parallelism,
+        epoch,
+        capture,
+        dropped,
+        fromEpoch,
+        republish,
+        names);
   }
 }

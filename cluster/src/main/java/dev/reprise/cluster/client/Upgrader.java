@@ -63,7 +63,7 @@ final class Upgrader {
     if (forks && client.overview().leaders().containsKey(name)) {
       throw new IllegalArgumentException("the name " + name + " is taken; choose another");
     }
-    if (!forks && history.ended()) {
+    if (!forks && history.ended() && change.redirected().isEmpty()) {
       throw new IllegalArgumentException(
           name + " has ended; `reprise fork` starts another from its epochs");
     }
@@ -81,7 +81,7 @@ final class Upgrader {
     try {
       Plan plan = client.plan(job, job.parallelism(), () -> code, knownPartitions(job, start));
       Submission submission =
-          ClusterClient.submission(job, code, ClusterClient.captured(job, plan));
+          ClusterClient.submission(job, code, ClusterClient.captured(job, plan), redirected(job));
       String refusal =
           start.snapshots().isEmpty()
               ? null
@@ -160,6 +160,23 @@ final class Upgrader {
           });
     }
     return known;
+  }
+
+  /** Earlier choices stand, since their epochs may still be unpublished. */
+  private Map<String, Long> redirected(Job job) {
+    Map<String, Long> attempts = new TreeMap<>();
+    if (!forks && current.submission().redirected() != null) {
+      attempts.putAll(current.submission().redirected());
+      attempts.keySet().retainAll(job.outputs().keySet());
+    }
+    for (String output : change.redirected()) {
+      if (!job.outputs().containsKey(output)) {
+        throw new IllegalArgumentException(
+            "can't redirect '%s': the outputs are %s".formatted(output, job.outputs().keySet()));
+      }
+      attempts.put(output, history.attempt());
+    }
+    return attempts;
   }
 
   private boolean hasWrittenTo(String url) {

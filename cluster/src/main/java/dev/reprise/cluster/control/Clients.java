@@ -227,7 +227,11 @@ final class Clients {
       case Request.Upgrade _ ->
           history.version().firstAttempt() <= history.attempt()
               || history.stopped()
-              || history.ended();
+              || history.ended()
+              || history.drained()
+              || (question.overdue()
+                  && publisher.backlogFull(history)
+                  && publisher.problem() != null);
       case Request.Switch _ ->
           !history.stopped() || (!tasksRun && (settled(history) || publisher.problem() != null));
       case Request.Purge _ -> housekeeper.evictionsSwept(history);

@@ -15,6 +15,7 @@ import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.Version;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -140,17 +141,26 @@ final class Publisher {
                 ? history.snapshots()
                 : manifest.snapshots(epoch));
     List<Target> targets = new ArrayList<>();
-    new TreeMap<>(submission.outputs())
-        .forEach((name, url) -> targets.add(new Target(name, url, submission.code())));
+    for (var output : new TreeMap<>(submission.outputs()).entrySet()) {
+      String name = output.getKey();
+      Version to = history.destination(epoch, name);
+      targets.add(
+          new Target(
+              name, requireNonNull(to.submission().outputs().get(name)), to.submission().code()));
+      if (OutputUrl.parse(output.getValue()).atOnce()) {
+        parts.remove(name);
+      } else if (parts.containsKey(name) && to.firstAttempt() > epoch.attempt()) {
+        parts.put(name, StagedOutput.registeredAsIn(to.plan(), name, parts.get(name)));
+      }
+    }
     closeAllBut(targets);
-    targets.removeIf(
-        target -> !parts.containsKey(target.output) || OutputUrl.parse(target.url).atOnce());
+    targets.removeIf(target -> !parts.containsKey(target.output));
     Parallel.forEach(
         context.env.threads(),
         targets,
         target ->
             publish(
-                submission,
+                history.destination(epoch, target.output).submission(),
                 target,
                 new Sink.Output(
                     publisher,

@@ -22,7 +22,11 @@ final class Upgrades {
     if (made(upgrade.id(), history)) {
       return null;
     }
-    if (history.ended() || history.drained()) {
+    boolean redirects =
+        upgrade.submission().redirected() != null
+            && upgrade.origin() == null
+            && history.published() < history.lastEpoch();
+    if ((history.ended() || history.drained()) && !redirects) {
       return upgrade.pipeline() + " has ended; `reprise fork` starts another from its epochs";
     }
     if (!history.version().request().equals(upgrade.replaces())) {

@@ -8,6 +8,7 @@ import dev.reprise.api.connect.Connector;
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.Job;
 import dev.reprise.cluster.client.Upgrade;
+import dev.reprise.cluster.control.PipelineStatus;
 import dev.reprise.cluster.pipelines.Counting;
 import dev.reprise.cluster.pipelines.Signing;
 import dev.reprise.cluster.pipelines.Tallying;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class UpgradeTest {
@@ -104,6 +107,45 @@ class UpgradeTest {
         it -> it,
         List.of(),
         fromEpoch,
-        false);
+        false,
+        List.of());
+  }
+
+  /** Whether the pipeline is still reading, has read all, or was cancelled. */
+  @ParameterizedTest
+  @ValueSource(strings = {"running", "drained", "cancelled"})
+  void outputThatASinkWillNeverTakeCanBeSentElsewhere(String state) throws Exception {
+    int records = state.equals("drained") ? 100 : 3_000;
+    Job job = cluster.job("words", jarWith(Signing.class), 1, records, 1_000);
+    Map<String, String> broken = Map.of("counts", "signing://here?folder=" + dir.resolve("none"));
+    client.submit(
+        new Job(job.name(), job.jar(), Map.of(), job.inputs(), broken, 1, job.epoch(), null));
+    eventually(() -> {
+      PipelineStatus status = client.status("words");
+      return status.problem() != null
+          && (status.epoch() >= 8 || status.state() == PipelineStatus.State.ENDING);
+    });
+    if (state.equals("cancelled")) {
+      client.cancel("words");
+    }
+    Upgrade moved = Upgrade.of(null, Map.of(), job.outputs());
+    if (state.equals("running")) {
+      assertThat(client.upgrade("words", moved).problem()).contains("can't publish");
+    }
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.upgrade("words", moved.redirecting(List.of("count"))))
+        .withMessageContaining("the outputs are [counts]");
+
+    client.upgrade("words", moved.redirecting(List.of("counts")));
+
+    long committed = client.await("words").sourceRecords();
+    if (state.equals("cancelled")) {
+      assertThat(cluster.output("words"))
+          .hasSize((int) committed)
+          .isNotEmpty()
+          .doesNotHaveDuplicates();
+    } else {
+      assertThat(cluster.output("words")).isEqualTo(TestCluster.counts(records));
+    }
   }
 }

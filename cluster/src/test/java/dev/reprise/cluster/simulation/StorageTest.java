@@ -39,7 +39,8 @@ class StorageTest {
             was.epochMillis(),
             was.capture(),
             was.retention(),
-            true);
+            true,
+            null);
     rig.status(new Request.Submit("submit-p", submission, plain.plan()));
     rig.world.loads.putAll(Map.of("p", 0.1, "insists", 0.1));
 

@@ -82,7 +82,8 @@ final class Resolver {
     if (was.kind() == Kind.RECORD) {
       return toCase(new Member(was.toString(), was.toString(), false, was), now, where);
     }
-    return Copier.union(was.members().stream().map(option -> toCase(option, now, where)).toArray(Copier[]::new));
+    return Copier.union(
+        was.members().stream().map(option -> toCase(option, now, where)).toArray(Copier[]::new));
   }
 
   private Copier toCase(Member was, Shape now, String where) {
@@ -99,7 +100,11 @@ final class Resolver {
     Copier key = step(was.key(), now.key(), where);
     Copier value =
         now.kind() == Kind.MAP ? step(was.element(), now.element(), where) : Copier.NOTHING;
-    return Copier.items(now, key, value, () -> new Malformed("two stored keys of " + where + " are the same in the new version"));
+    return Copier.items(
+        now,
+        key,
+        value,
+        () -> new Malformed("two stored keys of " + where + " are the same in the new version"));
   }
 
   private Copier record(Shape was, Shape now) {

@@ -1,6 +1,5 @@
 package dev.reprise.engine.format;
 
-import dev.reprise.engine.codec.Copier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.engine.bytes.ByteReader;
@@ -8,6 +7,7 @@ import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.codec.AvroSkip;
 import dev.reprise.engine.codec.Codec;
+import dev.reprise.engine.codec.Copier;
 import dev.reprise.engine.codec.Shape;
 import dev.reprise.engine.json.BadLine;
 import dev.reprise.engine.record.Bytes;

@@ -1,10 +1,9 @@
 package dev.reprise.engine.format;
 
-import dev.reprise.engine.codec.Copier;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.codec.AvroSkip;
-import dev.reprise.engine.codec.Items;
+import dev.reprise.engine.codec.Copier;
 import dev.reprise.engine.codec.Kind;
 import dev.reprise.engine.codec.Scalars;
 import dev.reprise.engine.codec.Shape;
@@ -55,7 +54,8 @@ final class ForeignAvro {
 
   private Copier step(Schema written, Shape wanted) {
     if (written.isUnion()) {
-      return Copier.union(written.getTypes().stream().map(it -> step(it, wanted)).toArray(Copier[]::new));
+      return Copier.union(
+          written.getTypes().stream().map(it -> step(it, wanted)).toArray(Copier[]::new));
     }
     Schema.Type type = written.getType();
     return switch (wanted.kind()) {
@@ -114,7 +114,8 @@ final class ForeignAvro {
           int start = in.position();
           key.copy(in, out, depth);
           if (in.position() == start && ++weightless > AvroSkip.MAX_WEIGHTLESS) {
-            throw new BadLine("it has over " + AvroSkip.MAX_WEIGHTLESS + " items that take no bytes");
+            throw new BadLine(
+                "it has over " + AvroSkip.MAX_WEIGHTLESS + " items that take no bytes");
           }
           if (out.size() > Records.MAX_BYTES) {
             throw new BadLine("once decoded, " + Unreadable.TOO_LONG);

@@ -1,8 +1,8 @@
 package dev.reprise.engine.format;
 
-import dev.reprise.engine.codec.Copier;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.codec.AvroSkip;
+import dev.reprise.engine.codec.Copier;
 import dev.reprise.engine.codec.Kind;
 import dev.reprise.engine.codec.Scalars;
 import dev.reprise.engine.codec.Shape;

@@ -94,6 +94,28 @@ public record StagedOutput(
     return outputs;
   }
 
+  /** The same parts, with any registry and subject that another plan has for their output. */
+  public static List<Sink.Part> registeredAsIn(Plan plan, String output, List<Sink.Part> parts) {
+    for (Plan.Operator operator : plan.operators()) {
+      for (Plan.Port port : operator.ports()) {
+        if (port.sink()
+            && port.target().equals(output)
+            && port.encoding() instanceof Encoding.RegistryAvro registry) {
+          return parts.stream().map(part -> ((StagedOutput) part).registeredIn(registry)).toList();
+        }
+      }
+    }
+    return parts;
+  }
+
+  private Sink.Part registeredIn(Encoding.RegistryAvro registry) {
+    if (!(encoding instanceof Encoding.RegistryAvro own)) {
+      return this;
+    }
+    var moved = new Encoding.RegistryAvro(own.schema(), registry.url(), registry.subject());
+    return new StagedOutput(store, object, name, task, records, ids, first, moved, buffers);
+  }
+
   @Override
   public void readInto(Sink.Receiver receiver) throws IOException {
     ByteWriter buffer;

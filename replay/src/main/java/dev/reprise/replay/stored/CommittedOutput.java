@@ -132,7 +132,7 @@ public final class CommittedOutput implements AutoCloseable {
     try {
       return StagedOutput.read(archive.store(), object, buffer);
     } catch (NoSuchFileException e) {
-      var outputs = archive.history().version(epoch.attempt()).submission().outputs();
+      var outputs = archive.history().destination(epoch, part.output()).submission().outputs();
       String url = Objects.requireNonNull(outputs.get(part.output()));
       if (!Connectors.isFolder(url)) {
         throw e;

@@ -98,9 +98,11 @@ final class Fold {
   private void apply(Entry entry, long now) {
     switch (entry) {
       case Entry.Submitted submitted -> {
+        // One that was cancelled may still need another place for its output.
         require(
-            state == State.ABSENT || state == State.ACTIVE, "submits to a pipeline that has ended");
-        state = State.ACTIVE;
+            state == State.ABSENT || state == State.ACTIVE || published < lastEpoch,
+            "submits to a pipeline that has ended");
+        state = state == State.ABSENT ? State.ACTIVE : state;
         versions.removeIf(version -> version.firstAttempt() > attempt);
         versions.add(
             new Version(

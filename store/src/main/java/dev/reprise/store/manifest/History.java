@@ -1,6 +1,7 @@
 package dev.reprise.store.manifest;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -94,6 +95,15 @@ public record History(
   /** The version that took {@link #snapshots}, or the newest if there are none. */
   public Version committed() {
     return snapshots.isEmpty() ? version() : version(committedAttempt());
+  }
+
+  /** The version whose sink gets an output of an epoch: its own, unless that was given up. */
+  public Version destination(Epoch epoch, String output) {
+    Version own = version(epoch.attempt());
+    Map<String, Long> redirected = version().submission().redirected();
+    return redirected != null && own.firstAttempt() <= redirected.getOrDefault(output, 0L)
+        ? version()
+        : own;
   }
 
   /** The attempt that took {@link #snapshots}, or 0 if there are none. */

@@ -1,5 +1,6 @@
 package dev.reprise.store.manifest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.reprise.store.StoredObject;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param outputs each output's URL
  * @param capture the operators to record
  * @param shedsWhenBehind whether sources go unrecorded while that would add to a lasting backlog
+ * @param redirected for some outputs, the last attempt whose version's sink is given up. What those
+ *     versions left unpublished goes where this one publishes
  */
 public record Submission(
     String name,
@@ -24,7 +27,8 @@ public record Submission(
     long epochMillis,
     List<String> capture,
     Retention retention,
-    boolean shedsWhenBehind) {
+    boolean shedsWhenBehind,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, Long> redirected) {
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
@@ -46,7 +50,7 @@ public record Submission(
       long epochMillis,
       List<String> capture,
       Retention retention) {
-    this(name, code, parameters, inputs, outputs, epochMillis, capture, retention, false);
+    this(name, code, parameters, inputs, outputs, epochMillis, capture, retention, false, null);
   }
 
   /** The same, with the default retention. */

@@ -30,7 +30,8 @@ final class Capture extends FleetBench.Step {
             _ -> SubmitCommand.operators(operators),
             List.of(),
             0,
-            false);
+            false,
+            List.of());
     try (var client = ClusterClient.connect(store)) {
       System.out.println(
           "upgraded=" + eachPipeline(store, name -> client.upgrade(name, change)).size());
