@@ -97,18 +97,22 @@ build_reprise() {
   # Programs run from a copy that is replaced, never rewritten, so a build leaves running nodes alone.
   cp "$jar" "$build/reprise.jar.new"
   mv "$build/reprise.jar.new" "$build/reprise.jar"
-  cache_classes >>"$build/maven.log" 2>&1 ||
-    echo "reprise: commands will start slowly, as their rehearsal failed; see $build/maven.log."
+  cache_classes aot -XX:+UseSerialGC &
+  # With no profiles: code compiled for the rehearsal's pipeline would make others slower for good.
+  cache_classes node.aot -XX:+UseParallelGC -XX:+UseCompactObjectHeaders \
+    -XX:+UnlockDiagnosticVMOptions -XX:-AOTRecordTraining
+  wait $!
 }
 
-# Makes the cache of loaded classes that commands start from.
+# cache_classes SUFFIX JVM_OPTION...: makes a cache of loaded classes, for programs with those options to start from.
 cache_classes() (
-  local scratch=$build/rehearsal
-  rm -rf "$scratch" "$REPRISE_JAR.aot"
+  local cache=$REPRISE_JAR.$1 scratch=$build/rehearsal.$1
+  rm -rf "$scratch" "$cache"
   mkdir "$scratch" && cd "$scratch" &&
-    timeout 120 "$java" -XX:+UseSerialGC -XX:AOTCacheOutput=cache \
-      -cp "$REPRISE_JAR" dev.reprise.cli.Rehearsal "$root/examples/parcel-eta/target/parcel-eta.jar" &&
-    mv cache "$REPRISE_JAR.aot" && rm -rf "$scratch"
+    timeout 120 "$java" "${@:2}" -XX:AOTCacheOutput=cache -cp "$REPRISE_JAR" dev.reprise.cli.Rehearsal \
+      "$root/examples/parcel-eta/target/parcel-eta.jar" >>"$build/maven.log" 2>&1 &&
+    mv cache "$cache" && rm -rf "$scratch" ||
+    echo "reprise: programs will start slowly, as their rehearsal failed; see $build/maven.log."
 )
 
 # Sets REPRISE_JAR, building the command and the examples unless it is set already.
