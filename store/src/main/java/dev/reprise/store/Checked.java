@@ -3,6 +3,7 @@ package dev.reprise.store;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /** Reads that return exactly the bytes that were written, or throw {@link Damaged}. */
@@ -11,6 +12,12 @@ public final class Checked {
   private static final int TRUSTED_LENGTH = 64 << 20;
 
   private static final int CASTAGNOLI = 0x82f63b78;
+
+  /** At index k, x to the power of the bits in 2^k bytes. */
+  private static final int[] POWERS =
+      IntStream.iterate(Integer.MIN_VALUE >>> 8, power -> multiply(power, power))
+          .limit(Long.SIZE)
+          .toArray();
 
   private Checked() {}
 
@@ -93,12 +100,8 @@ public final class Checked {
   public static int concatenate(int firstCrc32c, int secondCrc32c, long secondLength) {
     // Appending n bytes multiplies the first checksum by x^(8n), modulo the CRC's polynomial.
     int shifted = firstCrc32c;
-    int power = Integer.MIN_VALUE >>> 8;
-    for (long n = secondLength; n != 0; n >>>= 1) {
-      if ((n & 1) != 0) {
-        shifted = multiply(shifted, power);
-      }
-      power = multiply(power, power);
+    for (long n = secondLength; n != 0; n &= n - 1) {
+      shifted = multiply(shifted, POWERS[Long.numberOfTrailingZeros(n)]);
     }
     return shifted ^ secondCrc32c;
   }
