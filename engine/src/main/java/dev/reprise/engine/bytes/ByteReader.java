@@ -101,6 +101,23 @@ public final class ByteReader {
     return Varints.unzigzag(readVarintWord());
   }
 
+  /** Passes over one or more numbers, by counting their last bytes a word at a time. */
+  public void skipVarints(int count) {
+    int left = count;
+    for (int at = position; at <= array.length - 8; at += 8) {
+      long stops = ~Unchecked.getLong(array, at) & LittleEndian.HIGH_BITS;
+      if (Long.bitCount(stops) >= left) {
+        long last = Long.expand(1L << (left - 1), stops);
+        advanceTo(at + (Long.numberOfTrailingZeros(last) >>> 3) + 1);
+        return;
+      }
+      left -= Long.bitCount(stops);
+    }
+    for (int i = 0; i < count; i++) {
+      readVarintBytes();
+    }
+  }
+
   private long readVarintWord() {
     int at = position;
     if (at <= array.length - 8) {

@@ -2,7 +2,9 @@ package dev.reprise.engine.codec;
 
 import dev.reprise.engine.bytes.ByteReader;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.avro.AvroTypeException;
 import org.apache.avro.Schema;
 
@@ -10,6 +12,9 @@ import org.apache.avro.Schema;
 public final class AvroSkip {
   /** The most values that take no bytes in a record's fields, and again in its collections. */
   public static final int MAX_WEIGHTLESS = 1000;
+
+  private static final Set<Schema.Type> VARINTS =
+      Set.of(Schema.Type.BOOLEAN, Schema.Type.INT, Schema.Type.LONG, Schema.Type.ENUM);
 
   private AvroSkip() {}
 
@@ -57,6 +62,15 @@ public final class AvroSkip {
     }
     records.put(record, takesBytes ? 0 : values);
     return takesBytes ? 0 : values;
+  }
+
+  /** How many varints a value is, if it is one or a flat record of them, and otherwise 0. */
+  public static int varints(Schema schema) {
+    List<Schema> parts =
+        schema.getType() == Schema.Type.RECORD
+            ? schema.getFields().stream().map(Schema.Field::schema).toList()
+            : List.of(schema);
+    return parts.stream().allMatch(part -> VARINTS.contains(part.getType())) ? parts.size() : 0;
   }
 
   public static void skip(Schema schema, ByteReader in, int depth) {

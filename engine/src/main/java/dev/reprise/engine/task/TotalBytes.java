@@ -3,7 +3,6 @@ package dev.reprise.engine.task;
 import dev.reprise.api.Aggregate;
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.codec.Codec;
 import dev.reprise.engine.codec.Codecs;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,19 +27,6 @@ interface TotalBytes<T> {
     return aggregate.ofOne() instanceof Aggregate.LongOf<?> ofOne
             && aggregate.merge() instanceof Aggregate.LongMerge merge
         ? specialized.create(LongTotal.class, ofOne.unboxed(), merge.unboxed())
-        : new Boxed<>(aggregate, Codecs.of(aggregate.type()));
-  }
-
-  record Boxed<T, A>(Aggregate<T, A> aggregate, Codec<A> codec) implements TotalBytes<T> {
-    @Override
-    public void add(T record, @Nullable ByteReader before, ByteWriter to) {
-      A one = aggregate.ofOne().apply(record);
-      codec.write(before == null ? one : aggregate.merge().apply(codec.read(before), one), to);
-    }
-
-    @Override
-    public void skip(ByteReader total) {
-      codec.read(total);
-    }
+        : specialized.create(ObjectTotal.class, aggregate, Codecs.of(aggregate.type()));
   }
 }

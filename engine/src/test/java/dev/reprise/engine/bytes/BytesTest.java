@@ -31,6 +31,25 @@ class BytesTest {
   }
 
   @Test
+  void skippingNumbersEndsWhereReadingThemWould() {
+    var random = new Random(1);
+    for (int i = 0; i < 5_000; i++) {
+      var out = new ByteWriter();
+      int count = 1 + random.nextInt(20);
+      random.longs(count).forEach(value -> out.writeVarint(value >>> random.nextInt(64)));
+      int end = out.size();
+      out.write(new byte[random.nextInt(12)]);
+      var in = new ByteReader(out.toArray());
+
+      in.skipVarints(count);
+
+      assertThat(in.position()).isEqualTo(end);
+      in.reset(in.array(), 0, end - 1);
+      assertThatThrownBy(() -> in.skipVarints(count)).isInstanceOf(Malformed.class);
+    }
+  }
+
+  @Test
   void aNumberNeverRunsPastTheLimit() {
     var out = new ByteWriter();
     out.writeVarint(1L << 30);
