@@ -118,10 +118,11 @@ final class JsonStrings {
   }
 
   private static int plainEndOfLong(byte[] array, int from) {
-    for (int at = from; ; at += 8) {
-      long special = specialInJson(getLong(array, at));
-      if (special != 0) {
-        return at + (Long.numberOfTrailingZeros(special) >>> 3);
+    for (int at = from; ; at += 16) {
+      long first = specialInJson(getLong(array, at));
+      long second = specialInJson(getLong(array, at + 8));
+      if ((first | second) != 0) {
+        return at + LittleEndian.firstMarked(first, second);
       }
     }
   }
