@@ -241,7 +241,7 @@ public final class DirectoryStore implements Renaming {
     return true;
   }
 
-  private Path path(String name) {
+  Path path(String name) {
     if (name.startsWith(DRAFT)) {
       throw new IllegalArgumentException("names that start with " + DRAFT + " are reserved");
     }

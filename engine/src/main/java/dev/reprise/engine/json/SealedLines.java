@@ -1,24 +1,25 @@
 package dev.reprise.engine.json;
 
+import static dev.reprise.engine.codec.ClassMaker.call;
+import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_void;
+
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.bytes.LittleEndian;
+import dev.reprise.engine.codec.ClassMaker;
 import dev.reprise.engine.codec.Schemas;
 import dev.reprise.engine.codec.Shape;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
 import java.lang.classfile.TypeKind;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
-import dev.reprise.engine.codec.ClassMaker;
-import static dev.reprise.engine.codec.ClassMaker.call;
-import static java.lang.constant.ConstantDescs.CD_int;
-import static java.lang.constant.ConstantDescs.CD_void;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,21 +47,22 @@ final class SealedLines {
       Shape body = shape.member(i).shape();
       parsers[i] = RecordReader.suits(body) ? RecordReader.generateRest(cases.get(i), body) : null;
     }
-    RecordReader.Parser anySpacing = (in, scratch) -> {
-      int start = in.position();
-      try {
-        if (takeCaseField(in)) {
-          RecordReader.Parser rest = parsers[JsonStrings.readMember(in, names)];
-          if (rest != null) {
-            return rest.parse(in, scratch);
+    RecordReader.Parser anySpacing =
+        (in, scratch) -> {
+          int start = in.position();
+          try {
+            if (takeCaseField(in)) {
+              RecordReader.Parser rest = parsers[JsonStrings.readMember(in, names)];
+              if (rest != null) {
+                return rest.parse(in, scratch);
+              }
+            }
+          } catch (BadLine _) {
+            // The general reader takes it, or says what is wrong.
           }
-        }
-      } catch (BadLine _) {
-        // The general reader takes it, or says what is wrong.
-      }
-      in.position(start);
-      return anyValue.read(in, scratch);
-    };
+          in.position(start);
+          return anyValue.read(in, scratch);
+        };
     if (parsers.length > MOST_COMPARED) {
       return anySpacing;
     }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads whole lines from one file of a folder. It does not keep the file open between calls. */
+/** Reads whole lines from one file of a folder. */
 final class FileReader implements Source.Reader {
   /** Small enough to stay in cache, and to keep a task's partitions close in event time. */
   private static final int READ_BYTES = 64 << 10;
@@ -301,7 +301,7 @@ final class FileReader implements Source.Reader {
     ReadSoFar from = read;
     int tail = from.tailBytes();
     var into = ByteBuffer.wrap(buffer, START - tail, tail + wanted);
-    int got = ahead.read(from.offset() - tail, into, source.pieceBytes()) - tail;
+    int got = readAt(from.offset() - tail, into) - tail;
     if (got < 0 || Checked.crc32c(buffer, START - tail, tail) != from.tailCrc32c()) {
       throw changed();
     }
@@ -311,6 +311,12 @@ final class FileReader implements Source.Reader {
               .formatted(name, folder.url(), length));
     }
     return got;
+  }
+
+  private int readAt(long offset, ByteBuffer into) throws IOException {
+    return source.open == null
+        ? ahead.read(offset, into, source.pieceBytes())
+        : source.open.read(name, offset, into);
   }
 
   /** Checks a followed file from another thread, and returns whether it is still followed. */

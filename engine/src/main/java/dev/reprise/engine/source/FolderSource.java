@@ -4,6 +4,7 @@ import dev.reprise.api.connect.Source;
 import dev.reprise.engine.bytes.ByteWriter;
 import dev.reprise.engine.format.Framing;
 import dev.reprise.store.DirectoryStore;
+import dev.reprise.store.OpenFiles;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Encoding;
 import java.io.IOException;
@@ -33,6 +34,10 @@ public final class FolderSource implements Source {
   final Store folder;
   final boolean follow;
   final boolean remote;
+
+  /** Not for followed files, each read of which must show what has the name now. */
+  final @Nullable OpenFiles open;
+
   final Set<String> lost;
 
   /** For each file that has long ended in half a record, a sentence that says so. */
@@ -61,6 +66,7 @@ public final class FolderSource implements Source {
     this.folder = folder;
     this.follow = follow;
     this.remote = !(folder instanceof DirectoryStore);
+    this.open = !follow && folder instanceof DirectoryStore local ? new OpenFiles(local) : null;
   }
 
   /** A task that follows the folder calls this before it opens a file. */
@@ -157,6 +163,13 @@ public final class FolderSource implements Source {
 
   void ended() {
     unfinished--;
+    closeFiles();
+  }
+
+  private void closeFiles() {
+    if (open != null) {
+      open.close();
+    }
   }
 
   /** Each file's share of the memory for reading ahead. */
@@ -177,6 +190,7 @@ public final class FolderSource implements Source {
   public void close() {
     lister.stop();
     patrol.stop();
+    closeFiles();
     folder.close();
   }
 }
