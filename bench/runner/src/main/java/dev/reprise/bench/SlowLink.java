@@ -86,7 +86,9 @@ final class SlowLink {
       try {
         for (Chunk next = inFlight.take(); next.bytes.hasRemaining(); next = inFlight.take()) {
           Thread.sleep(Duration.ofNanos(next.dueNanos - System.nanoTime()));
-          to.write(next.bytes);
+          while (next.bytes.hasRemaining()) {
+            to.write(next.bytes);
+          }
         }
         to.shutdownOutput();
       } finally {
