@@ -17,13 +17,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A sweep lists all of the pipeline's objects, and a summary holds all of its epochs, so both
  * are spaced in proportion to what is retained. An eviction or a full store brings a sweep on at
- * once.
+ * once, and so does a large compaction whose inputs no capture keeps.
  */
 final class Sweeper {
   private static final long SHORTEST_GAP_MILLIS = 2_000;
   private static final long LONGEST_GAP_MILLIS = 3_600_000;
   private static final int SWEEPS_A_RETENTION = 32;
   private static final int LEAST_EPOCHS_IN_A_CROWD = 16;
+  private static final long MUCH_GARBAGE_BYTES = 256 << 20;
   private static final int SUMMARIES_A_RETENTION = 128;
   private static final int LEAST_CHANGES_A_SUMMARY = 16;
 
@@ -111,6 +112,10 @@ final class Sweeper {
         && since >= Context.recheckMillis(sweptAt - newsSweptAt)) {
       return true;
     }
+    long much = Math.max(MUCH_GARBAGE_BYTES, Expiry.captureBytes(history) / SWEEPS_A_RETENTION);
+    if (history.change() != sweptChange && supersededBytes(history) >= much) {
+      return true;
+    }
     long epochMillis = history.version().submission().epochMillis();
     long kept = history.epochs().stream().filter(epoch -> epoch.commitChange() != 0).count();
     long gap = kept / SWEEPS_A_RETENTION * epochMillis;
@@ -123,6 +128,15 @@ final class Sweeper {
             || trimDue()
             || Collector.released(history, context.env.wallMillis()).size()
                 > unrecorded(history).size());
+  }
+
+  /** About what a sweep would free of runs. */
+  private long supersededBytes(History history) {
+    return Collector.released(history, context.env.wallMillis()).stream()
+        .filter(epoch -> !collected.contains(epoch.number()))
+        .flatMap(epoch -> history.epoch(epoch.number() + 1).stream())
+        .mapToLong(next -> next.sizes().supersededBytes())
+        .sum();
   }
 
   private boolean trimDue() {
