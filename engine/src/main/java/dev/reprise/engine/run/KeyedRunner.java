@@ -39,6 +39,9 @@ final class KeyedRunner extends TaskRunner {
   @SuppressWarnings("NullAway.Init") // The task's own thread sets it first.
   private KeyedTask task;
 
+  @SuppressWarnings("NullAway.Init") // Likewise.
+  private KeysAhead keysAhead;
+
   KeyedRunner(RunningTasks owner, Plan.Task self) {
     super(owner, self);
     long watermark =
@@ -69,6 +72,7 @@ final class KeyedRunner extends TaskRunner {
             .open(engine.store(), opener);
     LogHeader start = header(inbox.watermark(), Long.MIN_VALUE, List.of());
     task = new KeyedTask(dataflow, plan, start, state);
+    keysAhead = new KeysAhead(state, inbox, task.tables()::isFedBy);
     if (task.hasAlarms()) {
       alarms = new AlarmIndex(opener.apply(Runs.ofAlarms(restored(), first, last)));
     }
@@ -110,6 +114,7 @@ final class KeyedRunner extends TaskRunner {
     var input =
         new LogEntry.Input(
             arrival.channel(), batch.watermark(), inbox.watermark(), batch.records());
+    keysAhead.prepare(arrival);
     surroundings.prepare(input, inbox);
     apply(input);
     indexAlarms();

@@ -18,10 +18,32 @@ final class CompactionPolicy {
 
   private static final int FEWEST_IN_TIER = 6;
   private static final int TIER_RATIO = 4;
+
+  /** Merging large layers takes the network for minutes, and saves only a memory access each. */
+  private static final int LARGE_TIER_RATIO = 10;
+
   private static final int CROWDED_LAYERS = 20;
   private static final long SMALL_BYTES = 256 * 1024;
 
-  private CompactionPolicy() {}
+  private final long largeBytes;
+
+  /** What a full merge was last found to leave, without being done. */
+  private long liveBytes;
+
+  /** A layer of {@code largeBytes} or more is not rewritten lightly. */
+  CompactionPolicy(long largeBytes) {
+    this.largeBytes = largeBytes;
+  }
+
+  /** Whether it pays to find out first what a full merge of these layers would leave. */
+  boolean wantsSample(List<Layer> layers) {
+    return layers.stream().mapToLong(Layer::bytes).sum() >= TIER_RATIO * largeBytes;
+  }
+
+  /** Notes about how much of the state is live, or with 0 that the oldest layer tells. */
+  void setLiveBytes(long bytes) {
+    liveBytes = bytes;
+  }
 
   /**
    * How many of the newest layers to merge, or 0.
@@ -29,7 +51,7 @@ final class CompactionPolicy {
    * @param layers newest first
    * @param free how many of the newest are not being compacted already
    */
-  static int choose(List<Layer> layers, int free, long nowMillis) {
+  int choose(List<Layer> layers, int free, long nowMillis) {
     if (free > 0 && free == layers.size() && (isWasteful(layers) || isOld(layers, nowMillis))) {
       return free;
     }
@@ -39,7 +61,8 @@ final class CompactionPolicy {
     for (int count = 1; count <= free; count++) {
       sum += layers.get(count - 1).bytes();
       largest = Math.max(largest, layers.get(count - 1).bytes());
-      if (count >= FEWEST_IN_TIER && (largest <= sum / TIER_RATIO || sum < SMALL_BYTES)) {
+      int ratio = largest < largeBytes ? TIER_RATIO : LARGE_TIER_RATIO;
+      if (count >= FEWEST_IN_TIER && (largest <= sum / ratio || sum < SMALL_BYTES)) {
         chosen = count;
       }
     }
@@ -54,15 +77,17 @@ final class CompactionPolicy {
     return layerBytes * 24 < allBytes ? 16 : layerBytes * 3 < allBytes ? 10 : 6;
   }
 
-  /** Whether the newer layers outweigh the oldest so far that most bytes may be dead. */
-  private static boolean isWasteful(List<Layer> layers) {
+  /** Whether the newer layers outweigh what was last live so far that most may be dead. */
+  private boolean isWasteful(List<Layer> layers) {
     long sum = layers.stream().mapToLong(Layer::bytes).sum();
-    return layers.size() >= FEWEST_IN_TIER && sum >= TIER_RATIO * layers.getLast().bytes();
+    return layers.size() >= FEWEST_IN_TIER
+        && sum >= TIER_RATIO * Math.max(layers.getLast().bytes(), liveBytes);
   }
 
   /** An object that a rescale split holds keys which another task may have deleted. */
   private static boolean isOld(List<Layer> layers, long nowMillis) {
-    return layers.getLast().runs().stream()
+    return layers.stream()
+        .flatMap(layer -> layer.runs().stream())
         .filter(run -> layers.size() > 1 || run.isShared())
         .map(RunReader::run)
         .anyMatch(run -> nowMillis - run.writtenMillis() > MAX_AGE.toMillis());

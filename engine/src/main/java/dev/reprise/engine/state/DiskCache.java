@@ -55,6 +55,10 @@ final class DiskCache {
   private final ExecutorService downloads;
   private final Map<String, CachedRun> runs = new HashMap<>();
   private long bytes;
+
+  /** The size of the runs that are in use, cached or not. */
+  private long usedBytes;
+
   private boolean closed;
 
   DiskCache(Store store, @Nullable Path dir, long limit, ExecutorService downloads) {
@@ -95,7 +99,7 @@ final class DiskCache {
       evict(run);
     }
     run = runs.computeIfAbsent(file, _ -> new CachedRun(file, object.length()));
-    run.users++;
+    usedBytes += run.users++ == 0 ? run.length : 0;
     return new Handle(object, run);
   }
 
@@ -123,6 +127,14 @@ final class DiskCache {
       victims.forEach(this::evict);
     }
     return excess <= 0;
+  }
+
+  synchronized long usedBytes() {
+    return usedBytes;
+  }
+
+  private synchronized boolean mostFits() {
+    return usedBytes / 2 < limit;
   }
 
   private synchronized boolean reserve(CachedRun run, double heat) {
@@ -218,7 +230,7 @@ final class DiskCache {
 
     // Counted without a lock: they only steer the cache.
     long reads;
-    long missesUntilDownload = 1;
+    long misses;
 
     CachedRun(String file, long length) {
       this.file = file;
@@ -257,9 +269,11 @@ final class DiskCache {
           LOG.warn("Dropping the damaged cached copy of {}: {}", object.name(), e.toString());
           evict(run);
         }
-      } else if (--run.missesUntilDownload <= 0) {
-        run.missesUntilDownload = 1 + run.length / READ_COST_BYTES;
-        download(run.reads > 1 ? run.heat(System.nanoTime()) / 2 : 0);
+      } else if (run.misses++ == 0) {
+        downloadIfMostFits();
+      } else if (run.misses > 1 + run.length / READ_COST_BYTES) {
+        run.misses = 1;
+        download(run.heat(System.nanoTime()) / 2);
       }
       return remote.read(offset, into, length, parser);
     }
@@ -276,8 +290,24 @@ final class DiskCache {
       }
     }
 
+    /**
+     * Fetches the object in the background before its reads have paid for that. Where state is far
+     * larger than the disk, that would take the network for a long time and spare few reads.
+     */
+    void downloadIfMostFits() {
+      synchronized (DiskCache.this) {
+        if (!closed && run.presence == Presence.ABSENT) {
+          downloads.execute(() -> {
+            if (mostFits() && reserve(run, 0)) {
+              fill(run, this::copyFromStore);
+            }
+          });
+        }
+      }
+    }
+
     /** Fetches the object in the background, if it can take the place of colder runs. */
-    void download(double heat) {
+    private void download(double heat) {
       synchronized (DiskCache.this) {
         if (reserve(run, heat)) {
           downloads.execute(() -> fill(run, this::copyFromStore));
@@ -312,6 +342,7 @@ final class DiskCache {
     void release(boolean obsolete) {
       synchronized (DiskCache.this) {
         if (--run.users == 0) {
+          usedBytes -= run.length;
           closeFile(run);
           run.obsolete = obsolete;
           if (obsolete || run.presence == Presence.ABSENT) {

@@ -33,6 +33,11 @@ public interface KeyedState extends AutoCloseable {
    */
   void prefetch(byte[] keys, int[] keyOffsets, int[] keyLengths, long[] hashes, int count);
 
+  /** Whether cold reads take so long that it pays to prefetch keys well before they are needed. */
+  default boolean readsSlowly() {
+    return false;
+  }
+
   /** The shortcut to the keys last prefetched. It is always the same object. */
   default Prefetched prefetched() {
     return new Prefetched();

@@ -24,16 +24,21 @@ import org.slf4j.LoggerFactory;
 final class LayerStack {
   private static final Logger LOG = LoggerFactory.getLogger(LayerStack.class);
 
+  private static final int RUNS_A_SLICE = 16;
+  private static final int RUNS_IN_A_LARGE_LAYER = 32;
+
   /** The layers, and how many generations have been flushed into them. */
   record View(Layers layers, long flushes) {}
 
   private final StateEngine engine;
   private final StateSpec spec;
   private final OpenRuns open;
+  private final CompactionPolicy policy;
   private final Set<Layer> compacting = new HashSet<>();
   private final List<RunReader> replaced = new ArrayList<>();
   private volatile View view;
   private volatile long epoch;
+  private volatile boolean lookedUp;
 
   /** The end of the task's flushes and snapshots, which happen one after another. */
   private CompletableFuture<?> tail = CompletableFuture.completedFuture(0);
@@ -41,11 +46,13 @@ final class LayerStack {
   LayerStack(StateEngine engine, StateSpec spec) {
     this.engine = engine;
     this.spec = spec;
+    policy = new CompactionPolicy(RUNS_IN_A_LARGE_LAYER * engine.runBytes);
     open = new OpenRuns(engine, spec.keyGroups());
     List<RunReader> runs =
-        spec.runs().stream()
-            .map(run -> open.restore(run.within(spec.firstKeyGroup(), spec.lastKeyGroup())))
-            .toList();
+        open.restore(
+            spec.runs().stream()
+                .map(run -> run.within(spec.firstKeyGroup(), spec.lastKeyGroup()))
+                .toList());
     view = new View(Layers.of(runs), 0);
   }
 
@@ -58,6 +65,31 @@ final class LayerStack {
     open.retire(replaced);
     replaced.clear();
     return view;
+  }
+
+  /** Says whether the task looks keys up in its runs, whose indexes are then read ahead. */
+  synchronized void setLookedUp(boolean now) {
+    boolean begins = now && !lookedUp;
+    lookedUp = now;
+    if (begins) {
+      preloadLater(view.layers.runs());
+    }
+  }
+
+  private void preloadLater(List<RunReader> runs) {
+    if (lookedUp && !open.isClosed()) {
+      runs.forEach(run -> engine.preloads.execute(() -> preload(run)));
+    }
+  }
+
+  private void preload(RunReader run) {
+    try {
+      if (lookedUp) {
+        run.preload();
+      }
+    } catch (IOException e) {
+      LOG.debug("The indexes of {} will be read as they are needed", run.run().object().name(), e);
+    }
   }
 
   /** Names the objects of later flushes after this epoch. */
@@ -86,16 +118,17 @@ final class LayerStack {
   }
 
   private synchronized void push(Layer layer) {
-    view = new View(replace(0, 0, layer), view.flushes + 1);
+    view =
+        new View(
+            replace(0, 0, layer.runs().isEmpty() ? List.of() : List.of(layer)), view.flushes + 1);
+    preloadLater(layer.runs());
     compactIfDue();
   }
 
-  private Layers replace(int from, int to, Layer layer) {
+  private Layers replace(int from, int to, List<Layer> with) {
     var layers = new ArrayList<>(view.layers.list());
     layers.subList(from, to).clear();
-    if (!layer.runs().isEmpty()) {
-      layers.add(from, layer);
-    }
+    layers.addAll(from, with);
     return new Layers(layers);
   }
 
@@ -116,32 +149,11 @@ final class LayerStack {
   private void compactIfDue() {
     List<Layer> layers = view.layers.list();
     int free = (int) layers.stream().takeWhile(layer -> !compacting.contains(layer)).count();
-    int count = CompactionPolicy.choose(layers, free, engine.clock.millis());
+    int count = policy.choose(layers, free, engine.clock.millis());
     if (count > 0 && !open.isClosed()) {
-      List<Layer> inputs = layers.subList(0, count);
-      boolean withRemovals = count < layers.size();
-      LayerWriter.Order order = order(Priority.COMPACTION, new Layers(inputs).bytes());
-      engine.compactions.execute(() -> compact(inputs, withRemovals, order));
-      compacting.addAll(inputs);
-    }
-  }
-
-  private void compact(List<Layer> inputs, boolean withRemovals, LayerWriter.Order order) {
-    var layers = new Layers(inputs);
-    long room = engine.runBytes / 2;
-    engine.memory.shared().charge(layers.bufferBytes(room));
-    try {
-      install(inputs, merge(layers.cells(spec.range(), withRemovals, room), order));
-    } catch (IOException | RuntimeException e) {
-      if (!open.isClosed()) {
-        LOG.warn("A compaction failed, and is tried again at the next barrier: {}", e.toString());
-      }
-    } finally {
-      engine.memory.shared().charge(-layers.bufferBytes(room));
-      synchronized (this) {
-        inputs.forEach(compacting::remove);
-        notifyAll();
-      }
+      var compaction = new Compaction(new Layers(layers.subList(0, count)), count == layers.size());
+      engine.compactions.execute(compaction);
+      compacting.addAll(compaction.held);
     }
   }
 
@@ -150,29 +162,115 @@ final class LayerStack {
     return new LayerWriter.Order(priority, epoch, filterBits, engine.clock.millis());
   }
 
-  private Layer merge(CellCursor cells, LayerWriter.Order order) throws IOException {
-    var writer = new LayerWriter(engine, spec, open, cells, order);
-    try {
-      while (writer.awaitNext()) {
-        engine.compactionTurns.acquireUninterruptibly();
-        try {
-          writer.writeRun();
-        } finally {
-          engine.compactionTurns.release();
+  /**
+   * Merges adjacent layers into one. A long merge takes its inputs' place a slice at a time, so the
+   * store needs room for a slice and not for a second copy of the state.
+   */
+  private final class Compaction implements Runnable {
+    private final Layers inputs;
+    private final boolean full;
+    private final LayerWriter.Order order;
+
+    /** What stands in the stack for the inputs now. */
+    private List<Layer> held;
+
+    private int installedRuns;
+
+    Compaction(Layers inputs, boolean full) {
+      this.inputs = inputs;
+      this.full = full;
+      order = order(Priority.COMPACTION, inputs.bytes());
+      held = inputs.list();
+    }
+
+    @Override
+    public void run() {
+      long room = engine.runBytes / 2;
+      engine.memory.shared().charge(inputs.bufferBytes(room));
+      boolean ended = false;
+      try {
+        if (isWorthIt()) {
+          merge(inputs.cells(spec.range(), !full, room));
+        }
+        ended = true;
+      } catch (IOException | RuntimeException e) {
+        if (!open.isClosed()) {
+          LOG.warn("A compaction failed, and is tried again at the next barrier: {}", e.toString());
+        }
+      } finally {
+        engine.memory.shared().charge(-inputs.bufferBytes(room));
+        release(ended);
+      }
+    }
+
+    /** State that has only grown looks as wasteful as state that was overwritten. */
+    private boolean isWorthIt() throws IOException {
+      if (!full) {
+        return true;
+      }
+      long live = policy.wantsSample(held) ? inputs.liveBytes(spec.range()) : 0;
+      synchronized (LayerStack.this) {
+        policy.setLiveBytes(live);
+        if (live > 0 && policy.choose(held, held.size(), order.asOfMillis()) < held.size()) {
+          return false;
+        }
+        policy.setLiveBytes(0);
+        return true;
+      }
+    }
+
+    private void merge(CellCursor cells) throws IOException {
+      var writer = new LayerWriter(engine, spec, open, cells, order);
+      try {
+        while (writer.awaitNext()) {
+          if (writer.count() - installedRuns == RUNS_A_SLICE) {
+            Layer soFar = writer.durable().join();
+            install(inputs.after(soFar.runs().getLast().range().last()).list(), soFar);
+          }
+          engine.compactionTurns.acquireUninterruptibly();
+          try {
+            writer.writeRun();
+          } finally {
+            engine.compactionTurns.release();
+          }
+        }
+        install(List.of(), writer.durable().join());
+      } catch (IOException | RuntimeException e) {
+        writer.abandon(installedRuns);
+        throw e;
+      }
+    }
+
+    private void install(List<Layer> rest, Layer merged) {
+      List<RunReader> written = merged.runs();
+      written.subList(installedRuns, written.size()).forEach(LayerStack.this::preload);
+      var now = new ArrayList<>(rest);
+      if (!written.isEmpty()) {
+        now.add(merged);
+      }
+      var staying = new HashSet<>(new Layers(now).runs());
+      synchronized (LayerStack.this) {
+        int from = view.layers.list().indexOf(held.getFirst());
+        view = new View(replace(from, from + held.size(), now), view.flushes);
+        new Layers(held)
+            .runs().stream().filter(run -> !staying.contains(run)).forEach(replaced::add);
+        held.forEach(compacting::remove);
+        compacting.addAll(now);
+        held = now;
+        installedRuns = written.size();
+        LayerStack.this.notifyAll();
+      }
+    }
+
+    private void release(boolean ended) {
+      synchronized (LayerStack.this) {
+        held.forEach(compacting::remove);
+        LayerStack.this.notifyAll();
+        if (ended) {
+          compactIfDue();
         }
       }
-      return writer.durable().join();
-    } catch (IOException | RuntimeException e) {
-      writer.abandon();
-      throw e;
     }
-  }
-
-  private synchronized void install(List<Layer> inputs, Layer merged) {
-    int from = view.layers.list().indexOf(inputs.getFirst());
-    view = new View(replace(from, from + inputs.size(), merged), view.flushes);
-    inputs.forEach(layer -> replaced.addAll(layer.runs()));
-    compactIfDue();
   }
 
   /** Holds back a task that makes layers faster than they are merged. */

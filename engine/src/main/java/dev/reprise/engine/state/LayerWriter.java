@@ -95,8 +95,13 @@ final class LayerWriter {
         .thenApply(_ -> new Layer(runs));
   }
 
-  /** Removes what was written, once it has landed. */
-  void abandon() {
-    var _ = durable().whenComplete((_, _) -> open.retire(runs));
+  /** The runs so far. */
+  int count() {
+    return runs.size();
+  }
+
+  /** Removes what was written after the first {@code kept} runs, once it has landed. */
+  void abandon(int kept) {
+    var _ = durable().whenComplete((_, _) -> open.retire(runs.subList(kept, runs.size())));
   }
 }

@@ -8,9 +8,11 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -42,14 +44,18 @@ final class OpenRuns {
     return closed;
   }
 
-  /** Opens a run of the starting snapshot, and starts caching it if there is room. */
-  RunReader restore(Run run) {
-    DiskCache.Handle handle = engine.disk.open(run.object());
-    RunReader reader = add(run, handle, true);
-    if (!reader.range().isEmpty()) {
-      handle.download(0);
+  /** Opens the runs of the starting snapshot, and starts caching them if that is worth while. */
+  List<RunReader> restore(List<Run> runs) {
+    List<DiskCache.Handle> opened =
+        runs.stream().map(run -> engine.disk.open(run.object())).toList();
+    var readers = new ArrayList<RunReader>();
+    for (DiskCache.Handle handle : opened) {
+      readers.add(add(runs.get(readers.size()), handle, true));
+      if (!readers.getLast().range().isEmpty()) {
+        handle.downloadIfMostFits();
+      }
     }
-    return reader;
+    return readers;
   }
 
   synchronized RunReader add(Run run, DiskCache.Handle handle, boolean named) {
@@ -73,7 +79,7 @@ final class OpenRuns {
   /** Lets go of runs that are in no layer and that the task no longer reads. */
   synchronized void retire(Collection<RunReader> runs) {
     for (RunReader run : runs) {
-      run.dropIndexes();
+      run.close();
       DiskCache.Handle handle = handles.remove(run);
       if (handle != null) {
         handle.release(true);
@@ -98,7 +104,7 @@ final class OpenRuns {
   synchronized void close() {
     closed = true;
     handles.forEach((run, handle) -> {
-      run.dropIndexes();
+      run.close();
       handle.release(unnamed.contains(run));
     });
     handles.clear();

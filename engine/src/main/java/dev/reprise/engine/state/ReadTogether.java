@@ -33,6 +33,10 @@ final class ReadTogether implements Reads {
     this.helpers = helpers;
   }
 
+  boolean areSlow() {
+    return slowNanos > 0;
+  }
+
   @Override
   public void run(int count, Read reads) throws IOException {
     if (count == 0) {

@@ -64,25 +64,31 @@ final class Residency {
   final ColdTimers coldTimers;
 
   private final Executor loads;
+  private final DiskCache disk;
   private final HashRange range;
   private final MemoryBudget memory;
   private final MemoryBudget.Account account;
   private final LayerStack stack;
   private final ArrayDeque<Flush> flushing = new ArrayDeque<>();
+  private final ReadTogether reads;
   private final Lookups misses;
   private LayerStack.View view;
   private Mode mode = Mode.COMPLETE;
   private @Nullable WarmUp warmUp;
   private long nextCheck;
 
+  /** Counted up to the second, which shows that the runs' indexes are worth reading ahead. */
+  private int keysFetched;
+
   Residency(StateEngine engine, StateSpec spec) {
     loads = engine.loads;
+    disk = engine.disk;
     range = spec.range();
     memory = engine.memory;
     account = memory.openAccount();
     table = new Table(account);
     wheel = new TimerWheel(account, table);
-    var reads = new ReadTogether(engine.reads);
+    reads = new ReadTogether(engine.reads);
     misses = new Lookups(reads);
     coldTimers = new ColdTimers(reads, this::fetchTimers);
     stack = new LayerStack(engine, spec);
@@ -91,10 +97,18 @@ final class Residency {
     if (!layers.list().isEmpty()) {
       mode = Mode.SPILLED;
       coldTimers.follow(layers, Timer.before(Long.MIN_VALUE, 0));
-      if (layers.list().getLast().bytes() < memory.limit()) {
+      if (layers.list().getLast().bytes() < memory.limit() && mayFit()) {
         startWarming();
       }
     }
+  }
+
+  /**
+   * Warming a task that can't stay in memory would read gigabytes for nothing. Runs may be mostly
+   * dead cells, and a node's tasks start one by one, so this is a guess and is made again.
+   */
+  private boolean mayFit() {
+    return view.layers().bytes() < memory.limit() / 4 || disk.usedBytes() / 4 < memory.limit();
   }
 
   private void startWarming() {
@@ -111,6 +125,10 @@ final class Residency {
     return mode == Mode.SPILLED;
   }
 
+  boolean readsSlowly() {
+    return mode != Mode.COMPLETE && reads.areSlow();
+  }
+
   /** Notes a key that {@link #fetchWanted} should load, unless it has an entry. */
   void want(byte[] key, int offset, int length, long hash) {
     if (table.find(key, offset, length, hash) == Table.NONE) {
@@ -120,6 +138,9 @@ final class Residency {
 
   void fetchWanted() throws IOException {
     if (misses.size() > 0) {
+      if (keysFetched < 2 && (keysFetched += misses.size()) >= 2) {
+        stack.setLookedUp(true);
+      }
       misses.run(view.layers());
       misses.forEach(this::loadIfAbsent);
       misses.clear();
@@ -218,6 +239,9 @@ final class Residency {
     if (stack.view() != view) {
       adopt();
     }
+    if (warmUp != null && !mayFit()) {
+      giveUpResidence();
+    }
     if (warmUp != null) {
       warm(warmUp);
     }
@@ -273,6 +297,8 @@ final class Residency {
       mode = Mode.COMPLETE;
       warmUp = null;
       coldTimers.clear();
+      keysFetched = 0;
+      stack.setLookedUp(false);
       view.layers().runs().forEach(RunReader::dropIndexes);
     }
   }
@@ -281,10 +307,7 @@ final class Residency {
   private boolean shed() {
     long allowance = Math.min(account.allowance(), Table.MAX_BYTES);
     if (account.bytes() > allowance && mode != Mode.SPILLED) {
-      coldTimers.follow(view.layers(), floor());
-      mode = Mode.SPILLED;
-      warmUp = null;
-      requeue();
+      giveUpResidence();
     }
     while (account.bytes() > allowance) {
       if (!table.evict()) {
@@ -292,6 +315,13 @@ final class Residency {
       }
     }
     return true;
+  }
+
+  private void giveUpResidence() {
+    coldTimers.follow(view.layers(), floor());
+    mode = Mode.SPILLED;
+    warmUp = null;
+    requeue();
   }
 
   /** Flushes in the middle of an epoch. */

@@ -35,6 +35,7 @@ public final class StateEngine implements AutoCloseable {
   // These are platform threads: they compute or read files, and must not hold up tasks' carriers.
   final ExecutorService flushes = pool("state-flush", Math.max(2, CORES));
   final ExecutorService reads = pool("state-read", READ_THREADS);
+  final ExecutorService preloads = pool("state-preload", 8);
   final ExecutorService loads = pool("state-load", 4);
   final ExecutorService compactions =
       Executors.newCachedThreadPool(Threads.shared("state-compact"));
@@ -99,6 +100,7 @@ public final class StateEngine implements AutoCloseable {
   public void close() {
     flushes.shutdown();
     reads.shutdown();
+    preloads.shutdown();
     loads.shutdown();
     compactions.shutdownNow();
     disk.close();

@@ -60,6 +60,11 @@ final class TaskState implements KeyedState {
   }
 
   @Override
+  public boolean readsSlowly() {
+    return residency.readsSlowly();
+  }
+
+  @Override
   public Prefetched prefetched() {
     return table.prefetched();
   }

@@ -70,6 +70,11 @@ public final class Tables {
     stage.tables().forEach(this::bind);
   }
 
+  /** Whether a channel brings a table's changes, and not the operator's own records. */
+  public boolean isFedBy(int channel) {
+    return byChannel.containsKey(channel);
+  }
+
   private @Nullable TableCopy copy(String name) {
     return byKey.get(TableChange.keyOf(name));
   }

@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.reprise.engine.bytes.ByteWriter;
+import dev.reprise.engine.bytes.LittleEndian;
 import dev.reprise.engine.bytes.Malformed;
+import dev.reprise.engine.upload.Uploads;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Run;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,9 +26,11 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,6 +50,7 @@ class StateFaultsTest {
   private final MemoryStore objects = new MemoryStore();
   private final AtomicInteger failingReads = new AtomicInteger();
   private final AtomicLong bytesRead = new AtomicLong();
+  private final AtomicInteger reads = new AtomicInteger();
   private final AtomicInteger reading = new AtomicInteger();
   private final AtomicInteger mostAtOnce = new AtomicInteger();
   private volatile long latencyMillis;
@@ -61,6 +67,7 @@ class StateFaultsTest {
                   mostAtOnce.accumulateAndGet(reading.incrementAndGet(), Math::max);
                   Thread.sleep(latencyMillis);
                   reading.decrementAndGet();
+                  reads.incrementAndGet();
                   bytesRead.addAndGet(((ByteBuffer) arguments[2]).remaining());
                 }
                 try {
@@ -252,6 +259,104 @@ class StateFaultsTest {
       batch.forEach(cell -> assertEquals(cell, StateRig.get(state, cell.key())));
       assertThat(bytesRead.get()).isZero();
     }
+  }
+
+  private static Cell large(int number) {
+    var value = new byte[8192];
+    new Random(number).nextBytes(value);
+    return new Cell(("key" + number).getBytes(UTF_8), value, KeyedState.NO_WAKE);
+  }
+
+  /** Five layers, which is too few to be merged, of about 250 partitions in all. */
+  private List<Run> writtenLarge() {
+    try (var engine = new StateEngine(objects, null, 256 * MIB, 0);
+        var state = StateRig.open(engine, List.of())) {
+      List<Run> runs = List.of();
+      for (int layer = 0; layer < 5; layer++) {
+        IntStream.range(layer * 400, layer * 400 + 400).forEach(i -> StateRig.put(state, large(i)));
+        runs = state.snapshot(layer).join();
+      }
+      return runs;
+    }
+  }
+
+  @Test
+  void aColdKeyWithALargeValueCostsOneReadAndASmallDiskIsNotFilledInVain() throws IOException {
+    List<Run> runs = writtenLarge();
+    try (var engine = new StateEngine(store, cache, 2 * MIB, 4 * MIB);
+        var state = StateRig.open(engine, runs)) {
+      for (int i = 0; i < 2000; i += 20) {
+        assertEquals(large(i), StateRig.get(state, large(i).key()));
+        assertThat(StateRig.get(state, large(-1 - i).key()).value()).isNull();
+      }
+      assertThat(reads.get()).isBetween(100, 100 + 4 * runs.size() + 5);
+      assertThat(cached()).isEmpty();
+    }
+  }
+
+  @Test
+  void aDamagedSummaryIsRefused() throws IOException {
+    List<Run> runs = writtenLarge();
+    String name = runs.getFirst().object().name();
+    byte[] bytes = objects.read(name);
+    bytes[(int) LittleEndian.getLong(bytes, bytes.length - 32) - 100] ^= 1;
+    store.put(name, ByteBuffer.wrap(bytes));
+    var reader = new SnapshotReader(store, KEY_GROUPS, runs);
+    List<byte[]> keys = IntStream.range(0, 50).mapToObj(i -> large(i).key()).toList();
+    assertThatThrownBy(
+            () -> {
+              for (byte[] key : keys) {
+                reader.get(key);
+              }
+            })
+        .isInstanceOf(Damaged.class);
+  }
+
+  /** Each upload of the merge waits for a snapshot, so that every slice of it is seen in one. */
+  @Test
+  void aLongMergeFreesItsInputsAsItGoesAndBringsNoRemovedKeyBack() throws Exception {
+    var clock = new AtomicLong();
+    var turns = new Semaphore(0);
+    var uploads = StateRig.uploadsTo(objects);
+    List<Run> runs = written();
+    StateSpec spec =
+        StateRig.spec(
+            (priority, name, content) -> {
+              turns.acquireUninterruptibly(priority == Uploads.Priority.COMPACTION ? 1 : 0);
+              return uploads.put(priority, name, content);
+            },
+            0,
+            KEY_GROUPS - 1,
+            runs);
+    var removed = new Random(1).ints(0, KEYS).distinct().limit(KEYS / 4).boxed().toList();
+    var expected = new HashSet<>(IntStream.range(0, KEYS).mapToObj(StateFaultsTest::cell).toList());
+    removed.forEach(i -> expected.remove(cell(i)));
+    clock.set(System.currentTimeMillis());
+    try (var engine =
+            new StateEngine(objects, null, 8 * MIB, 0, () -> Instant.ofEpochMilli(clock.get()));
+        var state = engine.open(spec)) {
+      removed.forEach(i -> StateRig.put(state, new Cell(cell(i).key(), null, KeyedState.NO_WAKE)));
+      clock.addAndGet(2 * CompactionPolicy.MAX_AGE.toMillis());
+      List<Run> before = state.snapshot(1).join();
+      var steps = new ArrayList<List<Run>>(List.of(before));
+      while (steps.getLast().stream().anyMatch(run -> run.writtenMillis() < clock.get())) {
+        turns.release(turns.hasQueuedThreads() && turns.availablePermits() == 0 ? 1 : 0);
+        List<Run> now = state.snapshot(2).join();
+        if (!objectsOf(now).equals(objectsOf(steps.getLast()))) {
+          steps.add(now);
+          var found = new HashSet<Cell>();
+          new SnapshotReader(objects, KEY_GROUPS, now).forEach(found::add);
+          assertEquals(expected, found);
+          assertThat(bytes(now)).isLessThan(bytes(before) * 5 / 4);
+        }
+      }
+      assertThat(steps).hasSizeGreaterThan(3);
+      turns.release(1000);
+    }
+  }
+
+  private static List<StoredObject> objectsOf(List<Run> runs) {
+    return runs.stream().map(Run::object).toList();
   }
 
   @Test

@@ -6,17 +6,18 @@ import java.io.IOException;
 
 /** Where a run's partitions and timer blocks are. See {@link RunFormat}. */
 final class Directory {
-  private record Trailer(long start, int partitions, int timerBlocks, int bytes) {}
+  private record Trailer(long start, int partitions, int timerBlocks, int bytes, boolean summary) {}
 
   private final int partitions;
   private final long[] firstHashes;
 
-  /** The partitions' starts, then the timer blocks', then the directory's. */
+  /** The partitions' starts, then the timer blocks', then the end of those. */
   private final long[] starts;
 
   private final long[] indexStarts;
   private final long[] lastTimes;
   private final long[] lastHashes;
+  private final int summaryBytes;
 
   /** Takes one read, unless the directory is unusually long for its run. */
   static Directory read(RunSource source, long runBytes, int keyGroups) throws IOException {
@@ -48,20 +49,23 @@ final class Directory {
     if (in.readFixedInt() != RunFormat.MAGIC) {
       throw new Malformed("it is not a run");
     }
-    if (version != RunFormat.VERSION) {
+    if (version != RunFormat.PLAIN_VERSION && version != RunFormat.SUMMARY_VERSION) {
       throw new Malformed("it has format " + version + ", which needs a newer Reprise");
     }
     if (writtenGroups != keyGroups) {
       throw new Malformed("it has " + writtenGroups + " key groups, not " + keyGroups);
     }
     long bytes =
-        ((long) partitions + timerBlocks) * RunFormat.DIRECTORY_ROW_BYTES + RunFormat.CHECK_BYTES;
+        ((long) partitions + timerBlocks) * RunFormat.DIRECTORY_ROW_BYTES
+            + (version == RunFormat.SUMMARY_VERSION ? Long.BYTES : 0)
+            + RunFormat.CHECK_BYTES;
     if ((start | partitions | timerBlocks) < 0
         || bytes > RunFormat.MAX_READ_BYTES
         || start + bytes != runBytes - RunFormat.TRAILER_BYTES) {
       throw new Malformed("its directory does not fit it");
     }
-    return new Trailer(start, partitions, timerBlocks, (int) bytes);
+    return new Trailer(
+        start, partitions, timerBlocks, (int) bytes, version == RunFormat.SUMMARY_VERSION);
   }
 
   private Directory(byte[] bytes, int from, Trailer trailer) {
@@ -83,7 +87,8 @@ final class Directory {
       lastHashes[i] = in.readFixedLong();
       starts[partitions + i] = in.readFixedLong();
     }
-    starts[starts.length - 1] = trailer.start;
+    starts[starts.length - 1] = trailer.summary ? in.readFixedLong() : trailer.start;
+    long indexBytes = 0;
     for (int i = 0; i < starts.length - 1; i++) {
       long middle = i < partitions ? indexStarts[i] : starts[i];
       if (starts[i] < 0
@@ -92,7 +97,21 @@ final class Directory {
           || starts[i + 1] - starts[i] > RunFormat.MAX_READ_BYTES) {
         throw new Malformed("its directory is out of order");
       }
+      indexBytes += i < partitions && trailer.summary ? starts[i + 1] - middle : 0;
     }
+    if (indexBytes != trailer.start - summaryStart() || indexBytes > RunFormat.MAX_READ_BYTES) {
+      throw new Malformed("its summary does not fit it");
+    }
+    summaryBytes = (int) indexBytes;
+  }
+
+  long summaryStart() {
+    return starts[starts.length - 1];
+  }
+
+  /** 0 if the run has no summary. */
+  int summaryBytes() {
+    return summaryBytes;
   }
 
   int partitions() {

@@ -35,9 +35,15 @@ public final class IndexCache {
     this.charge = charge;
   }
 
+  /** Whether so many indexes, of this size in all, would push no other out. */
+  synchronized boolean hasRoom(int indexes, long size) {
+    return bytes + size + (long) indexes * OVERHEAD_BYTES <= limit;
+  }
+
   synchronized void offer(OpenRun run, int partition, byte[] index) {
     int size = index.length + OVERHEAD_BYTES;
-    if ((bytes + size > limit && ++offers % ADMIT_ONE_IN != 0)
+    if (run.closed
+        || (bytes + size > limit && ++offers % ADMIT_ONE_IN != 0)
         || !run.indexes.compareAndSet(partition, null, index)) {
       return;
     }

@@ -1,6 +1,7 @@
 package dev.reprise.engine.state.run;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,13 @@ final class OpenRun {
   /** Which indexes have been used since the cache last looked. Races cost only accuracy. */
   final boolean[] used;
 
+  /** Whether the cache should take no more of its indexes. */
+  volatile boolean closed;
+
   private final IndexCache cache;
+
+  /** Whether an index has been read alone since the summary last was. */
+  private volatile boolean missed;
 
   OpenRun(RunSource source, Directory directory, IndexCache cache) {
     this.source = source;
@@ -30,9 +37,14 @@ final class OpenRun {
     return indexes.get(partition);
   }
 
+  /** A reader of one key needs one index, so the summary waits for a second miss. */
   byte[] index(int partition) throws IOException {
+    if (missed && cachedIndex(partition) == null) {
+      readSummary(partition);
+    }
     byte[] index = cachedIndex(partition);
     if (index == null) {
+      missed = directory.summaryBytes() > 0;
       long start = directory.indexStart(partition);
       long cellBytes = start - directory.start(partition);
       int length = (int) (directory.end(partition) - start);
@@ -40,5 +52,27 @@ final class OpenRun {
       cache.offer(this, partition, index);
     }
     return index;
+  }
+
+  /** Caches every index, if there is a summary and room for it, and {@code wanted} is missing. */
+  synchronized void readSummary(int wanted) throws IOException {
+    int length = directory.summaryBytes();
+    if (length > 0 && indexes.get(wanted) == null && cache.hasRoom(used.length, length)) {
+      byte[][] all = source.read(directory.summaryStart(), length, this::split);
+      for (int partition = 0; partition < all.length; partition++) {
+        cache.offer(this, partition, all[partition]);
+      }
+      missed = false;
+    }
+  }
+
+  private byte[][] split(byte[] summary) {
+    var all = new byte[directory.partitions()][];
+    for (int partition = 0, at = 0; partition < all.length; at += all[partition++].length) {
+      long start = directory.indexStart(partition);
+      byte[] index = Arrays.copyOfRange(summary, at, at + (int) (directory.end(partition) - start));
+      all[partition] = PartitionIndex.verify(index, start, start - directory.start(partition));
+    }
+    return all;
   }
 }

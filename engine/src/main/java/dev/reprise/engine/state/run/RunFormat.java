@@ -9,7 +9,7 @@ import dev.reprise.store.Checked;
  * mixed with its offset so that a block in the wrong place is damage too.
  *
  * <pre>
- * run         = partition* timer-block* directory trailer
+ * run         = partition* timer-block* summary? directory trailer
  * partition   = cell-block* index
  * cell-block  = cell*, by unsigned hash and key; cells with one hash share a block
  * cell        = hash: i64 | key length: varint | (value length + 1) * 2 + has wake: varint
@@ -18,17 +18,23 @@ import dev.reprise.store.Checked;
  *               | filter: i64*
  * timer-block = (time less the one before: varint | key length: varint | key)*,
  *               by time, unsigned hash and key; the first time in a block is less zero
+ * summary     = a copy of each partition's index, checksum included
  * directory   = (first hash: i64 | start: i64 | index start: i64) for each partition
  *               | (last time: i64 | last hash: i64 | start: i64) for each timer block
+ *               | summary start: i64, if it has one
  * trailer     = directory start: i64 | partitions: i32 | timer blocks: i32 | key groups: i32
  *               | version: i32 | "RPRN"
  * </pre>
  *
  * A cell with no value and no wake time marks a removal. One key takes three small reads at most:
  * the directory, an index, and a block. {@link PartKeys} has the form of a key's parts.
+ *
+ * <p>A run of large cells has few keys in each partition, so it also has a summary, which gives all
+ * of its indexes in one read. The version is 2 with a summary, and 1 without.
  */
 final class RunFormat {
-  static final int VERSION = 1;
+  static final int PLAIN_VERSION = 1;
+  static final int SUMMARY_VERSION = 2;
   static final int MAGIC = 0x4E525052;
   static final int CHECK_BYTES = 4;
   static final int TRAILER_BYTES = 28 + CHECK_BYTES;

@@ -18,6 +18,7 @@ public final class RunReader {
   private final RunSource source;
   private final IndexCache indexes;
   private volatile @Nullable OpenRun opened;
+  private volatile boolean closed;
 
   public RunReader(Run run, int keyGroups, RunSource source, IndexCache indexes) {
     this.run = run;
@@ -61,8 +62,28 @@ public final class RunReader {
         known =
             new OpenRun(source, Directory.read(source, run.object().length(), keyGroups), indexes);
         opened = known;
+        if (closed) {
+          close();
+        }
       }
       return known;
+    }
+  }
+
+  /** Reads what lookups will need, so that each then takes one read, if that is cheap to keep. */
+  public void preload() throws IOException {
+    if (!closed && !range.isEmpty()) {
+      open().readSummary(0);
+    }
+  }
+
+  /** Gives back the memory of its cached indexes for good, even if it is still being read. */
+  public void close() {
+    closed = true;
+    OpenRun known = opened;
+    if (known != null) {
+      known.closed = true;
+      indexes.drop(known);
     }
   }
 

@@ -9,12 +9,27 @@ import dev.reprise.engine.record.Keys;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** Writes one run, in {@link RunFormat}, from cells in order. It holds only their timers. */
+/**
+ * Writes one run, in {@link RunFormat}, from cells in order. It holds only their timers and
+ * indexes.
+ */
 public final class RunWriter {
   private static final int BLOCK_BYTES = 1536;
   static final int PARTITION_BYTES = 64 * 1024;
   private static final int TIMER_BLOCK_BYTES = 8 * 1024;
+
+  /** A run has a summary if its indexes are no more than one part in this many. */
+  private static final int SUMMARY_SHARE = 64;
+
+  private static final int FEWEST_TO_SUMMARIZE = 4;
+
+  /** A large cell can afford a filter that is almost never wrong, and costs more when it is. */
+  private static final int CELL_BYTES_A_FILTER_BIT = 256;
+
+  private static final int MOST_FILTER_BITS = 32;
+
   private static final Spares<ByteWriter> TIMER_BUFFERS = new Spares<>();
 
   private final OutputStream out;
@@ -22,6 +37,10 @@ public final class RunWriter {
   private final int filterBits;
   private final ByteWriter buffer = new ByteWriter(1024);
   private final ByteWriter directory = new ByteWriter();
+
+  /** The indexes so far, or null once they have proved too large. */
+  private @Nullable ByteWriter summary = new ByteWriter();
+
   private long flushed;
   private int blockStart;
   private int partitions;
@@ -42,7 +61,7 @@ public final class RunWriter {
   private long firstWake = NO_WAKE;
   private long lastWake = Long.MIN_VALUE;
 
-  /** {@code filterBits} is how many bits a key the filters get. */
+  /** {@code filterBits} is the fewest bits a key that the filters get. */
   public RunWriter(OutputStream out, int keyGroups, int filterBits) {
     this.filterBits = filterBits;
     this.out = out;
@@ -120,7 +139,9 @@ public final class RunWriter {
       buffer.writeFixedLong(LittleEndian.getLong(blocks.array(), row));
       buffer.writeFixedInt(indexStart - LittleEndian.getInt(blocks.array(), row + 8));
     }
-    long[] filter = new long[Math.ceilDiv(cells * filterBits, 64)];
+    int bits =
+        Math.clamp(indexStart / cells / CELL_BYTES_A_FILTER_BIT, filterBits, MOST_FILTER_BITS);
+    long[] filter = new long[Math.ceilDiv(cells * bits, 64)];
     for (int i = 0; i < cells; i++) {
       filter[RunFormat.filterWord(hashes[i], filter.length)] |= RunFormat.filterBits(hashes[i]);
     }
@@ -128,9 +149,20 @@ public final class RunWriter {
       buffer.writeFixedLong(word);
     }
     endBlock();
+    summarize(indexStart);
     flush();
     blocks.clear();
     cells = 0;
+  }
+
+  private void summarize(int indexStart) {
+    if (summary != null) {
+      summary.write(buffer.array(), indexStart, buffer.size() - indexStart);
+      if (partitions >= FEWEST_TO_SUMMARIZE
+          && summary.size() > (flushed + buffer.size()) / SUMMARY_SHARE) {
+        summary = null;
+      }
+    }
   }
 
   private void flush() throws IOException {
@@ -155,6 +187,13 @@ public final class RunWriter {
     RadixSort.give(order);
     timers.clear();
     TIMER_BUFFERS.give(timers);
+    int version = RunFormat.PLAIN_VERSION;
+    if (summary != null && partitions >= FEWEST_TO_SUMMARIZE) {
+      version = RunFormat.SUMMARY_VERSION;
+      directory.writeFixedLong(flushed);
+      out.write(summary.array(), 0, summary.size());
+      flushed += summary.size();
+    }
     long directoryStart = flushed;
     buffer.write(directory.array(), 0, directory.size());
     endBlock();
@@ -162,7 +201,7 @@ public final class RunWriter {
     buffer.writeFixedInt(partitions);
     buffer.writeFixedInt(timerBlocks);
     buffer.writeFixedInt(keyGroups);
-    buffer.writeFixedInt(RunFormat.VERSION);
+    buffer.writeFixedInt(version);
     buffer.writeFixedInt(RunFormat.MAGIC);
     endBlock();
     flush();
