@@ -21,6 +21,14 @@ Parameters are in all three already, so the command is an upgrade with the same 
 **A kept test overlooks fields that were not approved.** Otherwise one new field fails every kept test, and people approve without
 reading. Ignoring any new JSON key would hide a map that gained one, so an object must have exactly the fields of one of the code's records.
 
+**A registry's "no such schema" is not believed.** It was, and one wrong answer from a lagging replica sent good records to the dead letters. Asking
+again for some seconds would only move the line, and a URL that names the wrong registry answers so for ever. So the record fails as it would with no
+dead-letter output, and each restart asks afresh. The cost is that garbage which happens to start with a zero now stops the pipeline, until
+someone sets it aside or names its id in a parameter.
+
+**Items that take no bytes are counted for the whole record.** A block's count was checked against the bytes left, but each of many blocks can claim
+them all: 290 KB of `array<null>` stood for five billion items, and ran the heap out in 4 s.
+
 ## What the libraries would have hidden
 
 - Avro's reader takes a truncated block, and a block with a count of 0, for the end of the file. Flipping bits in a test file showed our

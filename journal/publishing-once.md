@@ -17,8 +17,32 @@ passed, and then wrote the same names.
 | Hidden copies, a mark, then renames | A stalled leader makes the hidden copy again after its rename, and renames it again |
 | The same, with a batch of hidden copies for each try, and a create-if-absent mark that names one batch | Nothing |
 
-The last is what directories get. It needs a step that makes the file and uses up a token at once, and S3 has none, so S3 gets the
-second, with one write an epoch: listing and deleting marks as well broke `FleetTest`'s bound on calls. Each try needs a new batch even within one leader: its first mark may land late, while its second try is copying.
+The last is what we have. It needs a step that makes the file and uses up a token at once, which in a directory is a rename.
+Each try needs a new batch even within one leader: its first mark may land late, while its second try is copying.
 
 Marks are kept for each output, not each folder, because two URLs can name one folder, and one output's mark would then hide the
 other's files. `OutputFolderTest` stalls a leader before each of its calls in turn while another takes over.
+
+## On S3
+
+We first held that S3 has no such step, and gave it the second design. With a reader that moves files away, `PublishingTest` then gets an epoch twice as
+soon as a leader stalls after reading the mark. Conditional writes don't help: once the reader has deleted a file, "create if absent" succeeds again.
+
+But completing a multipart upload is that step. The upload has the file's final name, shows nothing until it is completed, and is gone afterwards.
+So a batch is a one-part upload for each file, and the mark holds their ids. Whoever reads the mark completes them, and `NoSuchUpload` means that someone has.
+Reports say that Amazon answers a repeated completion with success, where MinIO refuses it; only MinIO was tested.
+
+| An epoch of 8 files | Requests, besides checking the staged parts | 64 KB each | 8 MB each |
+|---|---|---|---|
+| Copies, then a mark | 9 | 13, 17, 20 ms | 67, 67, 71 ms |
+| Uploads | 29 | 33, 36, 47 ms | 83, 84, 86 ms |
+
+These are medians of nine epochs in three alternating runs, after one to warm up, with MinIO sharing three cores. Twenty milliseconds is little
+beside the 2 s allowed from barrier to output. Amazon charges for the requests. `FleetTest`'s simulated store has no uploads, so its count of calls is of the old way.
+
+What is left is that a lifecycle rule, or MinIO by itself, may abort an upload after a day. "Upload gone, file absent" is then the same state whether
+the file was completed and moved away or never shown, and no further note can tell them apart, since none can be written in one step with the completion.
+It takes a leader that dies within those milliseconds, and no successor for 20 hours. We then repeat the file rather than lose it. A mark is emptied once its uploads are
+complete; otherwise any cluster that was switched off for a weekend with `Published` unwritten would be in that state.
+
+A folder on several servers still has the second design.

@@ -48,3 +48,18 @@ One thing did need a case. That epoch takes the number of the old attempt's open
 two epochs for its logs. The first end-to-end test had 300 ms epochs and passed; rereading the attempt found it.
 
 Jars follow the same rule: each upgrade stores its jar under a new name, so going back to an old jar can't race with its deletion.
+
+## Getting off a broken sink
+
+An epoch goes to the sink of the version that committed it, so a sink that refused for ever blocked every later version too, and pinned its staged output.
+
+| Design | Why not |
+|---|---|
+| Unpublished epochs always follow `--out` | A planned move would split an epoch between two healthy places, or repeat part of it. |
+| They follow once the old sink fails | A failure of a second would do the same, by chance. |
+| A command that drops them | It loses data, and redirecting to a folder does as well while keeping it. |
+| `--redirect OUTPUT` | Chosen |
+
+The choice is part of the submission and is carried through later upgrades, because a version that never ran an attempt, as none does while the backlog is full, is
+forgotten when the next replaces it. It works after `cancel` too, since that is what someone on call tries first. An upgrade without it used to wait for an attempt that could
+not start; it now returns, and its status names the sink and the flag.

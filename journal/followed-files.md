@@ -1,0 +1,45 @@
+# Followed files that a rollback would forget
+
+## The problem
+
+A commit holds a position for each file that it knows. The next attempt stops if one of them is missing and was not read to its end. That
+left three silent losses, each now a case in `ChangedInputTest`, where the old code ran on without a word:
+
+1. A file came, was read and was deleted between two commits. The manual admitted this one.
+2. A file was committed as read to its end, then grew, was read and was deleted. Its position said that it could be forgotten.
+3. A new file was deleted while it still had a backlog. The task failed with "put it back", and the restart that this very failure caused
+   had never heard of the file. The pipeline healed itself by losing it.
+
+## Options
+
+| Design | Why not |
+|---|---|
+| Read a new file only once a commit has its name | Its output comes an epoch later, 30 s by default, while it holds the watermark. Case 2 stays. |
+| Let a position say "read to its end" only after a whole quiet epoch | Case 1 stays, and files that were rightly deleted would stop the pipeline. |
+| Read the lost lines back from the source's log | Logs may be shed, and those of a failed epoch are not durable. Output must not depend on recording. |
+| Tell the leader | Leaders die with their tasks. |
+| A durable note before each first read of a file in an epoch | The task would wait for the store once for each file and epoch. |
+| The same note, in the background | Chosen |
+
+Only the last was built. Waiting for the note would buy nothing that can be observed: until an epoch commits, a file that was read but not
+yet noted is like one that came and went between two listings, and no reader of a folder can know of that one. The note adds at most
+250 ms and one write to the listing's second. The exception is case 3, where the deletion causes the restart, so there the task does wait.
+
+A note has the checksum of the last bytes read, so another file of the same name does not pass for it. Notes are data objects of their
+attempt and epoch: one listing that starts after the last commit finds exactly those that count. The epoch alone would not do. An attempt
+that died in epoch 8 with 7 uncommitted leaves notes of 8, which the next attempt's commit of 7 already covers.
+
+The price is a small write for each source task and epoch in which a file moved, and up to four a second if files wake one by one.
+
+A stop that can't be undone is no better than a loss, and "put it back, or cancel" gave up the state. `lost=FILE` is an option of the input,
+so the manifest records who gave up what.
+
+## Renames and open quotes
+
+A renamed file was recognised only by its length or its stem, so `current`, renamed `monday` after one more line, was read twice. Now any
+file that is new since the last listing is compared, by its last 256 bytes first. One that had given only a header is left out of that,
+since every file of its kind starts so.
+
+A quote that is never closed made its file look caught up. It went idle, the watermark moved on, and the rows behind the quote would have
+come out late. Such a file now holds the watermark and is named in `status`. Ending the row after some time instead would make the records
+depend on how fast the writer was.
