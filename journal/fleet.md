@@ -40,9 +40,34 @@ written; size an index by keys, not by bytes.
 
 **Compaction needs room.** With 2.5 TB live, the servers held about 4.8 TB. In a crowd, sweeps are rarer, which adds to that.
 
-**A wide start is a storm of handshakes.** 256 nodes make 32,000 connections at once. With four cold JVMs on two cores, a few miss the 5 s allowed,
-and each miss costs an attempt and bans a healthy node. It settled after five attempts, since the connections that were made stay. Waiting
-for all links before starting tasks would avoid it.
+## A wide start
 
-**Every node polls one object.** At 1,000 nodes that is 330 reads a second of one server, which here also ran four saturated nodes.
-Clients then timed out connecting to it. The poll is how a node knows that it can reach the store; it could go to any server.
+256 nodes make 32,000 connections at once. Tasks started without waiting for them, so on cold JVMs the handshakes competed with the tasks, and with the
+compiler, for the one thread that also carries heartbeats. Each that missed its 5 s cost an attempt and banned a healthy node. On 1,000 nodes that
+took five attempts, and a recovery of 16.7 s. It settled only because the connections that were made stay.
+
+Now a node calls eight peers at a time, and is ready when they have all answered (`Exchange.connect`). The handshake's limit is 20 s: it never
+was what finds a hung node, since the leader gives that up after 4.5 s of silence. We changed all three together, and don't know each one's share.
+A limit on all of a node's calls would be simpler, but calls to dead machines would then hold up its heartbeats for 5 s.
+
+44 new nodes with TLS on three cores show the same storm. One pipeline as wide, three times each, alternately:
+
+| | Attempts | Nodes left in the last | Its tasks started after | First commit after |
+|---|---|---|---|---|
+| Before (`438fd2d`) | 3, 6, 5 | 30, 16, 25 | 16.3, 17.4, 16.7 s | 28.9, 28.7, 27.3 s |
+| After (`cb08946`) | 1, 1, 1 | 44 | 6.9, 7.3, 8.7 s | 23.9, 21.6, 26.8 s |
+
+## Polling the store
+
+Every node read the controller's pulse every 3 s: at 1,000 nodes, 330 reads a second of one server, which also ran four saturated nodes. Clients
+then timed out connecting to it. The read had two jobs. It finds a controller that talks but has lost the store, which a few nodes can do for all; and it
+shows that the node itself can reach the store, for which any server will do.
+
+| Option | Verdict |
+|---|---|
+| Poll less often in a large cluster | A node that has lost the store keeps its tasks for that much longer. |
+| Only the six electors read the pulse | The oldest nodes may well share a rack with the controller, and lose the store with it. |
+| The rest ask a random server each time | A new connection for each poll, and one server that is down makes some nodes look cut off. |
+| **16 nodes spread over the roster read the pulse; each other keeps to one server until it fails** | The pulse's server gets 5 reads a second, and its share of the rest. |
+
+Nodes that stop hearing the controller still all read the pulse, every 3 s in a large cluster, until they hear a new one.
