@@ -32,6 +32,9 @@ final class KafkaSink implements Sink {
   /** It can never change: each lane's marker is about the tasks in that lane. */
   private static final int LANES = 4;
 
+  /** Tells an offset that is an epoch from one that somebody has reset. */
+  private static final String EPOCH = "epoch";
+
   /** The producer's whole buffer. Left alone, it refuses 1 MiB whatever the topic takes. */
   private static final int MAX_REQUEST_BYTES = 32 << 20;
 
@@ -70,13 +73,15 @@ final class KafkaSink implements Sink {
     var first = new TopicPartition(topic, 0);
     String doneGroup = id(output, "done");
     if (done < 0) {
-      done = topics.offsetsOf(doneGroup).getOrDefault(first, 0L);
+      OffsetAndMetadata stored = topics.offsetsOf(doneGroup).get(first);
+      done = stored != null && stored.metadata().equals(EPOCH) ? stored.offset() : 0;
     }
     if (output.epoch() > done) {
       publish(output, places);
       // It only spares a successor from reading back, so a stale leader may lower it.
       topics.await(
-          topics.setOffsets(doneGroup, Map.of(first, new OffsetAndMetadata(output.epoch()))));
+          topics.setOffsets(
+              doneGroup, Map.of(first, new OffsetAndMetadata(output.epoch(), EPOCH))));
       done = output.epoch();
     }
   }

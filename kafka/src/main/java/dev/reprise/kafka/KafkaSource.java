@@ -110,7 +110,8 @@ final class KafkaSource implements Source, PartitionReader.Owner {
   }
 
   private Map<TopicPartition, Long> offsetsOfGroup() throws IOException {
-    Map<TopicPartition, Long> offsets = topics.offsetsOf(group);
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    topics.offsetsOf(group).forEach((partition, at) -> offsets.put(partition, at.offset()));
     if (places.keySet().stream().noneMatch(offsets::containsKey)) {
       throw new IllegalArgumentException(
           "start=group, but the group %s has no offsets in %s".formatted(group, settings.topics));

@@ -29,7 +29,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
@@ -89,12 +90,12 @@ final class Topics implements AutoCloseable {
         .collect(toMap(Map.Entry::getKey, each -> each.getValue().offset()));
   }
 
-  Map<TopicPartition, Long> offsetsOf(String group) throws IOException {
-    Map<TopicPartition, Long> offsets = new HashMap<>();
+  Map<TopicPartition, OffsetAndMetadata> offsetsOf(String group) throws IOException {
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata())
         .forEach((partition, at) -> {
           if (at != null) {
-            offsets.put(partition, at.offset());
+            offsets.put(partition, at);
           }
         });
     return offsets;
@@ -121,7 +122,8 @@ final class Topics implements AutoCloseable {
       config =
           Objects.requireNonNull(await(admin.describeConfigs(List.of(owner)).all()).get(owner));
     } catch (IOException e) {
-      if (e.getCause() instanceof AuthorizationException) {
+      if (e.getCause() instanceof ApiException refusal
+          && !(refusal instanceof RetriableException)) {
         return Optional.empty();
       }
       throw e;

@@ -1,5 +1,6 @@
 package dev.reprise.faults.kafka;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import dev.reprise.faults.rig.Machine;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
@@ -24,9 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class Brokers implements AutoCloseable {
   private static final String STORE_PASSWORD = "broker-store";
   private static final String QUICK = "-XX:TieredStopAtLevel=1";
-  private static final Duration SESSION = Duration.ofSeconds(3);
 
   private final Path dir;
+  private final Duration session;
   private final List<String> java = new ArrayList<>();
   private final List<Server> servers = new ArrayList<>();
   private final @Nullable Process controller;
@@ -36,7 +38,11 @@ public final class Brokers implements AutoCloseable {
     /** In a process that is never killed. */
     APART,
     /** In each broker's process, so that they die together. */
-    WITHIN
+    WITHIN;
+
+    static Controller named(String word) {
+      return valueOf(word.toUpperCase(Locale.ROOT));
+    }
   }
 
   private final class Server {
@@ -50,14 +56,21 @@ public final class Brokers implements AutoCloseable {
     Server() throws IOException {}
   }
 
+  public Brokers(Path dir, int count, Controller place, String... launcher)
+      throws IOException, InterruptedException {
+    this(dir, count, place, Duration.ofSeconds(3), launcher);
+  }
+
   /**
    * Starts brokers whose data and logs are in {@code dir}. Clients wait until they are up.
    *
    * @param count each has a replica of every partition
+   * @param session how long a controller takes to give a broker up
    * @param launcher words to put before each command, such as {@code taskset -c 4-7}
    */
-  public Brokers(Path dir, int count, Controller place, String... launcher)
+  public Brokers(Path dir, int count, Controller place, Duration session, String... launcher)
       throws IOException, InterruptedException {
+    this.session = session;
     this.dir = Files.createDirectories(dir);
     java.addAll(List.of(launcher));
     java.addAll(List.of(tool("java"), "-Xmx768m", "-XX:+UseSerialGC", "-XX:-UsePerfData"));
@@ -117,7 +130,7 @@ public final class Brokers implements AutoCloseable {
     broker.heartbeat.interval.ms=200
     leader.imbalance.check.interval.seconds=5
     """
-        .formatted(role, id, dir.resolve(name), quorum, SESSION.toMillis());
+        .formatted(role, id, dir.resolve(name), quorum, session.toMillis());
   }
 
   private String settings(Server server, String moreListeners) {
@@ -199,6 +212,12 @@ public final class Brokers implements AutoCloseable {
         server.process = run(server.name, "kafka.Kafka");
       }
     }
+  }
+
+  /** Sends a signal such as STOP or CONT. */
+  public void signal(int number, String name) throws IOException, InterruptedException {
+    Process process = requireNonNull(servers.get(number).process);
+    Machine.run("sh", "-c", "kill -" + name + " " + process.pid());
   }
 
   /** SIGKILL. */

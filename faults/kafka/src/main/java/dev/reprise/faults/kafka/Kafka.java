@@ -10,9 +10,12 @@ import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTransactionsOptions;
+import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -106,11 +109,28 @@ public final class Kafka implements AutoCloseable {
     return new String(record.headers().lastHeader("reprise-id").value(), UTF_8);
   }
 
-  /** False too if a broker does not say. */
+  /** Whether any holds records, and not only offsets. False too if a broker does not say. */
   public boolean hasOpenTransaction() throws InterruptedException {
     var open = new ListTransactionsOptions().filterStates(List.of(TransactionState.ONGOING));
     try {
-      return !admin.listTransactions(open.timeoutMs(1000)).all().get().isEmpty();
+      var listed = admin.listTransactions(open.timeoutMs(1000)).all().get();
+      var ids = listed.stream().map(TransactionListing::transactionalId).toList();
+      var soon = new DescribeTransactionsOptions().timeoutMs(1000);
+      return admin.describeTransactions(ids, soon).all().get().values().stream()
+          .flatMap(each -> each.topicPartitions().stream())
+          .anyMatch(partition -> !partition.topic().startsWith("__"));
+    } catch (ExecutionException e) {
+      return false;
+    }
+  }
+
+  /** Whether every partition has all its replicas in step. False too if a broker does not say. */
+  public boolean isInSync() throws InterruptedException {
+    try {
+      var names = admin.listTopics(new ListTopicsOptions().listInternal(true)).names().get();
+      return admin.describeTopics(names).allTopicNames().get().values().stream()
+          .flatMap(topic -> topic.partitions().stream())
+          .allMatch(partition -> partition.isr().size() == replicas);
     } catch (ExecutionException e) {
       return false;
     }

@@ -20,7 +20,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -37,7 +36,6 @@ final class KafkaFaults {
   private static final String NAME = "eta";
   private static final Duration RECOVERY = Duration.ofMinutes(3);
   private static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(5);
-  private static final int BUNDLES_AN_OUTPUT = 3;
 
   private enum Blow {
     KILL_ANY_NODE,
@@ -52,6 +50,7 @@ final class KafkaFaults {
   private final Kafka kafka;
   private final Cluster cluster;
   private final Random random;
+  private final List<String> failures = new ArrayList<>();
 
   private KafkaFaults(Brokers broker, Kafka kafka, Cluster cluster, long seed) {
     this.broker = broker;
@@ -68,7 +67,8 @@ final class KafkaFaults {
         options.get(
             "controller",
             brokers == 1 ? Brokers.Controller.WITHIN : Brokers.Controller.APART,
-            word -> Brokers.Controller.valueOf(word.toUpperCase(Locale.ROOT)));
+            Brokers.Controller::named);
+    int bundles = options.get("bundles", 3, Integer::parseInt);
     long seed = options.get("seed", 1L, Long::parseLong);
     Path dir = options.emptyFolder("dir").toAbsolutePath();
     options.done();
@@ -86,9 +86,17 @@ final class KafkaFaults {
       Map<Blow, Integer> blows = run.strike(topics, scans / seconds);
       Checker.Verdict verdict = topics.check(dir.resolve("out"));
       System.out.println(blows + "\n" + verdict);
-      return run.replay(topics, dir)
-          && verdict.faults() == 0
-          && blows.size() == Blow.values().length;
+      run.expect(verdict.faults() == 0, "the output is wrong");
+      run.expect(blows.size() == Blow.values().length, "some kind of blow was never dealt");
+      run.replay(topics, dir, bundles);
+      System.out.println(run.failures.isEmpty() ? "PASS" : "FAIL: " + run.failures);
+      return run.failures.isEmpty();
+    }
+  }
+
+  private void expect(boolean condition, String failure) {
+    if (!condition) {
+      failures.add(failure);
     }
   }
 
@@ -169,7 +177,7 @@ final class KafkaFaults {
   }
 
   /** Fetches outputs by the ids in their headers, and replays them once Kafka is gone. */
-  private boolean replay(ParcelTopics topics, Path dir) throws Exception {
+  private void replay(ParcelTopics topics, Path dir, int bundlesAnOutput) throws Exception {
     History history = history();
     Map<String, String> lines = new TreeMap<>();
     for (String output : ParcelTopics.OUTPUTS) {
@@ -180,19 +188,18 @@ final class KafkaFaults {
       System.out.printf(
           "%s: committed=%d distinct_ids=%d aborted=%d%n",
           output, records.size(), ids, written.get() - records.size());
-      if (ids != records.size()) {
-        return false;
-      }
+      expect(ids == records.size(), output + " has an id twice");
       Collections.shuffle(records, random);
       records.stream()
           .filter(record -> isListed(history, Kafka.id(record)))
-          .limit(BUNDLES_AN_OUTPUT)
+          .limit(bundlesAnOutput)
           .forEach(record -> lines.put(Kafka.id(record), new String(record.value(), UTF_8)));
     }
     topics.deleteOutputs();
     kafka.admin().deleteTopics(List.of(ParcelTopics.INPUT)).all().get();
     broker.close();
     cluster.killNodes();
+    System.out.println("the topics are deleted, and Kafka and the nodes have stopped");
 
     Cli cli = cluster.cli();
     Path bundle = dir.resolve("one.bundle");
@@ -219,7 +226,9 @@ final class KafkaFaults {
         history.epochs().stream().filter(each -> each.status() == Epoch.Status.GAP).count(),
         lines.size() + 1,
         (audit.out() + audit.err()).strip().lines().toList().getLast());
-    return lines.size() == BUNDLES_AN_OUTPUT * ParcelTopics.OUTPUTS.size();
+    expect(
+        lines.size() == bundlesAnOutput * ParcelTopics.OUTPUTS.size(),
+        "too few outputs have a capture");
   }
 
   private static boolean isListed(History history, String id) {

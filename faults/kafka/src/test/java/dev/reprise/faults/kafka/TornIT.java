@@ -205,10 +205,9 @@ class TornIT {
       kafka.admin().deleteRecords(each).all().get();
     }
 
-    void deleteGroups() throws Exception {
-      var groups = kafka.admin().listGroups().all().get().stream().map(GroupListing::groupId);
-      var own = groups.filter(group -> group.startsWith("reprise-test-" + topic + "-")).toList();
-      kafka.admin().deleteConsumerGroups(own).all().get();
+    List<String> groups() throws Exception {
+      var all = kafka.admin().listGroups().all().get().stream().map(GroupListing::groupId);
+      return all.filter(group -> group.startsWith("reprise-test-" + topic + "-")).toList();
     }
 
     void assertRefuses(int epoch, String reason) {
@@ -219,11 +218,13 @@ class TornIT {
       assertThat(numbers()).isEqualTo(before);
     }
 
-    /** What the refusal's command does. */
+    /** What the refusal's command does, but to every group. */
     void reset() throws Exception {
-      var any = new OffsetAndMetadata(0);
+      var any = new OffsetAndMetadata(1000);
       var each = Map.of(partition(0), any, partition(1), any, partition(2), any);
-      kafka.admin().alterConsumerGroupOffsets(id, each).all().get();
+      for (String group : groups()) {
+        kafka.admin().alterConsumerGroupOffsets(group, each).all().get();
+      }
     }
   }
 
@@ -355,7 +356,7 @@ class TornIT {
     var out = new Output("expired", TornIT::key);
     out.committed = Instant.now().minus(Duration.ofDays(8));
     out.publish(1); // Nothing can have been published to an empty topic.
-    out.deleteGroups();
+    kafka.admin().deleteConsumerGroups(out.groups()).all().get();
     out.assertRefuses(1, "expired or were deleted");
 
     // By then Kafka has forgotten the producer too, and the topic might be anyone's.
