@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -66,12 +67,21 @@ final class NodeCommand implements Callable<Integer> {
       names = "--audit-every",
       paramLabel = "TIME",
       defaultValue = "${env:REPRISE_AUDIT_EVERY:-2m}",
+      converter = Interval.class,
       description =
           "How often to replay a sample of a capture, if the node is not busy; 0s is never."
               + " Default: $REPRISE_AUDIT_EVERY, or 2m.")
   Duration auditEvery;
 
   @Mixin NodeLimits limits;
+
+  /** A duration that, unlike the others, may be zero. */
+  static final class Interval implements ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) throws Exception {
+      return text.equals("0s") ? Duration.ZERO : Reprise.converter(Units::duration).convert(text);
+    }
+  }
 
   @Override
   public Integer call() throws IOException, InterruptedException {

@@ -97,7 +97,7 @@ public final class Reprise {
   }
 
   /** Knows only the named command, if there is one, since each takes time to load. */
-  private static CommandLine commandLine(String name) {
+  static CommandLine commandLine(String name) {
     List<Class<?>> named =
         COMMANDS.stream()
             .filter(command -> command.getAnnotation(Command.class).name().equals(name))
@@ -131,7 +131,7 @@ public final class Reprise {
     return Path.of(home, name);
   }
 
-  private static <T> ITypeConverter<T> converter(Function<String, T> parser) {
+  static <T> ITypeConverter<T> converter(Function<String, T> parser) {
     return text -> {
       try {
         return parser.apply(text);
