@@ -24,6 +24,7 @@ import java.util.List;
 final class SplicingSocket implements AutoCloseable {
   private static final Libc SOCKET = new Libc("socket");
   private static final Libc SETSOCKOPT = new Libc("setsockopt");
+  private static final Libc GETSOCKOPT = new Libc("getsockopt");
   private static final Libc CONNECT = new Libc("connect");
   private static final Libc PIPE2 = new Libc("pipe2");
   private static final Libc FCNTL = new Libc("fcntl");
@@ -43,6 +44,7 @@ final class SplicingSocket implements AutoCloseable {
   private static final int SO_SNDTIMEO = 21;
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_NODELAY = 1;
+  private static final int TCP_CONGESTION = 13;
   private static final int F_SETPIPE_SZ = 1031;
 
   private static final int PIPE_BYTES = 256 << 10;
@@ -67,6 +69,7 @@ final class SplicingSocket implements AutoCloseable {
     setOption(IPPROTO_TCP, TCP_NODELAY, arena.allocateFrom(JAVA_INT, 1));
     // Closing drops what is unsent, so that a failed try stops using the link.
     setOption(SOL_SOCKET, SO_LINGER, arena.allocateFrom(JAVA_INT, 1, 0));
+    avoidPacing();
 
     // sockaddr_in: family, port, ip at 4. sockaddr_in6: family, port, flow, ip at 8, scope.
     MemorySegment address = arena.allocate(28, Integer.BYTES);
@@ -126,6 +129,23 @@ final class SplicingSocket implements AutoCloseable {
     long count = Math.min(bytes.byteSize(), SCRATCH_BYTES);
     MemorySegment.copy(bytes, 0, scratch, 0, count);
     return WRITE.call(socket, scratch.address(), count);
+  }
+
+  /** Where BBR is the default, the timers that pace its packets triple the CPU of an upload. */
+  private void avoidPacing() {
+    // Only reno is sure to be allowed, and inside a data centre cubic behaves as it does.
+    for (String unpaced : List.of("cubic", "reno")) {
+      try {
+        long length = arena.allocateFrom(JAVA_INT, SCRATCH_BYTES).address();
+        GETSOCKOPT.call(socket, IPPROTO_TCP, TCP_CONGESTION, scratch.address(), length);
+        if (scratch.getString(0).startsWith("bbr")) {
+          setOption(IPPROTO_TCP, TCP_CONGESTION, arena.allocateFrom(unpaced));
+        }
+        return;
+      } catch (IOException _) {
+        // This host refuses it.
+      }
+    }
   }
 
   private void setOption(int level, int option, MemorySegment value) throws IOException {
