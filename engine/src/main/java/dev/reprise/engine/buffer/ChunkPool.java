@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class ChunkPool {
   public static final int CHUNK_BYTES = 256 << 10;
 
-  private static final int LEAST_STREAMED_BYTES = 16 << 10;
+  /** Just over the length that the launcher gives glibc. */
+  public static final int LEAST_STREAMED_BYTES = 0x4140;
+
   private static final MethodHandle MEMCPY =
       Linker.nativeLinker()
           .downcallHandle(

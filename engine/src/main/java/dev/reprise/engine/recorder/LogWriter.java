@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** One task's log of one epoch. It copies each entry once, into the recorder's memory. */
+/** One task's log of one epoch. It copies each entry into the recorder's memory. */
 public final class LogWriter {
   /** Sources give up first: their logs are the largest, and no other capture needs them. */
   private static final double SOURCES_SHARE = 0.75;
@@ -38,7 +38,7 @@ public final class LogWriter {
   private final Mark.Writer marks = new Mark.Writer();
   private final List<SegmentFilter> filters = new ArrayList<>();
   private final CRC32C checksum = new CRC32C();
-  private final ByteWriter beginning = new ByteWriter();
+  private final ByteWriter gathered = new ByteWriter();
   private boolean filtered;
   private long length;
   private @Nullable ByteBuffer chunk;
@@ -90,21 +90,30 @@ public final class LogWriter {
     filtered = true;
   }
 
+  /** Short pieces gather first, so that they too reach their chunk without passing the caches. */
   private void write(byte[] bytes, int offset, int length) {
     this.length += length;
     if (this.length <= QUIET_BYTES) {
-      beginning.write(bytes, offset, length);
-    } else {
-      storeBeginning();
+      gathered.write(bytes, offset, length);
+      return;
+    }
+    int room = ChunkPool.LEAST_STREAMED_BYTES - gathered.size();
+    if (length >= ChunkPool.LEAST_STREAMED_BYTES) {
+      storeGathered();
       store(bytes, offset, length);
+    } else if (length < room) {
+      gathered.write(bytes, offset, length);
+    } else {
+      int first = Math.max(0, room);
+      gathered.write(bytes, offset, first);
+      storeGathered();
+      gathered.write(bytes, offset + first, length - first);
     }
   }
 
-  private void storeBeginning() {
-    if (beginning.size() > 0) {
-      store(beginning.array(), 0, beginning.size());
-      beginning.clear();
-    }
+  private void storeGathered() {
+    store(gathered.array(), 0, gathered.size());
+    gathered.clear();
   }
 
   private void store(byte[] bytes, int offset, int length) {
@@ -143,7 +152,7 @@ public final class LogWriter {
 
   /** Ends the log, whose last entry was its trailer. */
   public void finish() {
-    storeBeginning();
+    storeGathered();
     if (chunk != null) {
       sealEntries(chunk);
     }
