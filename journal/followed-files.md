@@ -32,7 +32,7 @@ that died in epoch 8 with 7 uncommitted leaves notes of 8, which the next attemp
 The price is a small write for each source task and epoch in which a file moved, and up to four a second if files wake one by one.
 
 A stop that can't be undone is no better than a loss, and "put it back, or cancel" gave up the state. `lost=FILE` is an option of the input,
-so the manifest records who gave up what.
+so the manifest records what was given up.
 
 ## Renames and open quotes
 

@@ -45,4 +45,4 @@ the file was completed and moved away or never shown, and no further note can te
 It takes a leader that dies within those milliseconds, and no successor for 20 hours. We then repeat the file rather than lose it. A mark is emptied once its uploads are
 complete; otherwise any cluster that was switched off for a weekend with `Published` unwritten would be in that state.
 
-A folder on several servers still has the second design.
+On several servers, a pipeline's marks are kept on one, because a listing of several could miss both a mark that was being deleted and its successor.

@@ -77,7 +77,8 @@ class FormatsIT {
     try {
       String url = "http://app:${secret:registry}@127.0.0.1:" + registry.getAddress().getPort();
       List<Object> submit = new ArrayList<>(List.of("submit", PipelineJar.of(dir, Formats.class)));
-      submit.addAll(List.of("--name", "formats", "--parallelism", 1, "--set", "registry=" + url));
+      submit.addAll(
+          List.of("--name", "formats", "--parallelism", 1, "--set", "registry=" + url + "/old"));
       List.of("csv", "avro", "wire")
           .forEach(name ->
               submit.addAll(
@@ -90,6 +91,10 @@ class FormatsIT {
         assertThat(status).doesNotContain("finished");
       } while (!status.contains("reprise.missing-schemas=8"));
       shell.ok("upgrade", "formats", "--set", "reprise.missing-schemas=8");
+      do {
+        status = shell.ok("status", "formats").out();
+      } while (!status.contains("--redirect OUTPUT"));
+      shell.ok("upgrade", "formats", "--set", "registry=" + url, "--redirect", "to-wire");
       shell.ok("wait", "formats");
     } finally {
       registry.stop(0);
@@ -181,7 +186,10 @@ class FormatsIT {
         .build();
   }
 
-  /** A registry with one schema, whose first answer is an error, and whose second denies it. */
+  /**
+   * A registry with one schema, whose first answer is an error, and whose second denies it. Under
+   * /old it takes no others.
+   */
   private void answer(HttpExchange call) throws IOException {
     String path = call.getRequestURI().getPath();
     String login = "Basic " + Base64.getEncoder().encodeToString("app:hunter2".getBytes(UTF_8));
@@ -193,10 +201,13 @@ class FormatsIT {
     } else if (calls.getAndIncrement() == 0) {
       status = 500;
       reply = Map.of("error_code", 50001);
+    } else if (path.startsWith("/old/subjects/")) {
+      status = 409;
+      reply = Map.of("error_code", 409);
     } else if (call.getRequestMethod().equals("POST")) {
       registered.put(path, Json.MAPPER.readTree(call.getRequestBody()).get("schema").asText());
       reply = Map.of("id", 41);
-    } else if (path.equals("/schemas/ids/7") && calls.get() > 2) {
+    } else if (path.endsWith("/schemas/ids/7") && calls.get() > 2) {
       reply = Map.of("schema", THEIRS.toString());
     } else {
       status = 404;

@@ -25,8 +25,10 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  * </pre>
  */
 final class DeferredUpload implements Content.Target {
-  /** The copies from another server that may be in this process's heap at once. */
-  private static final Semaphore IN_MEMORY = new Semaphore(4);
+  /** How much of other servers' objects may be in this process's heap at once. */
+  private static final int MAX_BYTES_IN_MEMORY = 32 << 20;
+
+  private static final Semaphore IN_MEMORY = new Semaphore(MAX_BYTES_IN_MEMORY, true);
 
   private final S3Store store;
   private final S3Client client;
@@ -81,11 +83,12 @@ final class DeferredUpload implements Content.Target {
       ticket = id + " " + part.copyPartResult().eTag();
       return;
     }
-    IN_MEMORY.acquireUninterruptibly();
+    int bytes = Math.clamp(original.length(), 0, MAX_BYTES_IN_MEMORY);
+    IN_MEMORY.acquireUninterruptibly(bytes);
     try {
       put(ByteBuffer.wrap(Checked.read(source, original)));
     } finally {
-      IN_MEMORY.release();
+      IN_MEMORY.release(bytes);
     }
   }
 

@@ -9,6 +9,7 @@ import dev.reprise.store.Checked;
 import dev.reprise.store.Content;
 import dev.reprise.store.Deferring;
 import dev.reprise.store.MemoryStore;
+import dev.reprise.store.ShardedStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.OutputFolder;
@@ -30,7 +31,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An output folder on S3, whose reader moves files away. */
 @NeedsMinio
@@ -59,11 +60,12 @@ class PublishingTest {
 
   /** Before each call of one leader in turn, another takes over and gets so many epochs out. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void eachFileAppearsOnceWhereverALeaderStalls(int epochs) throws IOException {
+  @CsvSource({"1, 1", "2, 1", "2, 3"})
+  void eachFileAppearsOnceWhereverALeaderStalls(int epochs, int servers) throws IOException {
     for (int call = 0; ; call++) {
       taken.clear();
-      try (Store folder = newFolder()) {
+      try (Store folder =
+          servers == 1 ? newFolder() : new ShardedStore("several", servers, _ -> newFolder())) {
         var callsLeft = new AtomicInteger(call);
         Store stalling =
             interrupted(

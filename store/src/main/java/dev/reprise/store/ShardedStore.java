@@ -24,11 +24,12 @@ import java.util.stream.IntStream;
  * <p>Each server holds a label with its place in the list, which is checked before the first write
  * to it. With another list, a leader would find no manifest, or a stale one.
  */
-public final class ShardedStore implements Store {
+public final class ShardedStore implements Deferring {
   static final String LABEL = "shard";
 
   /** Folders that are listed in every epoch or election stay whole, so that takes one request. */
-  private static final Pattern WHOLE = Pattern.compile("cluster/|pipelines/[^/]+/manifest/");
+  private static final Pattern WHOLE =
+      Pattern.compile("cluster/|pipelines/[^/]+/manifest/|\\.reprise/[^/]+/");
 
   private final String url;
   private final int count;
@@ -117,6 +118,28 @@ public final class ShardedStore implements Store {
   @Override
   public void copy(Store source, StoredObject original, String name) throws IOException {
     writer(name).copy(source, original, name);
+  }
+
+  @Override
+  public String defer(String name, Content content) throws IOException {
+    return deferring(name).defer(name, content);
+  }
+
+  @Override
+  public boolean redeem(String name, String ticket) throws IOException {
+    return deferring(name).redeem(name, ticket);
+  }
+
+  @Override
+  public void discard(String name) throws IOException {
+    deferring(name).discard(name);
+  }
+
+  private Deferring deferring(String name) throws IOException {
+    if (writer(name) instanceof Deferring shard) {
+      return shard;
+    }
+    throw new IOException(url + " can't be an output folder, as its servers are not S3");
   }
 
   @Override

@@ -7,15 +7,19 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.Job;
+import dev.reprise.cluster.client.Upgrade;
 import dev.reprise.cluster.control.PipelineStatus;
 import dev.reprise.cluster.control.PipelineStatus.State;
 import dev.reprise.cluster.pipelines.Counting;
 import dev.reprise.cluster.pipelines.Mixing;
 import dev.reprise.cluster.pipelines.Watched;
 import dev.reprise.engine.connect.FolderUrl;
+import dev.reprise.store.manifest.Layout;
+import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -236,5 +240,52 @@ class ClusterTest {
     long before = client.status(name).epoch();
     eventually(() -> client.status(name).epoch() > before);
     return client.status(name);
+  }
+
+  @Test
+  void aFollowedFileThatWentUncommittedStopsThePipelineUntilItIsGivenUp(@TempDir Path in)
+      throws Exception {
+    Job job = cluster.job("words", counting, 1, 0, 1);
+    String url = in + "?follow=true";
+    client.submit(
+        new Job(
+            "words",
+            counting,
+            Map.of(),
+            Map.of("words", url),
+            job.outputs(),
+            1,
+            Duration.ofHours(1),
+            null));
+    Path file = Files.writeString(in.resolve("drop"), "{\"word\":\"w0\"}\n");
+    eventually(() -> notesOfFiles() > 0);
+    Files.delete(file);
+
+    client.upgrade("words", Upgrade.of(null, Map.of(), Map.of()));
+    eventually(() -> String.valueOf(client.status("words").problem()).contains("lost=drop"));
+
+    Files.writeString(in.resolve("next"), "{\"word\":\"w0\"}\n");
+    client.upgrade(
+        "words",
+        new Upgrade(
+            null,
+            Map.of(),
+            Map.of("words", url + "&lost=drop"),
+            Map.of(),
+            0,
+            job.epoch(),
+            it -> it,
+            List.of(),
+            0,
+            false,
+            List.of()));
+    eventually(() -> cluster.output("words").equals(TestCluster.counts(1)));
+    eventually(() -> notesOfFiles() == 0);
+  }
+
+  private long notesOfFiles() throws IOException {
+    return cluster.store.list(Layout.data("words"), "").stream()
+        .filter(it -> it.name().contains("/SEEN-"))
+        .count();
   }
 }

@@ -27,8 +27,8 @@ import java.util.concurrent.Executor;
  *
  * <p>Each try writes the parts to a hidden batch of its own, and the mark, which only one can
  * create, names the batch that counts. A part leaves that batch as it comes into view, so it
- * appears once however many leaders try. A store on several servers has no batches. There the mark
- * follows the copies, so a leader that dies or stalls between the two can repeat an epoch.
+ * appears once however many leaders try. Directories and S3 have batches. In any other store the
+ * mark follows the copies, so a leader that dies or stalls between the two can repeat an epoch.
  */
 public final class OutputFolder {
   private final Store folder;
