@@ -4,6 +4,7 @@ import dev.reprise.engine.state.run.Layer;
 import dev.reprise.engine.state.run.RunReader;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * Decides how many of the newest layers to merge. Layers are merged in tiers, which rewrites each
@@ -26,18 +27,24 @@ final class CompactionPolicy {
   private static final long SMALL_BYTES = 256 * 1024;
 
   private final long largeBytes;
+  private final BooleanSupplier filtersFit;
 
   /** What a full merge was last found to leave, without being done. */
   private long liveBytes;
 
-  /** A layer of {@code largeBytes} or more is not rewritten lightly. */
-  CompactionPolicy(long largeBytes) {
+  /**
+   * A layer of {@code largeBytes} or more is not rewritten lightly, while the filters fit in
+   * memory.
+   */
+  CompactionPolicy(long largeBytes, BooleanSupplier filtersFit) {
+    this.filtersFit = filtersFit;
     this.largeBytes = largeBytes;
   }
 
   /** Whether it pays to find out first what a full merge of these layers would leave. */
   boolean wantsSample(List<Layer> layers) {
-    return layers.stream().mapToLong(Layer::bytes).sum() >= TIER_RATIO * largeBytes;
+    return filtersFit.getAsBoolean()
+        && layers.stream().mapToLong(Layer::bytes).sum() >= TIER_RATIO * largeBytes;
   }
 
   /** Notes about how much of the state is live, or with 0 that the oldest layer tells. */
@@ -52,7 +59,10 @@ final class CompactionPolicy {
    * @param free how many of the newest are not being compacted already
    */
   int choose(List<Layer> layers, int free, long nowMillis) {
-    if (free > 0 && free == layers.size() && (isWasteful(layers) || isOld(layers, nowMillis))) {
+    boolean lazy = filtersFit.getAsBoolean();
+    if (free > 0
+        && free == layers.size()
+        && (isWasteful(layers, lazy ? liveBytes : 0) || isOld(layers, nowMillis))) {
       return free;
     }
     int chosen = layers.size() >= CROWDED_LAYERS && free >= FEWEST_IN_TIER ? FEWEST_IN_TIER : 0;
@@ -61,7 +71,7 @@ final class CompactionPolicy {
     for (int count = 1; count <= free; count++) {
       sum += layers.get(count - 1).bytes();
       largest = Math.max(largest, layers.get(count - 1).bytes());
-      int ratio = largest < largeBytes ? TIER_RATIO : LARGE_TIER_RATIO;
+      int ratio = lazy && largest >= largeBytes ? LARGE_TIER_RATIO : TIER_RATIO;
       if (count >= FEWEST_IN_TIER && (largest <= sum / ratio || sum < SMALL_BYTES)) {
         chosen = count;
       }
@@ -78,7 +88,7 @@ final class CompactionPolicy {
   }
 
   /** Whether the newer layers outweigh what was last live so far that most may be dead. */
-  private boolean isWasteful(List<Layer> layers) {
+  private static boolean isWasteful(List<Layer> layers, long liveBytes) {
     long sum = layers.stream().mapToLong(Layer::bytes).sum();
     return layers.size() >= FEWEST_IN_TIER
         && sum >= TIER_RATIO * Math.max(layers.getLast().bytes(), liveBytes);

@@ -46,7 +46,9 @@ final class LayerStack {
   LayerStack(StateEngine engine, StateSpec spec) {
     this.engine = engine;
     this.spec = spec;
-    policy = new CompactionPolicy(RUNS_IN_A_LARGE_LAYER * engine.runBytes);
+    policy =
+        new CompactionPolicy(
+            RUNS_IN_A_LARGE_LAYER * engine.runBytes, () -> !engine.indexes.isFull());
     open = new OpenRuns(engine, spec.keyGroups());
     List<RunReader> runs =
         open.restore(

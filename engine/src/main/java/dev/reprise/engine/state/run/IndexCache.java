@@ -35,6 +35,24 @@ public final class IndexCache {
     this.charge = charge;
   }
 
+  /** Whether lookups are likely to be reading indexes that it has no room for. */
+  public synchronized boolean isFull() {
+    return bytes > limit / 8 * 7;
+  }
+
+  /** Counts memory that a run holds for as long as it is open. */
+  synchronized void opened(OpenRun run) {
+    charge.accept(run.ownBytes());
+  }
+
+  synchronized void close(OpenRun run) {
+    if (!run.closed) {
+      run.closed = true;
+      charge.accept(-run.ownBytes());
+      drop(run);
+    }
+  }
+
   /** Whether so many indexes, of this size in all, would push no other out. */
   synchronized boolean hasRoom(int indexes, long size) {
     return bytes + size + (long) indexes * OVERHEAD_BYTES <= limit;

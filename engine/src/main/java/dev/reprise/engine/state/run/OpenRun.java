@@ -16,8 +16,8 @@ final class OpenRun {
   /** Which indexes have been used since the cache last looked. Races cost only accuracy. */
   final boolean[] used;
 
-  /** Whether the cache should take no more of its indexes. */
-  volatile boolean closed;
+  /** Whether the cache takes no more of its indexes. Only the cache uses it. */
+  boolean closed;
 
   private final IndexCache cache;
 
@@ -30,6 +30,12 @@ final class OpenRun {
     this.cache = cache;
     indexes = new AtomicReferenceArray<>(directory.partitions());
     used = new boolean[directory.partitions()];
+  }
+
+  /** The directory, and the places for indexes. */
+  long ownBytes() {
+    return (RunFormat.DIRECTORY_ROW_BYTES + 5L) * used.length
+        + (long) RunFormat.DIRECTORY_ROW_BYTES * directory.timerBlocks();
   }
 
   byte @Nullable [] cachedIndex(int partition) {

@@ -61,6 +61,7 @@ public final class RunReader {
       if (known == null) {
         known =
             new OpenRun(source, Directory.read(source, run.object().length(), keyGroups), indexes);
+        indexes.opened(known);
         opened = known;
         if (closed) {
           close();
@@ -82,8 +83,7 @@ public final class RunReader {
     closed = true;
     OpenRun known = opened;
     if (known != null) {
-      known.closed = true;
-      indexes.drop(known);
+      indexes.close(known);
     }
   }
 
