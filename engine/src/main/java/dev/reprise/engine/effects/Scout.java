@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes a task's lookups overlap while its events stay in order. It tries the events that are
  * waiting on a second task, whose state is a {@link Draft} and whose outputs go nowhere. A try that
- * asks something new starts the call and is abandoned, to be repeated once the answer is in;
- * meanwhile other keys go on. The real task takes a cause when all its tries have ended.
+ * asks something new starts the call and is abandoned, to be repeated once the answer is in
+ * if more may come of that; meanwhile other keys go on. The real task takes a cause when all its tries have ended.
  *
  * <p>Nothing that it does is recorded or need be right. If the real event asks something else, it
  * makes that call itself, and waits.
@@ -50,6 +50,7 @@ public final class Scout {
     final Survey survey;
     final LogEntry.Cause event;
     @Nullable Question guessed;
+    boolean waited;
 
     Try(Survey survey, LogEntry.Cause event) {
       this.survey = survey;
@@ -65,6 +66,9 @@ public final class Scout {
     final Map<Bytes, Draft.Copy> state = new HashMap<>(2);
     int events;
 
+    /** Whether its only try has its answer, and is repeated only if another event follows. */
+    boolean resting;
+
     Lane(@Nullable Bytes key) {
       this.key = key;
     }
@@ -72,6 +76,9 @@ public final class Scout {
 
   private static final double GUESSES_A_WAIT = 0.01;
   private static final int MOST_GUESSES = 1024;
+
+  /** Of the tries that could be left unrepeated, the first so many are not, and then one in 16. */
+  private static final int FIRST_REPEATS = 64;
 
   private final LiveOutside live;
   private final @Nullable KeyedState real;
@@ -85,6 +92,11 @@ public final class Scout {
 
   /** How many calls may yet be started on a guess. */
   private double guesses = 8;
+
+  /** Whether an event has ever asked what its first try did not. */
+  private boolean asksAgain;
+
+  private long answered;
 
   /**
    * Makes a task's scout.
@@ -186,6 +198,10 @@ public final class Scout {
   private void add(Survey survey, Lane lane, LogEntry.Cause event) {
     if (lane.tries.isEmpty()) {
       runnable.add(lane);
+    } else if (lane.resting) {
+      lane.resting = false;
+      lane.tries.element().survey.unfinished++;
+      runnable.add(lane);
     }
     var next = new Try(survey, event);
     lane.tries.add(next);
@@ -198,6 +214,7 @@ public final class Scout {
 
   /** Makes the tries that can be made now. */
   public void advance() {
+    asksAgain |= live.surprised;
     for (Lane lane; (lane = runnable.poll()) != null; ) {
       advance(lane);
     }
@@ -208,8 +225,15 @@ public final class Scout {
       if (next.equals(lane.unguessed.peek())) {
         lane.unguessed.remove();
       }
+      if (next.waited && lane.tries.size() == 1 && !mustRepeat()) {
+        lane.resting = true;
+        next.survey.unfinished--;
+        return;
+      }
       CompletableFuture<Answer> awaited = run(lane, next, false);
       if (awaited != null) {
+        asksAgain |= next.waited;
+        next.waited = true;
         var _ =
             awaited.whenComplete((_, _) -> {
               runnable.add(lane);
@@ -219,6 +243,11 @@ public final class Scout {
         return;
       }
     }
+  }
+
+  /** With no event behind it, repeating a try serves only to find a further question. */
+  private boolean mustRepeat() {
+    return asksAgain || ++answered <= FIRST_REPEATS || answered % 16 == 0;
   }
 
   /**

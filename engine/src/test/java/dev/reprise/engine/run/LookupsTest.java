@@ -109,6 +109,17 @@ class LookupsTest {
   }
 
   @Test
+  void secondQuestionsOverlapToo() throws Exception {
+    var second = together(16);
+    List<String> out =
+        run((pipeline, in) -> {
+          var echo = lookup(pipeline).calling(it -> it < 0 ? it : second.ask(it));
+          return in.map(Long.class, it -> echo.get(-1 - echo.get(-1 - it)));
+        });
+    assertThat(out).isEqualTo(NUMBERS);
+  }
+
+  @Test
   void getAllAsksAtOnce() throws Exception {
     var client = together(60);
     List<String> out =
