@@ -2,7 +2,7 @@ package dev.reprise.engine.collection;
 
 import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.bytes.LittleEndian;
+import dev.reprise.engine.bytes.Unchecked;
 import dev.reprise.engine.bytes.Varints;
 import java.util.Arrays;
 
@@ -135,6 +135,7 @@ final class TreeNode {
   private boolean passOver(byte[] key, int bound) {
     long first = word(key, 0, key.length);
     long second = word(key, Long.BYTES, key.length);
+    passOverLower(first, second);
     for (previous = start; next(); previous = start) {
       long found = word(bytes, keyOffset, keyEnd);
       long wanted = first;
@@ -151,11 +152,57 @@ final class TreeNode {
     return false;
   }
 
+  /**
+   * Gives {@link #passOver} a start. Neighbours mostly have the same lengths, and checking that
+   * guess lets the processor run ahead, where each entry would wait for the last one's lengths.
+   */
+  private void passOverLower(long first, long second) {
+    byte[] node = bytes;
+    int passed = start;
+    int at = end;
+    search:
+    while (at < node.length) {
+      int keyLength = node[at];
+      if (keyLength <= 0 || keyLength >= node.length - at - 1 || node[at + 1 + keyLength] < 0) {
+        break;
+      }
+      int restLength = node[at + 1 + keyLength];
+      int stride = keyLength + restLength + 2;
+      int last = node.length - Math.max(stride, 1 + 2 * Long.BYTES);
+      if (at > last) {
+        break;
+      }
+      long firstMask = highBytes(keyLength);
+      long secondMask = keyLength > Long.BYTES ? highBytes(keyLength - Long.BYTES) : 0;
+      do {
+        long found = Long.reverseBytes(Unchecked.getLong(node, at + 1)) & firstMask;
+        long wanted = first;
+        if (found == wanted) {
+          found = Long.reverseBytes(Unchecked.getLong(node, at + 1 + Long.BYTES)) & secondMask;
+          wanted = second;
+        }
+        if (Long.compareUnsigned(found, wanted) >= 0) {
+          break search;
+        }
+        passed = at;
+        at += stride;
+      } while (at <= last
+          && Unchecked.getByte(node, at) == keyLength
+          && Unchecked.getByte(node, at + 1 + keyLength) == restLength);
+    }
+    start = passed;
+    end = at;
+  }
+
+  /** A mask of a word's first {@code count} bytes, which is one or more. */
+  private static long highBytes(int count) {
+    return -1L << (Byte.SIZE * Math.max(0, Long.BYTES - count));
+  }
+
   /** Up to eight bytes, padded with zeros, as a number that sorts as they do. */
   private static long word(byte[] array, int from, int to) {
     if (from <= array.length - Long.BYTES && from < to) {
-      long word = Long.reverseBytes(LittleEndian.getLong(array, from));
-      return word & (-1L << (Byte.SIZE * Math.max(0, Long.BYTES - (to - from))));
+      return Long.reverseBytes(Unchecked.getLong(array, from)) & highBytes(to - from);
     }
     long word = 0;
     for (int i = from; i < to; i++) {

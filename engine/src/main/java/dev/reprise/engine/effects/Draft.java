@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The state that a {@link Scout}'s task sees: the real one, with its own changes kept apart. */
-final class Draft implements KeyedState {
+public final class Draft implements KeyedState {
   /** A key's state as the events tried so far would leave it. */
   static final class Copy {
     private byte @Nullable [] value;

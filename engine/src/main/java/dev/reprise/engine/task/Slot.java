@@ -54,7 +54,7 @@ final class Slot {
 
   SlotParts parts() {
     if (parts == null) {
-      parts = new SlotParts(state, this::select);
+      parts = new SlotParts(state, this::select, this::key);
     }
     return parts;
   }

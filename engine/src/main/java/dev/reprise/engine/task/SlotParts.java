@@ -4,23 +4,42 @@ import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.collection.Parts;
 import dev.reprise.engine.record.Keys;
 import dev.reprise.engine.state.KeyedState;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import dev.reprise.engine.bytes.ByteReader;
+import dev.reprise.engine.effects.Draft;
+import static java.util.stream.Collectors.toMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The current event's parts. As with its {@link Slot}, changes wait until the event ends. */
 final class SlotParts implements Parts {
-  /** Enough for the paths to a few leaves; an iteration must not pile up. */
-  private static final int MOST_REMEMBERED = 32;
+  /** Up to this many changes are searched one by one. */
+  private static final int FEW = 8;
 
   private final KeyedState state;
   private final Runnable selectKey;
-  private final long[] readIds = new long[MOST_REMEMBERED];
-  private final byte[][] read = new byte[MOST_REMEMBERED][];
-  private int readCount;
+  private final Supplier<ByteReader> key;
 
-  /** In the order of first change. Null stands for removal. */
-  private Map<Long, byte @Nullable []> changed = new LinkedHashMap<>();
+  /** Null if the state can change by other means, as a scout's draft does. */
+  private final @Nullable RecentParts recent;
+
+  private static final class Change {
+    final long id;
+
+    /** Null stands for removal. */
+    byte @Nullable [] bytes;
+
+    Change(long id) {
+      this.id = id;
+    }
+  }
+
+  /** In the order of first change. */
+  private List<Change> changes = new ArrayList<>();
+
+  private @Nullable Map<Long, Change> manyChanges;
 
   private @Nullable RuntimeException failure;
 
@@ -28,23 +47,36 @@ final class SlotParts implements Parts {
   long nextId;
 
   /** {@code selectKey} makes the key current in the state. Only an event with parts needs that. */
-  SlotParts(KeyedState state, Runnable selectKey) {
+  SlotParts(KeyedState state, Runnable selectKey, Supplier<ByteReader> key) {
     this.selectKey = selectKey;
     this.state = state;
+    this.key = key;
+    this.recent = state instanceof Draft ? null : new RecentParts();
   }
 
   @Override
   public byte[] read(long id) {
-    byte[] bytes = changed.isEmpty() ? null : changed.get(id);
+    Change change = changeOf(id);
+    byte[] bytes = change == null ? null : change.bytes;
+    if (bytes == null && recent != null) {
+      bytes = recent.get(key.get(), id);
+    }
     return bytes != null ? bytes : stored(id);
   }
 
-  private byte[] stored(long id) {
-    for (int i = 0; i < readCount; i++) {
-      if (readIds[i] == id) {
-        return read[i];
+  private @Nullable Change changeOf(long id) {
+    if (manyChanges != null) {
+      return manyChanges.get(id);
+    }
+    for (int i = 0; i < changes.size(); i++) {
+      if (changes.get(i).id == id) {
+        return changes.get(i);
       }
     }
+    return null;
+  }
+
+  private byte[] stored(long id) {
     byte[] bytes;
     try {
       selectKey.run();
@@ -56,22 +88,39 @@ final class SlotParts implements Parts {
       failure = e;
       throw e;
     }
-    readCount %= MOST_REMEMBERED;
-    readIds[readCount] = id;
-    read[readCount++] = bytes;
+    remember(id, bytes);
     return bytes;
+  }
+
+  private void remember(long id, byte @Nullable [] bytes) {
+    if (recent != null) {
+      recent.put(key.get(), id, bytes);
+    }
   }
 
   @Override
   public void write(long id, byte[] bytes) {
-    selectKey.run();
-    changed.put(id, bytes);
+    change(id).bytes = bytes;
   }
 
   @Override
   public void remove(long id) {
+    change(id).bytes = null;
+  }
+
+  private Change change(long id) {
     selectKey.run();
-    changed.put(id, null);
+    Change change = changeOf(id);
+    if (change == null) {
+      change = new Change(id);
+      changes.add(change);
+      if (manyChanges != null) {
+        manyChanges.put(id, change);
+      } else if (changes.size() > FEW) {
+        manyChanges = changes.stream().collect(toMap(each -> each.id, each -> each));
+      }
+    }
+    return change;
   }
 
   @Override
@@ -88,13 +137,10 @@ final class SlotParts implements Parts {
 
   /** A hash of the event's changes. */
   long hash() {
-    if (changed.isEmpty()) {
-      return 0;
-    }
     long hash = 0;
-    for (var change : changed.entrySet()) {
-      byte[] bytes = change.getValue();
-      hash = (hash + change.getKey() + 1) * 0x9E3779B97F4A7C15L;
+    for (int i = 0; i < changes.size(); i++) {
+      byte[] bytes = changes.get(i).bytes;
+      hash = (hash + changes.get(i).id + 1) * 0x9E3779B97F4A7C15L;
       hash ^= bytes == null ? 0 : Keys.hash(bytes, 0, bytes.length);
     }
     return hash;
@@ -102,8 +148,7 @@ final class SlotParts implements Parts {
 
   /** Forgets the changes of an event that failed. */
   void discard() {
-    readCount = 0;
-    changed.clear();
+    forgetChanges();
     RuntimeException unread = failure;
     failure = null;
     if (unread != null) {
@@ -113,10 +158,19 @@ final class SlotParts implements Parts {
 
   void commit() {
     checkReads();
-    readCount = 0;
-    if (!changed.isEmpty()) {
-      changed.forEach(state::writePart);
-      changed = new LinkedHashMap<>();
+    for (int i = 0; i < changes.size(); i++) {
+      Change change = changes.get(i);
+      state.writePart(change.id, change.bytes);
+      remember(change.id, change.bytes);
     }
+    forgetChanges();
+  }
+
+  private void forgetChanges() {
+    if (manyChanges != null) {
+      manyChanges = null;
+      changes = new ArrayList<>();
+    }
+    changes.clear();
   }
 }

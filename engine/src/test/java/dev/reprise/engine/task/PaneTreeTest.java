@@ -2,6 +2,7 @@ package dev.reprise.engine.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.api.Aggregate;
 import dev.reprise.engine.state.KeyedState;
 import dev.reprise.engine.state.StateEngine;
@@ -40,7 +41,7 @@ class PaneTreeTest {
     try (var engine = new StateEngine(new MemoryStore(), null, 64 << 20, 0);
         KeyedState state = engine.open(new StateSpec(1, 0, 0, List.of(), null, null))) {
       state.select(new byte[1], 0, 1, 0);
-      var parts = new SlotParts(state, () -> {});
+      var parts = new SlotParts(state, () -> {}, ByteReader::new);
       var tree = new PaneTree<Long>(List.of(aggregate), SIZE, PANE, parts);
       int windows = 5000;
       for (long end = -SIZE; end < -SIZE + windows * PANE; end += PANE) {
