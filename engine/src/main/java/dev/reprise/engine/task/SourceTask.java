@@ -88,22 +88,11 @@ public final class SourceTask implements Task {
     long reached = before == null ? Long.MIN_VALUE : before.watermark();
     outbox.enter();
     decoder.context(chunk.context());
-    long line = chunk.firstLine();
     Bytes bytes = chunk.lines();
     in.reset(bytes.array(), bytes.from(), bytes.to());
-    for (; in.remaining() > 0; line++) {
-      int start = in.position();
-      try {
-        long allowed =
-            deadLetters == null ? handler.handle(in) : deadLetters.handle(name, line, in);
-        reached = Math.max(reached, allowed);
-      } catch (Pending e) {
-        throw e;
-      } catch (Throwable e) {
-        throw failed(name, chunk, start, line, e);
-      }
-      outbox.endEvent(0);
-    }
+    long eventsBefore = outbox.events();
+    reached = Math.max(reached, handleLines(name, chunk));
+    long line = chunk.firstLine() + outbox.events() - eventsBefore;
     moveTo(
         new Position(
             chunk.partition(),
@@ -117,6 +106,28 @@ public final class SourceTask implements Task {
     if (chunk.then() == Then.GONE) {
       positions.remove(chunk.partition());
     }
+  }
+
+  /**
+   * Returns the highest watermark that a line allows. The loop has a method to itself, so that it
+   * keeps its compiled code when something new happens to a partition.
+   */
+  private long handleLines(String name, LogEntry.Lines chunk) {
+    long reached = Long.MIN_VALUE;
+    for (long line = chunk.firstLine(); in.remaining() > 0; line++) {
+      int start = in.position();
+      try {
+        long allowed =
+            deadLetters == null ? handler.handle(in) : deadLetters.handle(name, line, in);
+        reached = Math.max(reached, allowed);
+      } catch (Pending e) {
+        throw e;
+      } catch (Throwable e) {
+        throw failed(name, chunk, start, line, e);
+      }
+      outbox.endEvent(0);
+    }
+    return reached;
   }
 
   private void moveTo(Position position) {
