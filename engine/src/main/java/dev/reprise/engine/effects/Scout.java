@@ -28,8 +28,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes a task's lookups overlap while its events stay in order. It tries the events that are
  * waiting on a second task, whose state is a {@link Draft} and whose outputs go nowhere. A try that
- * asks something new starts the call and is abandoned, to be repeated once the answer is in
- * if more may come of that; meanwhile other keys go on. The real task takes a cause when all its tries have ended.
+ * asks something new starts the call and is abandoned, to be repeated once the answer is in if more
+ * may come of that; meanwhile other keys go on. The real task takes a cause when all its tries have
+ * ended.
  *
  * <p>Nothing that it does is recorded or need be right. If the real event asks something else, it
  * makes that call itself, and waits.

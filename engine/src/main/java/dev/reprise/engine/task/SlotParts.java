@@ -1,16 +1,17 @@
 package dev.reprise.engine.task;
 
+import static java.util.stream.Collectors.toMap;
+
+import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.bytes.Malformed;
 import dev.reprise.engine.collection.Parts;
+import dev.reprise.engine.effects.Draft;
 import dev.reprise.engine.record.Keys;
 import dev.reprise.engine.state.KeyedState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
-import dev.reprise.engine.bytes.ByteReader;
-import dev.reprise.engine.effects.Draft;
-import static java.util.stream.Collectors.toMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The current event's parts. As with its {@link Slot}, changes wait until the event ends. */

@@ -120,6 +120,19 @@ class LookupsTest {
   }
 
   @Test
+  void mostEventsThatAskOneQuestionAreTriedOnce() throws Exception {
+    var client = together(64);
+    var runs = new AtomicInteger();
+    List<String> out =
+        run((pipeline, in) -> {
+          var echo = lookup(pipeline).calling(client);
+          return in.filter(_ -> runs.incrementAndGet() > 0).map(Long.class, echo::get);
+        });
+    assertThat(out).isEqualTo(NUMBERS);
+    assertThat(runs.get()).isLessThan(COUNT * 5 / 2);
+  }
+
+  @Test
   void getAllAsksAtOnce() throws Exception {
     var client = together(60);
     List<String> out =

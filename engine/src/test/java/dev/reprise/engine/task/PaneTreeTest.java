@@ -2,8 +2,8 @@ package dev.reprise.engine.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.api.Aggregate;
+import dev.reprise.engine.bytes.ByteReader;
 import dev.reprise.engine.state.KeyedState;
 import dev.reprise.engine.state.StateEngine;
 import dev.reprise.engine.state.StateSpec;
