@@ -21,6 +21,12 @@
       <artifactId>reprise-referee</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- Only for the records of its events. -->
+    <dependency>
+      <groupId>dev.reprise</groupId>
+      <artifactId>nexmark</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-core</artifactId>

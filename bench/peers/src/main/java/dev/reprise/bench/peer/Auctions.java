@@ -1,44 +1,17 @@
 package dev.reprise.bench.peer;
 
 import com.fasterxml.jackson.core.JsonParser;
+import dev.reprise.bench.nexmark.Event;
+import dev.reprise.bench.nexmark.Event.Auction;
+import dev.reprise.bench.nexmark.Event.Bid;
+import dev.reprise.bench.nexmark.Event.Person;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 
-/** Nexmark's events and the queries' records, with their binary forms. */
+/** The reader of Nexmark's events, and the queries' records with their binary forms. */
 public final class Auctions {
   private Auctions() {}
-
-  public sealed interface Event {
-    long ts();
-  }
-
-  public record Person(
-      long id,
-      String name,
-      String email,
-      String card,
-      String city,
-      String state,
-      long ts,
-      String extra)
-      implements Event {}
-
-  public record Auction(
-      long id,
-      String item,
-      String description,
-      long initialBid,
-      long reserve,
-      long ts,
-      long expires,
-      long seller,
-      long category,
-      String extra)
-      implements Event {}
-
-  public record Bid(long auction, long bidder, long price, long ts, String extra)
-      implements Event {}
 
   public record Seller(long id, String name, String city, String state) {
     public static Seller read(DataInput in) throws IOException {

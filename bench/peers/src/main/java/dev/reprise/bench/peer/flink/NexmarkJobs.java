@@ -2,16 +2,16 @@ package dev.reprise.bench.peer.flink;
 
 import static java.time.Duration.ofSeconds;
 
+import dev.reprise.bench.nexmark.Event;
+import dev.reprise.bench.nexmark.Event.Auction;
+import dev.reprise.bench.nexmark.Event.Bid;
+import dev.reprise.bench.nexmark.Event.Person;
 import dev.reprise.bench.peer.Auctions;
-import dev.reprise.bench.peer.Auctions.Auction;
-import dev.reprise.bench.peer.Auctions.Bid;
-import dev.reprise.bench.peer.Auctions.Event;
 import dev.reprise.bench.peer.Auctions.HotItem;
 import dev.reprise.bench.peer.Auctions.Listing;
 import dev.reprise.bench.peer.Auctions.Match;
 import dev.reprise.bench.peer.Auctions.Offer;
 import dev.reprise.bench.peer.Auctions.Pair;
-import dev.reprise.bench.peer.Auctions.Person;
 import dev.reprise.bench.peer.Auctions.Seller;
 import dev.reprise.bench.peer.Auctions.Visit;
 import dev.reprise.bench.peer.JsonBuffer;
