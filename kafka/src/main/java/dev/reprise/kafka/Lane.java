@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -105,7 +106,6 @@ final class Lane implements AutoCloseable {
     private final long[] held;
     private final Map<TopicPartition, Topics.Place> places;
 
-    private boolean marked;
     private int roundBytes;
     private long roundMillis = System.currentTimeMillis();
     private boolean open;
@@ -120,6 +120,10 @@ final class Lane implements AutoCloseable {
     }
 
     void send(List<Sink.Part> parts) throws IOException {
+      if (parts.stream().mapToLong(Sink.Part::records).sum() == LongStream.of(held).sum()) {
+        return;
+      }
+      mark();
       while (batches.size() < held.length) {
         batches.add(new Batch(2 * ROUND_BYTES / held.length));
       }
@@ -166,10 +170,6 @@ final class Lane implements AutoCloseable {
         }
       }
       if (!filled.isEmpty()) {
-        if (!marked) {
-          mark();
-          marked = true;
-        }
         openedAt = open ? openedAt : System.nanoTime();
         open = true;
         producer.send(filled, places);
