@@ -17,14 +17,15 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +44,11 @@ final class DiskCache {
   /** A read from the store costs about as much as downloading this many bytes. */
   private static final int READ_COST_BYTES = 64 * 1024;
 
+  /** Ranking sorts every run under the lock, so a ranking is used for this long. */
+  private static final long RANKING_NANOS = 250_000_000;
+
+  private record Ranked(CachedRun run, double heat) {}
+
   private enum Presence {
     ABSENT,
     ARRIVING,
@@ -54,6 +60,8 @@ final class DiskCache {
   private final long limit;
   private final ExecutorService downloads;
   private final Map<String, CachedRun> runs = new HashMap<>();
+  private ArrayDeque<Ranked> coldest = new ArrayDeque<>();
+  private long rankedAt = System.nanoTime() - RANKING_NANOS;
   private long bytes;
 
   /** The size of the runs that are in use, cached or not. */
@@ -99,7 +107,10 @@ final class DiskCache {
       evict(run);
     }
     run = runs.computeIfAbsent(file, _ -> new CachedRun(file, object.length()));
-    usedBytes += run.users++ == 0 ? run.length : 0;
+    if (run.users++ == 0) {
+      usedBytes += run.length;
+      changeRank(run);
+    }
     return new Handle(object, run);
   }
 
@@ -109,24 +120,44 @@ final class DiskCache {
     if (excess <= 0 || length > limit) {
       return excess <= 0;
     }
-    record Ranked(CachedRun run, double heat) {}
     long now = System.nanoTime();
-    List<Ranked> coldest =
+    if (now - rankedAt < RANKING_NANOS && (evictColder(excess, heat) || heat < Double.MAX_VALUE)) {
+      return bytes + length <= limit;
+    }
+    rankedAt = now;
+    coldest =
         runs.values().stream()
             .filter(run -> run.presence == Presence.PRESENT)
             .map(run -> new Ranked(run, run.users == 0 ? run.heat(now) - 1e6 : run.heat(now)))
-            .filter(ranked -> ranked.heat < heat)
             .sorted(Comparator.comparingDouble(Ranked::heat))
-            .toList();
-    var victims = new ArrayList<CachedRun>();
-    for (int i = 0; i < coldest.size() && excess > 0; i++) {
-      victims.add(coldest.get(i).run);
-      excess -= coldest.get(i).run.length;
+            .collect(Collectors.toCollection(ArrayDeque::new));
+    return evictColder(excess, heat);
+  }
+
+  private void changeRank(CachedRun run) {
+    if (run.presence == Presence.PRESENT) {
+      rankedAt = System.nanoTime() - RANKING_NANOS;
     }
-    if (excess <= 0) {
+  }
+
+  private boolean evictColder(long excess, double heat) {
+    var victims = new ArrayList<CachedRun>();
+    long freed = 0;
+    for (var ranked = coldest.iterator(); freed < excess && ranked.hasNext(); ) {
+      Ranked next = ranked.next();
+      if (next.run.presence != Presence.PRESENT) {
+        ranked.remove();
+      } else if (next.heat < heat) {
+        victims.add(next.run);
+        freed += next.run.length;
+      } else {
+        break;
+      }
+    }
+    if (freed >= excess) {
       victims.forEach(this::evict);
     }
-    return excess <= 0;
+    return freed >= excess;
   }
 
   synchronized long usedBytes() {
@@ -345,6 +376,9 @@ final class DiskCache {
           usedBytes -= run.length;
           closeFile(run);
           run.obsolete = obsolete;
+          if (!obsolete) {
+            changeRank(run);
+          }
           if (obsolete || run.presence == Presence.ABSENT) {
             evict(run);
           }
