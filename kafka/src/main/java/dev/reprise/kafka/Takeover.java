@@ -32,6 +32,9 @@ final class Takeover {
   /** How long a broker remembers a producer, unless it is told otherwise. */
   private static final Duration USUAL_MEMORY = Duration.ofDays(1);
 
+  /** Marks an epoch that was refused for want of a marker, as the signs of that may not last. */
+  private static final String LOST = "lost";
+
   /**
    * The new producer, and what it found.
    *
@@ -102,8 +105,13 @@ final class Takeover {
     }
     var nothing = new Found(producer, new long[partitions.size()], Set.of());
     OffsetAndMetadata first = stored.get(0);
-    if (first == null) {
-      checkNeverBegun(producer);
+    if (first == null || first.metadata().equals(LOST)) {
+      if ((first != null && first.offset() >= output.epoch()) || mayHaveBegun(producer)) {
+        producer.sendOffsets(
+            Map.of(partitions.getFirst(), new OffsetAndMetadata(output.epoch(), LOST)));
+        producer.commit();
+        throw refusal("the group's offsets may have expired or been deleted");
+      }
       return nothing;
     }
     if (first.metadata().isEmpty()) { // It was reset, as a refusal suggests.
@@ -176,11 +184,11 @@ final class Takeover {
    * A lane that has no marker is new, or was quiet until the marker expired, or has lost one that
    * it needs. In the last case the partitions know its producer, unless they too have forgotten.
    */
-  private void checkNeverBegun(Transactions producer) throws IOException {
+  private boolean mayHaveBegun(Transactions producer) throws IOException {
     long since = output.committed().minus(SKEW).toEpochMilli();
     if (topics.producer(producer.producerId, partitions).values().stream()
         .anyMatch(state -> state.lastTimestamp() >= since)) {
-      throw refusal("the group's offsets have expired or were deleted");
+      return true;
     }
     Duration memory =
         topics
@@ -190,11 +198,9 @@ final class Takeover {
                 "producer.id.expiration.ms",
                 "transactional.id.expiration.ms")
             .orElse(USUAL_MEMORY);
-    if (olderThan(output.committed(), memory)
+    return olderThan(output.committed(), memory)
         && topics.offsets(partitions, OffsetSpec.latest(), READ_UNCOMMITTED).values().stream()
-            .anyMatch(end -> end > 0)) {
-      throw refusal("the group has no offsets, and the epoch is so old that they may have expired");
-    }
+            .anyMatch(end -> end > 0);
   }
 
   /** Errs towards yes. */

@@ -356,17 +356,21 @@ class TornIT {
     var out = new Output("expired", TornIT::key);
     out.committed = Instant.now().minus(Duration.ofDays(8));
     out.publish(1); // Nothing can have been published to an empty topic.
+    Instant longAgo = out.committed;
+    out.committed = Instant.now();
     kafka.admin().deleteConsumerGroups(out.groups()).all().get();
-    out.assertRefuses(1, "expired or were deleted");
+    out.assertRefuses(1, "may have expired");
 
     // By then Kafka has forgotten the producer too, and the topic might be anyone's.
     var late = new Output("forgotten", TornIT::key);
     try (var other = kafka.producer(Map.of())) {
       other.send(new ProducerRecord<>("forgotten", "x")).get();
     }
-    late.committed = out.committed;
+    late.committed = longAgo;
     late.assertRefuses(1, "may have expired");
     late.committed = Instant.now();
+    late.assertRefuses(1, "may have expired");
+    late.reset();
     late.publish(1);
     late.assertHolds(1);
   }
