@@ -94,8 +94,11 @@ final class S3Store implements Deferring {
   private final S3Client client;
   private final DefaultCredentialsProvider credentials =
       DefaultCredentialsProvider.builder().build();
-  private final @Nullable ZeroCopyPut zeroCopy;
+  private final @Nullable PlainHttp plainHttp;
   private @Nullable Boolean checksBodies;
+
+  /** Until a write has shown otherwise, a reader may need the SDK's proxy. */
+  private volatile boolean reachedDirectly;
 
   S3Store(S3Url url, Duration patience) {
     this.url = url;
@@ -114,12 +117,12 @@ final class S3Store implements Deferring {
       builder.region(Region.of(url.region()));
     }
     URI endpoint = url.endpoint();
-    zeroCopy =
+    plainHttp =
         endpoint != null
                 && "http".equals(endpoint.getScheme())
                 && url.sse() == null
-                && ZeroCopyPut.AVAILABLE
-            ? new ZeroCopyPut(endpoint, url.bucket(), endpointRegion(), credentials, patience)
+                && PlainHttp.AVAILABLE
+            ? new PlainHttp(endpoint, url.bucket(), endpointRegion(), credentials, patience)
             : null;
     try {
       client = builder.build();
@@ -152,16 +155,20 @@ final class S3Store implements Deferring {
   @Override
   public void put(StoredObject object, ByteBuffer... content) throws IOException {
     try {
-      // Native calls would hold a virtual thread's carrier.
-      boolean worthIt = object.length() >= ZERO_COPY_BYTES && !Thread.currentThread().isVirtual();
-      if (worthIt && zeroCopy != null && checksBodies()) {
-        zeroCopy.send(key(object.name()), base64(object.crc32c()), content);
+      if (plainHttp != null && worthAConnection(object.length()) && checksBodies()) {
+        plainHttp.put(key(object.name()), base64(object.crc32c()), content);
+        reachedDirectly = true;
       } else {
         send(putRequest(object), content);
       }
     } catch (SdkException e) {
       throw failure(object.name(), e);
     }
+  }
+
+  /** Native calls would hold a virtual thread's carrier. */
+  private static boolean worthAConnection(long bytes) {
+    return bytes >= ZERO_COPY_BYTES && !Thread.currentThread().isVirtual();
   }
 
   @Override
@@ -198,6 +205,14 @@ final class S3Store implements Deferring {
 
   @Override
   public int read(String name, long offset, ByteBuffer into) throws IOException {
+    boolean whole = offset == 0 && into.isDirect() && !into.isReadOnly();
+    if (plainHttp != null && reachedDirectly && whole && worthAConnection(into.remaining())) {
+      int count = call(name, () -> plainHttp.get(key(name), into));
+      if (count >= 0) {
+        into.position(into.position() + count);
+        return count;
+      }
+    }
     long last = offset + Math.max(into.remaining(), 1) - 1;
     GetObjectRequest request = getRequest(name).range("bytes=" + offset + "-" + last).build();
     try {

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -48,6 +49,7 @@ final class SplicingSocket implements AutoCloseable {
   private static final int F_SETPIPE_SZ = 1031;
 
   private static final int PIPE_BYTES = 256 << 10;
+  private static final int HEAD_BYTES = 2 << 10;
   private static final int SCRATCH_BYTES = 64 << 10;
 
   private final Arena arena = Arena.ofConfined();
@@ -55,7 +57,7 @@ final class SplicingSocket implements AutoCloseable {
   private final List<Integer> descriptors = new ArrayList<>();
   private int socket;
   private int pipeOut;
-  private int pipeIn;
+  private int pipeIn = -1;
 
   /** Connects. From here on, any call fails once it has made no progress for {@code patience}. */
   void connect(InetAddress host, int port, Duration patience) throws IOException {
@@ -77,7 +79,9 @@ final class SplicingSocket implements AutoCloseable {
     address.set(JAVA_SHORT.withOrder(ByteOrder.BIG_ENDIAN), 2, (short) port);
     MemorySegment.copy(ip, 0, address, JAVA_BYTE, family == AF_INET ? 4 : 8, ip.length);
     CONNECT.call(socket, address.address(), address.byteSize());
+  }
 
+  private void openPipe() throws IOException {
     PIPE2.call(scratch.address(), O_CLOEXEC);
     pipeOut = own(scratch.getAtIndex(JAVA_INT, 0));
     pipeIn = own(scratch.getAtIndex(JAVA_INT, 1));
@@ -102,8 +106,24 @@ final class SplicingSocket implements AutoCloseable {
 
   /** The next bytes from the peer, or none at the end. */
   byte[] receive() throws IOException {
-    int count = READ.call(socket, scratch.address(), SCRATCH_BYTES);
+    int count = READ.call(socket, scratch.address(), HEAD_BYTES);
     return scratch.asSlice(0, count).toArray(JAVA_BYTE);
+  }
+
+  /** Receives into all that remains of a native buffer, leaving its position alone. */
+  void fill(ByteBuffer buffer) throws IOException {
+    MemorySegment bytes = MemorySegment.ofBuffer(buffer);
+    try {
+      for (long got = 0; got < bytes.byteSize(); ) {
+        int count = READ.call(socket, bytes.address() + got, bytes.byteSize() - got);
+        if (count == 0) {
+          throw new EOFException("the server hung up");
+        }
+        got += count;
+      }
+    } finally {
+      Reference.reachabilityFence(buffer);
+    }
   }
 
   @Override
@@ -115,6 +135,9 @@ final class SplicingSocket implements AutoCloseable {
   }
 
   private int lend(MemorySegment bytes) throws IOException {
+    if (pipeIn < 0) {
+      openPipe();
+    }
     // One iovec.
     scratch.setAtIndex(JAVA_LONG, 0, bytes.address());
     scratch.setAtIndex(JAVA_LONG, 1, bytes.byteSize());

@@ -147,6 +147,45 @@ class S3FaultsTest {
   }
 
   @Test
+  void aLargeReadLeavesEveryOddReplyToTheSdk() throws IOException {
+    var into = ByteBuffer.allocateDirect(S3Store.ZERO_COPY_BYTES);
+    replies(error(400, "BadDigest"), reply(200, ""));
+    store.put("object", into);
+    String body = "0123456789".repeat(1000);
+    HttpHandler broken =
+        exchange -> {
+          exchange.getResponseHeaders().add("Content-Range", "bytes 0-9999/10000");
+          exchange.sendResponseHeaders(206, body.length());
+          exchange.getResponseBody().write(MINE);
+          exchange.getResponseBody().flush();
+          throw new IOException("breaking off");
+        };
+    HttpHandler whole = part("0-9999/10000", body);
+    for (HttpHandler odd :
+        List.of(broken, HANG_UP, part("0-3/10000", "mine"), part("4-7/8", "mine"), error(503, ""))) {
+      replies(odd, whole);
+      assertThat(store.read("object", 0, into.clear())).isEqualTo(body.length());
+      assertThat(UTF_8.decode(into.flip()).toString()).isEqualTo(body);
+      assertThat(script).isEmpty();
+    }
+    replies(
+        exchange ->
+            (exchange.getRequestHeaders().containsKey("amz-sdk-request") ? error(403, "") : whole)
+                .handle(exchange));
+    assertThat(store.read("object", 0, ByteBuffer.allocateDirect(1 << 20))).isEqualTo(10_000);
+    replies(error(404, "NoSuchKey"), error(404, "NoSuchKey"));
+    assertThatThrownBy(() -> store.read("object", 0, into.clear()))
+        .isInstanceOf(NoSuchFileException.class);
+  }
+
+  private static HttpHandler part(String range, String body) {
+    return exchange -> {
+      exchange.getResponseHeaders().add("Content-Range", "bytes " + range);
+      reply(206, body).handle(exchange);
+    };
+  }
+
+  @Test
   void aLargeWriteToAServerThatStopsReadingTimesOut() {
     replies(error(400, "BadDigest"), SILENCE);
     try (Store impatient = open(Duration.ofSeconds(1))) {

@@ -1,7 +1,6 @@
 package dev.reprise.store;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -55,9 +54,9 @@ public final class Checked {
       throw new Damaged(original.name() + " can't be " + original.length() + " bytes long");
     }
     checkBeforeAllocating(source, original.name(), original.length(), original.length());
-    try (var arena = Arena.ofConfined()) {
-      // One byte more shows an object that is too long.
-      ByteBuffer bytes = arena.allocate(original.length() + 1, FileContent.PAGE).asByteBuffer();
+    long room = original.length() + 1; // One byte more shows an object that is too long.
+    try (var buffer = CopyBuffer.of(room)) {
+      ByteBuffer bytes = buffer.first(room);
       checkLength(original, source.read(original.name(), 0, bytes));
       checkSum(original.name(), original.crc32c(), crc32c(bytes.flip()));
       target.put(new StoredObject(name, original.length(), original.crc32c()), bytes);

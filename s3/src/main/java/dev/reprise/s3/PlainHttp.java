@@ -9,6 +9,7 @@ import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -22,17 +23,23 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /**
- * Sends signed PUTs over plain HTTP, each on a connection of its own, and fails as the SDK would.
+ * Moves large objects between native memory and a server over plain HTTP, each on a connection of
+ * its own, and fails as the SDK would.
  *
- * <p>A try that fails may still reach the server after its buffers have been reused, so this is
+ * <p>A write that fails may still reach the server after its buffers have been reused, so this is
  * safe only with a server that checks the body against the signed checksum.
  */
-final class ZeroCopyPut {
+final class PlainHttp {
   static final boolean AVAILABLE =
       (System.getProperty("os.name") + System.getProperty("os.arch"))
           .matches("Linux(amd64|aarch64)");
 
   private static final Pattern STATUS = Pattern.compile("HTTP/1\\.[01] (\\d{3})");
+  private static final Pattern LENGTH = Pattern.compile("(?i)\ncontent-length: (\\d{1,18})\r");
+  private static final Pattern RANGE =
+      Pattern.compile("(?i)\ncontent-range: bytes 0-\\d+/(\\d{1,18})\r");
+  private static final String END_OF_HEAD = "\r\n\r\n";
+  private static final int PARTIAL_CONTENT = 206;
   private static final int MOST_REPLY_BYTES = 16 << 10;
 
   private final URI endpoint;
@@ -41,7 +48,7 @@ final class ZeroCopyPut {
   private final AwsCredentialsProvider credentials;
   private final Duration patience;
 
-  ZeroCopyPut(
+  PlainHttp(
       URI endpoint,
       String bucket,
       Region region,
@@ -55,15 +62,17 @@ final class ZeroCopyPut {
   }
 
   /** {@code crc32c} is in Base64. */
-  void send(String key, String crc32c, ByteBuffer... content) {
-    int port = endpoint.getPort() < 0 ? 80 : endpoint.getPort();
-    SdkHttpRequest request = sign(key, port, crc32c, Checked.length(content));
-    var head = new StringBuilder("PUT " + request.encodedPath() + " HTTP/1.1\r\n");
-    request.forEachHeader((name, values) -> head.append(name + ": " + values.getFirst() + "\r\n"));
+  void put(String key, String crc32c, ByteBuffer... content) {
+    String length = Long.toString(Checked.length(content));
+    ByteBuffer head =
+        head(
+            request(SdkHttpMethod.PUT, key)
+                .putHeader("Content-Length", length)
+                .putHeader("x-amz-checksum-crc32c", crc32c));
     try (var socket = new SplicingSocket()) {
-      socket.connect(InetAddress.getAllByName(endpoint.getHost())[0], port, patience);
+      connect(socket);
       try {
-        socket.send(ISO_8859_1.encode(head + "Connection: close\r\n\r\n"));
+        socket.send(head);
         for (ByteBuffer buffer : content) {
           socket.send(buffer);
         }
@@ -80,18 +89,64 @@ final class ZeroCopyPut {
     }
   }
 
-  private SdkHttpRequest sign(String key, int port, String crc32c, long length) {
+  /**
+   * Reads the start of an object into a native buffer, whose position stays.
+   *
+   * @return the count, or -1 for any reply but the plainest success, which is the SDK's to handle
+   */
+  int get(String key, ByteBuffer into) {
+    String range = "bytes=0-" + (into.remaining() - 1);
+    ByteBuffer head = head(request(SdkHttpMethod.GET, key).putHeader("Range", range));
+    try (var socket = new SplicingSocket()) {
+      connect(socket);
+      socket.send(head);
+      String reply = receiveUntil(socket, text -> text.indexOf(END_OF_HEAD) >= 0);
+      int body = reply.indexOf(END_OF_HEAD) + END_OF_HEAD.length();
+      Matcher length = LENGTH.matcher(reply).region(0, Math.min(body, reply.length()));
+      Matcher part = RANGE.matcher(reply).region(0, length.regionEnd());
+      if (status(reply) != PARTIAL_CONTENT || !length.find() || !part.find()) {
+        return -1;
+      }
+      long count = Math.min(into.remaining(), Long.parseLong(part.group(1)));
+      if (Long.parseLong(length.group(1)) != count || reply.length() - body > count) {
+        return -1;
+      }
+      ByteBuffer rest = into.slice(into.position(), (int) count);
+      socket.fill(rest.put(reply.substring(body).getBytes(ISO_8859_1)));
+      return (int) count;
+    } catch (SocketTimeoutException e) {
+      throw SdkClientException.create(e.getMessage(), e);
+    } catch (IOException _) {
+      return -1;
+    }
+  }
+
+  private int port() {
+    return endpoint.getPort() < 0 ? 80 : endpoint.getPort();
+  }
+
+  private void connect(SplicingSocket socket) throws IOException {
+    socket.connect(InetAddress.getAllByName(endpoint.getHost())[0], port(), patience);
+  }
+
+  private SdkHttpRequest.Builder request(SdkHttpMethod method, String key) {
     String path = bucket + "/" + SdkHttpUtils.urlEncodeIgnoreSlashes(key);
-    SdkHttpRequest unsigned =
-        SdkHttpRequest.builder()
-            .method(SdkHttpMethod.PUT)
-            .protocol("https") // For "http" the signer insists on a SHA-256 of the body.
-            .host(endpoint.getHost())
-            .port(port)
-            .encodedPath(endpoint.getRawPath().replaceFirst("/?$", "/") + path)
-            .putHeader("Content-Length", Long.toString(length))
-            .putHeader("x-amz-checksum-crc32c", crc32c)
-            .build();
+    return SdkHttpRequest.builder()
+        .method(method)
+        .protocol("https") // For "http" the signer insists on a SHA-256 of the body.
+        .host(endpoint.getHost())
+        .port(port())
+        .encodedPath(endpoint.getRawPath().replaceFirst("/?$", "/") + path);
+  }
+
+  private ByteBuffer head(SdkHttpRequest.Builder unsigned) {
+    SdkHttpRequest request = sign(unsigned.build());
+    var head = new StringBuilder(request.method() + " " + request.encodedPath() + " HTTP/1.1\r\n");
+    request.forEachHeader((name, values) -> head.append(name + ": " + values.getFirst() + "\r\n"));
+    return ISO_8859_1.encode(head + "Connection: close" + END_OF_HEAD);
+  }
+
+  private SdkHttpRequest sign(SdkHttpRequest unsigned) {
     return AwsV4HttpSigner.create()
         .sign(r ->
             r.identity(credentials.resolveCredentials())
@@ -106,8 +161,13 @@ final class ZeroCopyPut {
 
   /** Reads until the reply shows success or a whole error, or ends. */
   private static String reply(SplicingSocket socket) throws IOException {
+    return receiveUntil(socket, text -> status(text) == 200 || text.indexOf("</Error>") >= 0);
+  }
+
+  private static String receiveUntil(SplicingSocket socket, Predicate<StringBuilder> enough)
+      throws IOException {
     var reply = new StringBuilder();
-    while (status(reply) != 200 && reply.indexOf("</Error>") < 0) {
+    while (!enough.test(reply)) {
       byte[] more = socket.receive();
       if (more.length == 0 || reply.length() > MOST_REPLY_BYTES) {
         break;
