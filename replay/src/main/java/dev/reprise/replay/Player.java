@@ -99,6 +99,22 @@ final class Player {
     return upgrade == null;
   }
 
+  /** Says which cells are about to be loaded, so that their cache misses overlap. */
+  void expect(List<Cell> cells) {
+    var keys = new ByteWriter();
+    int[] offsets = new int[cells.size()];
+    int[] lengths = new int[cells.size()];
+    long[] hashes = new long[cells.size()];
+    for (int i = 0; i < hashes.length; i++) {
+      byte[] key = cells.get(i).key();
+      offsets[i] = keys.size();
+      lengths[i] = key.length;
+      hashes[i] = Keys.hash(key, 0, key.length);
+      keys.write(key);
+    }
+    state.prefetch(keys.array(), offsets, lengths, hashes, hashes.length);
+  }
+
   /** Sets a key's state from production's, before the first step. */
   void load(Cell cell) {
     if (task instanceof KeyedTask keyed && keyed.tables().load(cell)) {

@@ -33,6 +33,8 @@ final class Verifier implements AutoCloseable {
     void played(Player player, Step step) throws IOException;
   }
 
+  private static final int CELLS_AHEAD = 256;
+
   private final Bundle bundle;
   private final Contents contents;
   private final Supplier<PipelineDefinition> code;
@@ -110,13 +112,23 @@ final class Verifier implements AutoCloseable {
     nextEvent = 0;
     if (first) {
       Set<Bytes> missing = new HashSet<>(player.production.tables());
-      bundle.forEachCell(cell -> load(cell, missing.remove(Bytes.of(cell.key()))));
+      bundle.forEachGroupOfCells(cells -> load(cells, missing));
       if (!missing.isEmpty()) {
         throw new CannotVerify("a broadcast table that the operator reads is not in this bundle");
       }
     }
     if (contents.key() != null && onlyKey == null) {
       throw new CannotVerify("the state of key " + contents.key() + " is not in this bundle");
+    }
+  }
+
+  private void load(List<Cell> cells, Set<Bytes> missingTables) {
+    for (int from = 0; from < cells.size(); from += CELLS_AHEAD) {
+      List<Cell> some = cells.subList(from, Math.min(cells.size(), from + CELLS_AHEAD));
+      player().expect(some);
+      for (Cell cell : some) {
+        load(cell, !missingTables.isEmpty() && missingTables.remove(Bytes.of(cell.key())));
+      }
     }
   }
 

@@ -52,9 +52,14 @@ public final class Bundle implements Closeable {
    * a whole task's has a cell for each key that had state and that its events touch.
    */
   public void forEachCell(Consumer<Cell> action) throws IOException {
-    try (var frames = file.read(Section.STATE)) {
-      for (byte[] frame; (frame = frames.next()) != null; ) {
-        action.accept(FrameCodec.readCell(frame));
+    forEachGroupOfCells(cells -> cells.forEach(action));
+  }
+
+  /** As {@link #forEachCell}, many at a time. */
+  public void forEachGroupOfCells(Consumer<List<Cell>> action) throws IOException {
+    try (var frames = new FramesAhead<>(file.read(Section.STATE), FrameCodec::readCell)) {
+      for (List<Cell> cells; !(cells = frames.next()).isEmpty(); ) {
+        action.accept(cells);
       }
     }
   }

@@ -33,6 +33,7 @@ public final class BundleFile implements AutoCloseable {
   static final int HEAD_BYTES = MAGIC.length + Integer.BYTES;
   static final int TABLE_BYTES = Section.values().length * 2 * Long.BYTES;
   static final int MAX_FRAME_BYTES = 1 << 28;
+  private static final int TRUSTED_BYTES = 1 << 20;
 
   private final Path path;
   private final FileChannel channel;
@@ -123,6 +124,7 @@ public final class BundleFile implements AutoCloseable {
   /** A section's frames, in order. */
   public final class Frames implements AutoCloseable {
     private final InputStream in;
+    private final ByteBuffer prefix = ByteBuffer.allocate(Integer.BYTES);
 
     private Frames(InputStream in) {
       this.in = in;
@@ -130,16 +132,17 @@ public final class BundleFile implements AutoCloseable {
 
     /** The next frame, or null after the last. */
     public byte @Nullable [] next() throws IOException {
-      byte[] prefix = in.readNBytes(Integer.BYTES);
-      if (prefix.length == 0) {
+      int got = in.readNBytes(prefix.array(), 0, Integer.BYTES);
+      if (got == 0) {
         return null;
       }
-      int length = prefix.length == Integer.BYTES ? ByteBuffer.wrap(prefix).getInt() : -1;
+      int length = got == Integer.BYTES ? prefix.getInt(0) : -1;
       if (length < 0 || length > MAX_FRAME_BYTES) {
         throw damaged("a frame has an impossible length");
       }
-      byte[] frame = in.readNBytes(length); // Grows with the bytes that are really there.
-      if (frame.length < length) {
+      // A long one grows with the bytes that are really there.
+      byte[] frame = length <= TRUSTED_BYTES ? new byte[length] : in.readNBytes(length);
+      if ((length <= TRUSTED_BYTES ? in.readNBytes(frame, 0, length) : frame.length) < length) {
         throw damaged("a frame is cut short");
       }
       return frame;
