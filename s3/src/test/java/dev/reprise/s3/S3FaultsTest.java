@@ -162,16 +162,16 @@ class S3FaultsTest {
         };
     HttpHandler whole = part("0-9999/10000", body);
     for (HttpHandler odd :
-        List.of(broken, HANG_UP, part("0-3/10000", "mine"), part("4-7/8", "mine"), error(503, ""))) {
+        List.of(
+            broken, HANG_UP, part("0-3/10000", "mine"), part("4-7/8", "mine"), error(503, ""))) {
       replies(odd, whole);
       assertThat(store.read("object", 0, into.clear())).isEqualTo(body.length());
       assertThat(UTF_8.decode(into.flip()).toString()).isEqualTo(body);
       assertThat(script).isEmpty();
     }
-    replies(
-        exchange ->
-            (exchange.getRequestHeaders().containsKey("amz-sdk-request") ? error(403, "") : whole)
-                .handle(exchange));
+    replies(exchange ->
+        (exchange.getRequestHeaders().containsKey("amz-sdk-request") ? error(403, "") : whole)
+            .handle(exchange));
     assertThat(store.read("object", 0, ByteBuffer.allocateDirect(1 << 20))).isEqualTo(10_000);
     replies(error(404, "NoSuchKey"), error(404, "NoSuchKey"));
     assertThatThrownBy(() -> store.read("object", 0, into.clear()))

@@ -53,16 +53,41 @@ public final class LogEncoder {
     this.sink = sink;
   }
 
-  @SuppressWarnings("EnumOrdinal")
+  /** Apart from the rare entries, whose first use would undo the compilation of a task's loop. */
+  public void append(LogEntry.Cause cause, LogEntry.Effects effects) {
+    cause(cause);
+    effects(effects);
+  }
+
   public void append(LogEntry entry) {
-    fields.clear();
     switch (entry) {
-      case LogEntry.Effects effects -> {
-        fields.writeFixedLong(effects.watermark());
-        Bytes readings = effects.readings();
-        fields.write(readings.array(), readings.from(), readings.length());
-        write(EFFECTS, effects.trace());
+      case LogEntry.Cause cause -> cause(cause);
+      case LogEntry.Effects effects -> effects(effects);
+      case LogEntry.Aligned aligned -> {
+        fields.writeVarint(aligned.channel());
+        write(ALIGNED, Bytes.EMPTY);
       }
+      case LogEntry.Output output -> {
+        fields.writeVarint(output.route());
+        write(OUTPUT, output.records());
+      }
+      case LogEntry.Anchors anchors -> write(ANCHORS, anchors.anchors());
+      case LogEntry.Header header -> {
+        fields.writeVarint(VERSION);
+        write(HEADER, Bytes.of(Json.bytes(header.header())));
+      }
+      case LogEntry.Trailer trailer -> {
+        fields.writeVarint(trailer.events());
+        fields.writeVarint(trailer.outputs());
+        fields.writeFixedLong(trailer.stateDigest());
+        write(TRAILER, Bytes.EMPTY);
+      }
+    }
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  private void cause(LogEntry.Cause cause) {
+    switch (cause) {
       case LogEntry.Input input -> {
         fields.writeVarint(input.channel());
         fields.writeFixedLong(input.channelWatermark());
@@ -84,27 +109,15 @@ public final class LogEncoder {
         fields.write(timers.key().array(), timers.key().from(), timers.key().length());
         write(TIMERS, timers.fired());
       }
-      case LogEntry.Aligned aligned -> {
-        fields.writeVarint(aligned.channel());
-        write(ALIGNED, Bytes.EMPTY);
-      }
-      case LogEntry.Output output -> {
-        fields.writeVarint(output.route());
-        write(OUTPUT, output.records());
-      }
       case LogEntry.Alarms alarms -> write(ALARMS, alarms.keys());
-      case LogEntry.Anchors anchors -> write(ANCHORS, anchors.anchors());
-      case LogEntry.Header header -> {
-        fields.writeVarint(VERSION);
-        write(HEADER, Bytes.of(Json.bytes(header.header())));
-      }
-      case LogEntry.Trailer trailer -> {
-        fields.writeVarint(trailer.events());
-        fields.writeVarint(trailer.outputs());
-        fields.writeFixedLong(trailer.stateDigest());
-        write(TRAILER, Bytes.EMPTY);
-      }
     }
+  }
+
+  private void effects(LogEntry.Effects effects) {
+    fields.writeFixedLong(effects.watermark());
+    Bytes readings = effects.readings();
+    fields.write(readings.array(), readings.from(), readings.length());
+    write(EFFECTS, effects.trace());
   }
 
   private void write(int kind, Bytes payload) {
@@ -113,6 +126,7 @@ public final class LogEncoder {
     head.writeVarint(fields.size());
     head.writeVarint(payload.length());
     head.write(fields.array(), 0, fields.size());
+    fields.clear();
     sink.write(head.array(), 0, head.size());
     sink.write(payload.array(), payload.from(), payload.length());
   }

@@ -58,6 +58,12 @@ public final class LogWriter {
     }
   }
 
+  public void append(LogEntry.Cause cause, LogEntry.Effects effects) {
+    if (!abandoned) {
+      encoder.append(cause, effects);
+    }
+  }
+
   /** The bytes of the entries so far. */
   public long length() {
     return length;

@@ -34,6 +34,7 @@ final class LogMarker {
   LogMarker(
       LogWriter log,
       Task task,
+      int index,
       Shipper shipper,
       int channels,
       boolean noted,
@@ -41,6 +42,9 @@ final class LogMarker {
     this.noted = noted;
     this.log = log;
     this.task = task;
+    // Some task of a wide operator anchors from the start. Otherwise the JIT would first meet
+    // anchors after it had compiled every handler without them.
+    this.segments = index;
     this.shipper = shipper;
     this.behind = behind;
     this.received = new long[channels];

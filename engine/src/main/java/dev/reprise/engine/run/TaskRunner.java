@@ -208,9 +208,9 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     stopIfClosed();
     Outbox outbox = task.outbox();
     if (log != null) {
-      log.append(cause);
       Bytes readings = outbox.trace().size() == 0 ? Bytes.EMPTY : surroundings.outside.readings();
-      log.append(new LogEntry.Effects(task.emittedWatermark(), Bytes.of(outbox.trace()), readings));
+      log.append(
+          cause, new LogEntry.Effects(task.emittedWatermark(), Bytes.of(outbox.trace()), readings));
       outbox.trace().clear();
     }
     surroundings.outside.forget();
@@ -248,7 +248,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       boolean noted =
           operator.keySchema() != null || operator.ports().stream().anyMatch(Plan.Port::sink);
       int channels = owner.assignment.plan().channels(self).size();
-      marker = new LogMarker(log, task, shipper, channels, noted, owner::behind);
+      marker = new LogMarker(log, task, self.index(), shipper, channels, noted, owner::behind);
     }
   }
 
