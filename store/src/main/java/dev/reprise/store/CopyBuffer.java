@@ -25,6 +25,7 @@ final class CopyBuffer implements AutoCloseable {
     this.memory = arena.allocate(bytes, FileContent.PAGE);
   }
 
+  @SuppressWarnings("MustBeClosedChecker") // The buffer closes its arena.
   static CopyBuffer of(long bytes) {
     if (bytes < LEAST_SHARED_BYTES) {
       return new CopyBuffer(Arena.ofConfined(), bytes);

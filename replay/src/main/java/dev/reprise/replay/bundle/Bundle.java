@@ -58,7 +58,7 @@ public final class Bundle implements Closeable {
   /** As {@link #forEachCell}, many at a time. */
   public void forEachGroupOfCells(Consumer<List<Cell>> action) throws IOException {
     try (var frames = new FramesAhead<>(file.read(Section.STATE), FrameCodec::readCell)) {
-      for (List<Cell> cells; !(cells = frames.next()).isEmpty(); ) {
+      for (List<Cell> cells = frames.next(); !cells.isEmpty(); cells = frames.next()) {
         action.accept(cells);
       }
     }
