@@ -21,9 +21,13 @@ public final class Ascii {
   private static final @Nullable MethodHandle ARRAY;
   private static final @Nullable MethodHandle WRAP;
 
+  /** Makes an array without first filling it with zeros, as the JDK does for its own strings. */
+  private static final @Nullable MethodHandle BLANK;
+
   static {
     MethodHandle array = null;
     MethodHandle wrap = null;
+    MethodHandle blank = null;
     try {
       var strings = MethodHandles.privateLookupIn(String.class, MethodHandles.lookup());
       array = strings.findGetter(String.class, "value", byte[].class);
@@ -33,11 +37,17 @@ public final class Ascii {
             strings.findConstructor(
                 String.class, MethodType.methodType(void.class, byte[].class, byte.class));
       }
+      blank =
+          strings.findStatic(
+              Class.forName("java.lang.StringConcatHelper"),
+              "newArray",
+              MethodType.methodType(byte[].class, int.class));
     } catch (ReflectiveOperationException e) {
       // The package is closed.
     }
     ARRAY = array;
     WRAP = wrap;
+    BLANK = blank;
   }
 
   private Ascii() {}
@@ -50,24 +60,34 @@ public final class Ascii {
 
   /** As {@link #string}, for 8 to 16 bytes that are known to be in the array. */
   public static String ofTwoWords(byte[] array, int offset, int length) {
-    var bytes = new byte[length];
+    byte[] bytes = blank(length);
     putLong(bytes, 0, getLong(array, offset));
-    putLong(bytes, length - 8, getLong(array, offset + length - 8));
+    putLong(bytes, length - 8L, getLong(array, (long) offset + length - 8));
     return wrap(bytes);
   }
 
   /** As {@link #string}, for the first bytes of a word, which are fewer than eight. */
   public static String ofWord(long word, int length) {
-    var bytes = new byte[length];
+    byte[] bytes = blank(length);
     if (length >= 4) {
       putInt(bytes, 0, (int) word);
-      putInt(bytes, length - 4, (int) (word >>> (8 * (length - 4))));
+      putInt(bytes, length - 4L, (int) (word >>> (8 * (length - 4))));
     } else if (length > 0) {
       bytes[0] = (byte) word;
       bytes[length >> 1] = (byte) (word >>> (8 * (length >> 1)));
       bytes[length - 1] = (byte) (word >>> (8 * (length - 1)));
     }
     return wrap(bytes);
+  }
+
+  private static byte[] blank(int length) {
+    try {
+      return BLANK == null ? new byte[length] : (byte[]) BLANK.invokeExact(length);
+    } catch (Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   private static String wrap(byte[] bytes) {
@@ -111,16 +131,16 @@ public final class Ascii {
     if (length >= 8) {
       if (length <= 16) {
         long head = getLong(from, 0);
-        long tail = getLong(from, length - 8);
+        long tail = getLong(from, length - 8L);
         putLong(to, at, head);
-        putLong(to, at + length - 8, tail);
+        putLong(to, (long) at + length - 8L, tail);
         return (json ? specialInJson(head) | specialInJson(tail) : unfit(head | tail, false)) == 0;
       }
     } else if (length >= 4) {
       int head = getInt(from, 0);
-      int tail = getInt(from, length - 4);
+      int tail = getInt(from, length - 4L);
       putInt(to, at, head);
-      putInt(to, at + length - 4, tail);
+      putInt(to, (long) at + length - 4L, tail);
       return json
           ? specialInJson((long) head << 32 | Integer.toUnsignedLong(tail)) == 0
           : ((head | tail) & 0x80808080) == 0;
@@ -141,7 +161,7 @@ public final class Ascii {
       unfit |= unfit(getLong(from, i), json);
     }
     System.arraycopy(from, 0, to, at, from.length);
-    return (unfit | unfit(getLong(from, from.length - 8), json)) == 0;
+    return (unfit | unfit(getLong(from, from.length - 8L), json)) == 0;
   }
 
   private static long unfit(long word, boolean json) {

@@ -104,9 +104,9 @@ public final class ByteWriter {
       return;
     }
     Unchecked.putLong(to, at, Unchecked.getLong(bytes, offset));
-    Unchecked.putLong(to, at + 8, Unchecked.getLong(bytes, offset + 8));
-    Unchecked.putLong(to, at + 16, Unchecked.getLong(bytes, offset + 16));
-    Unchecked.putLong(to, at + 24, Unchecked.getLong(bytes, offset + 24));
+    Unchecked.putLong(to, at + 8L, Unchecked.getLong(bytes, offset + 8L));
+    Unchecked.putLong(to, at + 16L, Unchecked.getLong(bytes, offset + 16L));
+    Unchecked.putLong(to, at + 24L, Unchecked.getLong(bytes, offset + 24L));
     size = at + length;
   }
 

@@ -5,7 +5,8 @@ import sun.misc.Unsafe;
 
 /**
  * {@link LittleEndian} without bounds checks, for code that has checked its whole range once. A
- * check at each access was a third of a record's instructions.
+ * check at each access was a third of a record's instructions. Offsets are longs, since a constant
+ * that is added to one costs nothing, and to an int two instructions.
  *
  * <p>That takes {@code --sun-misc-unsafe-memory-access=allow}, as nodes run. Elsewhere every access
  * is checked after all, so that tests find a range that was wrong.
@@ -33,53 +34,54 @@ public final class Unchecked {
     }
   }
 
-  public static byte getByte(byte[] array, int at) {
-    return ALLOWED ? UNSAFE.getByte(array, BASE + at) : array[at];
+  public static byte getByte(byte[] array, long at) {
+    return ALLOWED ? UNSAFE.getByte(array, BASE + at) : array[Math.toIntExact(at)];
   }
 
-  public static int getInt(byte[] array, int at) {
-    return ALLOWED ? UNSAFE.getInt(array, BASE + at) : LittleEndian.getInt(array, at);
+  public static int getInt(byte[] array, long at) {
+    return ALLOWED ? UNSAFE.getInt(array, BASE + at) : LittleEndian.getInt(array, Math.toIntExact(at));
   }
 
-  public static long getLong(byte[] array, int at) {
-    return ALLOWED ? UNSAFE.getLong(array, BASE + at) : LittleEndian.getLong(array, at);
+  public static long getLong(byte[] array, long at) {
+    return ALLOWED ? UNSAFE.getLong(array, BASE + at) : LittleEndian.getLong(array, Math.toIntExact(at));
   }
 
-  public static void putByte(byte[] array, int at, int value) {
+  public static void putByte(byte[] array, long at, int value) {
     if (ALLOWED) {
       UNSAFE.putByte(array, BASE + at, (byte) value);
     } else {
-      array[at] = (byte) value;
+      array[Math.toIntExact(at)] = (byte) value;
     }
   }
 
-  public static void putInt(byte[] array, int at, int value) {
+  public static void putInt(byte[] array, long at, int value) {
     if (ALLOWED) {
       UNSAFE.putInt(array, BASE + at, value);
     } else {
-      LittleEndian.putInt(array, at, value);
+      LittleEndian.putInt(array, Math.toIntExact(at), value);
     }
   }
 
-  public static void putLong(byte[] array, int at, long value) {
+  public static void putLong(byte[] array, long at, long value) {
     if (ALLOWED) {
       UNSAFE.putLong(array, BASE + at, value);
     } else {
-      LittleEndian.putLong(array, at, value);
+      LittleEndian.putLong(array, Math.toIntExact(at), value);
     }
   }
 
-  /** Whether a range is short, and the array goes on to the end of its last word. */
+  /** Whether a range is short but not empty, and the array goes on to the end of its last word. */
   public static boolean hasFewWords(byte[] array, int offset, int length) {
-    return (offset | length | (FEW_BYTES - length) | (array.length - 7 - length - offset)) >= 0;
+    return (offset | (length - 1) | (FEW_BYTES - length) | (array.length - 7 - length - offset))
+        >= 0;
   }
 
   /**
-   * A bit that a loop over a range of {@link #hasFewWords} shifts out, a place for each word. The
-   * JIT would unroll a loop that counted, which takes longer to enter than a few words take.
+   * Where the last word of so many bytes starts. A loop should run until it equals this: the JIT
+   * would unroll one that counted up to it, which takes longer to enter than a few words take.
    */
-  public static int wordsAsBit(int length) {
-    return 1 << ((length + 7) >>> 3) >>> 1;
+  public static long lastWord(int length) {
+    return (length - 1L) & -8;
   }
 
   /** The word at an address outside the heap. Only if {@link #ALLOWED}. */

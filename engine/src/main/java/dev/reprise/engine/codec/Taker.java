@@ -42,7 +42,7 @@ final class Taker {
     Label unusual = code.newLabel();
     Label done = code.newLabel();
     call(
-        code.iload(at).iload(last).if_icmpgt(unusual).aload(array).iload(at),
+        code.iload(at).iload(last).if_icmpgt(unusual).aload(array).iload(at).i2l(),
         Unchecked.class,
         "getLong");
     code.lstore(word);

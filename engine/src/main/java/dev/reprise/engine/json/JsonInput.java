@@ -114,10 +114,10 @@ final class JsonInput {
     int at = position;
     long difference = lowBytes(getLong(array, at) ^ first, length);
     if (length > 8) {
-      difference |= lowBytes(getLong(array, at + 8) ^ second, length - 8);
+      difference |= lowBytes(getLong(array, at + 8L) ^ second, length - 8);
     }
     if (length > 16) {
-      difference |= lowBytes(getLong(array, at + 16) ^ third, length - 16);
+      difference |= lowBytes(getLong(array, at + 16L) ^ third, length - 16);
     }
     if (difference != 0) {
       return false;

@@ -89,7 +89,7 @@ final class JsonOutput {
   private static long digits(long value) {
     int high = (int) ((value * 109_951_163) >>> 40); // value / 10,000
     int low = (int) value - high * 10_000;
-    return Unchecked.getInt(FOURS, 4 * high) | (long) Unchecked.getInt(FOURS, 4 * low) << 32;
+    return Unchecked.getInt(FOURS, 4L * high) | (long) Unchecked.getInt(FOURS, 4L * low) << 32;
   }
 
   static int putFloat(float value, byte[] to, int at) {

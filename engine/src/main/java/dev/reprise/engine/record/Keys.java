@@ -23,13 +23,14 @@ public final class Keys {
       return HASHER.hashBytesToLong(key, offset, length);
     }
     // The same function, for the lengths of most keys, in half the instructions.
-    int step = length >>> 3 << 2;
+    long step = 4L * (length >>> 3);
+    long last = offset + length - 4L;
     long a = pair(key, offset, offset + step) ^ SECRET_1;
-    long b = pair(key, offset + length - 4, offset + length - 4 - step) ^ SEED;
+    long b = pair(key, last, last - step) ^ SEED;
     return mix((a * b) ^ SECRET_0 ^ length, Math.unsignedMultiplyHigh(a, b) ^ SECRET_1);
   }
 
-  private static long pair(byte[] key, int high, int low) {
+  private static long pair(byte[] key, long high, long low) {
     return (long) Unchecked.getInt(key, high) << 32
         | Integer.toUnsignedLong(Unchecked.getInt(key, low));
   }
@@ -45,6 +46,15 @@ public final class Keys {
   /** The index of the task that owns a key group. */
   public static int owner(int group, int keyGroups, int parallelism) {
     return group * parallelism / keyGroups;
+  }
+
+  /** The same without a division, given the {@link #ownerFactor}. */
+  public static int owner(int group, long factor) {
+    return (int) ((group * factor) >>> 40);
+  }
+
+  public static long ownerFactor(int keyGroups, int parallelism) {
+    return Math.ceilDiv((long) parallelism << 40, keyGroups);
   }
 
   /** The first key group of a task; its last is the one before the next task's first. */

@@ -111,17 +111,24 @@ public final class Records {
       return;
     }
     byte[] to = out.reserve(96);
-    int at = out.size();
+    long at = out.size();
+    out.size((int) at + 10 + keyLength + valueLength);
     Unchecked.putByte(to, at, keyLength);
-    Unchecked.putLong(to, at + 1, Unchecked.getLong(keyBytes, 0));
-    Unchecked.putLong(to, at + 9, Unchecked.getLong(keyBytes, 8));
+    copyTwoWords(keyBytes, 0, to, at + 1);
     at += keyLength;
     Unchecked.putLong(to, at + 1, time);
     Unchecked.putByte(to, at + 9, valueLength);
-    for (int i = 0; i < 64; i += 8) {
-      Unchecked.putLong(to, at + 10 + i, Unchecked.getLong(valueBytes, i));
+    copyTwoWords(valueBytes, 0, to, at + 10);
+    if (valueLength > 16) {
+      copyTwoWords(valueBytes, 16, to, at + 26);
+      copyTwoWords(valueBytes, 32, to, at + 42);
+      copyTwoWords(valueBytes, 48, to, at + 58);
     }
-    out.size(at + 10 + valueLength);
+  }
+
+  private static void copyTwoWords(byte[] from, long offset, byte[] to, long at) {
+    Unchecked.putLong(to, at, Unchecked.getLong(from, offset));
+    Unchecked.putLong(to, at + 8, Unchecked.getLong(from, offset + 8));
   }
 
   /** Writes a record up to its value, and returns what {@link #finish} needs after the value. */
@@ -129,8 +136,7 @@ public final class Records {
     byte[] to = out.reserve(Varints.MAX_BYTES + keyLength + 16);
     int at = Varints.put(keyLength, to, out.size());
     if (keyLength <= 16 && keyOffset >= 0 && keyOffset <= key.length - 16) {
-      Unchecked.putLong(to, at, Unchecked.getLong(key, keyOffset));
-      Unchecked.putLong(to, at + 8, Unchecked.getLong(key, keyOffset + 8));
+      copyTwoWords(key, keyOffset, to, at);
     } else {
       System.arraycopy(key, keyOffset, to, at, keyLength);
     }

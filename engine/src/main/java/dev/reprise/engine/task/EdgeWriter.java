@@ -20,7 +20,9 @@ final class EdgeWriter<S, K, T> implements Emitter<S> {
   private final Codec<K> keyCodec;
   private final Codec<T> codec;
   private final Outbox outbox;
-  private final int[] routeOfGroup;
+  private final int firstRoute;
+  private final int keyGroups;
+  private final long ownerFactor;
   private final ByteWriter key = new ByteWriter();
   private final ByteWriter value = new ByteWriter();
 
@@ -31,10 +33,9 @@ final class EdgeWriter<S, K, T> implements Emitter<S> {
     this.keyCodec = Codecs.of(keying.keyType());
     this.codec = keying.type().codec();
     this.outbox = outbox;
-    this.routeOfGroup = new int[keyGroups];
-    for (int group = 0; group < keyGroups; group++) {
-      routeOfGroup[group] = firstRoute + Keys.owner(group, keyGroups, consumers);
-    }
+    this.firstRoute = firstRoute;
+    this.keyGroups = keyGroups;
+    this.ownerFactor = Keys.ownerFactor(keyGroups, consumers);
   }
 
   @Override
@@ -51,7 +52,7 @@ final class EdgeWriter<S, K, T> implements Emitter<S> {
       throw tooLarge("record", value.size(), Records.MAX_BYTES);
     }
     long hash = Keys.hash(key.array(), 0, key.size());
-    int route = routeOfGroup[Keys.group(hash, routeOfGroup.length)];
+    int route = firstRoute + Keys.owner(Keys.group(hash, keyGroups), ownerFactor);
     Records.write(outbox.buffer(route), key, outbox.time(), value);
     outbox.wrote(route);
   }

@@ -19,15 +19,15 @@ final class Fingerprints {
 
   static long ofValue(byte[] array, int from, int to) {
     int length = to - from;
-    if (length == 0 || !Unchecked.hasFewWords(array, from, length)) {
+    if (!Unchecked.hasFewWords(array, from, length)) {
       return ofAnyValue(array, from, to);
     }
     long sum = length + 1L;
-    int at = from;
-    for (int left = Unchecked.wordsAsBit(length); left != 1; left >>>= 1, at += 8) {
+    long last = from + Unchecked.lastWord(length);
+    for (long at = from; at != last; at += 8) {
       sum = step(sum, Unchecked.getLong(array, at));
     }
-    return (sum ^ (Unchecked.getLong(array, at) & (-1L >>> (-8 * length)))) * GOLDEN;
+    return (sum ^ (Unchecked.getLong(array, last) & (-1L >>> (-8 * length)))) * GOLDEN;
   }
 
   private static long ofAnyValue(byte[] array, int from, int to) {

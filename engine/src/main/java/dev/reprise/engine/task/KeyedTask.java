@@ -43,7 +43,6 @@ public final class KeyedTask implements Task {
   private long emittedWatermark;
   private boolean timersDue = true;
 
-  private final Records records = new Records();
   private final ByteReader value = new ByteReader();
   private final int[] keyOffsets = new int[AHEAD];
   private final int[] keyLengths = new int[AHEAD];
@@ -135,32 +134,35 @@ public final class KeyedTask implements Task {
 
   private void process(LogEntry.Input input) {
     byte[] array = input.records().array();
-    records.reset(array, input.records().from(), input.records().to());
-    for (int count; (count = readAhead()) > 0; ) {
+    int to = input.records().to();
+    for (int from = input.records().from(), count; from < to; from = ends[count - 1]) {
+      count = readAhead(array, from, to);
       noteKeys(count);
       state.prefetch(array, keyOffsets, keyLengths, hashes, count);
       handle(input, array, count);
     }
   }
 
-  private int readAhead() {
+  private int readAhead(byte[] array, int from, int to) {
+    var records = new Records().reset(array, from, to); // The JIT keeps its fields in registers.
     int count = 0;
     for (; count < AHEAD && records.next(); count++) {
       keyOffsets[count] = records.keyOffset();
       keyLengths[count] = records.keyLength();
-      hashes[count] = records.keyHash();
       valueOffsets[count] = records.valueOffset();
       ends[count] = records.end();
+      hashes[count] = records.keyHash();
     }
     return count;
   }
 
   private void handle(LogEntry.Input input, byte[] array, int count) {
     for (int i = 0; i < count; i++) {
-      slot.open(i, array, keyOffsets[i], keyLengths[i], hashes[i]);
+      ByteReader record = value(array, valueOffsets[i], ends[i]);
       outbox.time(Unchecked.getLong(array, keyOffsets[i] + keyLengths[i]));
+      slot.open(i, array, keyOffsets[i], keyLengths[i], hashes[i]);
       try {
-        logic.onRecord(value(array, valueOffsets[i], ends[i]));
+        logic.onRecord(record);
         slot.checkSize();
       } catch (Throwable e) {
         throw recordFailed(input, i, e);
@@ -235,7 +237,7 @@ public final class KeyedTask implements Task {
     }
     hashes[0] = hash;
     noteKeys(1);
-    slot.open(dueKey.array(), 0, dueKey.size(), hash);
+    slot.openInState(dueKey.array(), 0, dueKey.size(), hash);
     slot.wake = NO_WAKE;
     outbox.time(time);
     try {
@@ -251,7 +253,7 @@ public final class KeyedTask implements Task {
     for (var all = new Records().reset(keys.array(), keys.from(), keys.to()); all.next(); ) {
       hashes[0] = all.keyHash();
       noteKeys(1);
-      slot.open(all.array(), all.keyOffset(), all.keyLength(), hashes[0]);
+      slot.openInState(all.array(), all.keyOffset(), all.keyLength(), hashes[0]);
       try {
         logic.onAlarm();
         slot.checkSize();

@@ -62,7 +62,7 @@ final class Slot {
   /** Opens the {@code index}th key of those last prefetched. */
   void open(int index, byte[] keys, int offset, int length, long hash) {
     if (!prefetched.open(index, keys, offset, length, hash, stored)) {
-      open(keys, offset, length, hash);
+      openInState(keys, offset, length, hash);
       return;
     }
     begin(keys, offset, length, hash);
@@ -70,7 +70,7 @@ final class Slot {
     wake = storedWake = prefetched.wake();
   }
 
-  void open(byte[] keys, int offset, int length, long hash) {
+  void openInState(byte[] keys, int offset, int length, long hash) {
     begin(keys, offset, length, hash);
     select();
     present = wasPresent = state.read(stored);

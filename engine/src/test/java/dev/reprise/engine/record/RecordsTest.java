@@ -2,6 +2,7 @@ package dev.reprise.engine.record;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.reprise.engine.bytes.ByteWriter;
@@ -28,6 +29,18 @@ class RecordsTest {
       byte[] array = bytes(offset + length).toArray();
       assertThat(Keys.hash(array, offset, length))
           .isEqualTo(Hashing.wyhashFinal4().hashBytesToLong(array, offset, length));
+    }
+  }
+
+  @Test
+  void aGroupHasOneOwnerHoweverThatIsWorkedOut() {
+    for (int groups : new int[] {1, 7, 1000, 1024}) {
+      for (int tasks = 1; tasks <= groups; tasks++) {
+        long factor = Keys.ownerFactor(groups, tasks);
+        for (int group = 0; group < groups; group++) {
+          assertEquals(Keys.owner(group, groups, tasks), Keys.owner(group, factor));
+        }
+      }
     }
   }
 

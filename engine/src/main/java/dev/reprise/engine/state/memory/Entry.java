@@ -83,9 +83,10 @@ final class Entry {
     return ((int) (layout >>> 32) & flag) != 0;
   }
 
-  /** Whether it is not dead, and has a value of at most {@link #SHORT_BYTES}. */
-  static boolean isLiveAndShort(long layout) {
-    return (layout & ((long) DEAD << 32 | (0xFFFFFFFFL - SHORT_BYTES))) == 0;
+  /** Whether it is not dead, and has a key so long and a value of at most {@link #SHORT_BYTES}. */
+  static boolean isLiveAndShort(long layout, int keyLength) {
+    long shape = DEAD | ((1 << KEY_BITS) - 1);
+    return (layout & (shape << 32 | (0xFFFFFFFFL - SHORT_BYTES))) == (long) keyLength << 32;
   }
 
   /** The longest value that fits. */
@@ -116,12 +117,10 @@ final class Entry {
     return Native.getLong(entry) + Native.getLong(entry + 56);
   }
 
-  /** Likewise the end of a short value, once the header is there. */
+  /** Likewise about the end of a short key and value, once the header is there. */
   static long touchEnd(long entry) {
     long layout = layout(entry);
-    int end =
-        valueOffset(keyLength(layout)) + Math.min(Math.max(valueLength(layout), 0), SHORT_BYTES);
-    return Native.getLong(entry + end - 8);
+    return Native.getLong(entry + 16 + ((layout + (layout >>> 32) + 1) & SHORT_BYTES));
   }
 
   static boolean isEmpty(long entry, long layout) {
@@ -134,10 +133,14 @@ final class Entry {
 
   /** Sets a value that {@link #fits}, or with a length of -1 removes it. */
   static void writeValue(long entry, long layout, byte[] from, int offset, int length) {
-    long value = entry + valueOffset(keyLength(layout));
+    resize(entry, layout, length);
+    Native.writeWords(entry + valueOffset(keyLength(layout)), from, offset, Math.max(length, 0));
+  }
+
+  /** Sets the length of a value that {@link #fits}. */
+  static void resize(long entry, long layout, int length) {
     long grown = (long) Math.max(length, 0) - Math.max(valueLength(layout), 0);
     layout(entry, ((layout & -1L << 32) - (grown << (32 + KEY_BITS))) | (length & 0xFFFFFFFFL));
-    Native.writeWords(value, from, offset, Math.max(length, 0));
   }
 
   /** Copies the key and then the value, with no gap between them. */

@@ -87,13 +87,17 @@ final class Native {
       read(address, to, offset, length);
       return;
     }
-    for (int at = 0, left = Unchecked.wordsAsBit(length); left != 0; left >>>= 1, at += 8) {
+    long last = Unchecked.lastWord(length);
+    Unchecked.putLong(to, offset + last, getLong(address + last));
+    for (long at = 0; at != last; at += 8) {
       Unchecked.putLong(to, offset + at, getLong(address + at));
     }
   }
 
   private static void read(long address, byte[] to, int offset, int length) {
-    MemorySegment.copy(ALL, JAVA_BYTE, address, to, offset, length);
+    if (length > 0) {
+      MemorySegment.copy(ALL, JAVA_BYTE, address, to, offset, length);
+    }
   }
 
   /** As {@link #write}, but it may fill the last word. */
@@ -102,22 +106,28 @@ final class Native {
       write(address, from, offset, length);
       return;
     }
-    for (int at = 0, left = Unchecked.wordsAsBit(length); left != 0; left >>>= 1, at += 8) {
+    long last = Unchecked.lastWord(length);
+    putLong(address + last, Unchecked.getLong(from, offset + last));
+    for (long at = 0; at != last; at += 8) {
       putLong(address + at, Unchecked.getLong(from, offset + at));
     }
   }
 
   static void write(long address, byte[] from, int offset, int length) {
-    MemorySegment.copy(from, offset, ALL, JAVA_BYTE, address, length);
+    if (length > 0) {
+      MemorySegment.copy(from, offset, ALL, JAVA_BYTE, address, length);
+    }
   }
 
   /** Copies bytes, and the rest of their last word. */
   static void copyWords(long from, long to, int length) {
-    if (length > Unchecked.FEW_BYTES) {
+    if (length == 0 || length > Unchecked.FEW_BYTES) {
       MemorySegment.copy(ALL, from, ALL, to, length);
       return;
     }
-    for (int at = 0, left = Unchecked.wordsAsBit(length); left != 0; left >>>= 1, at += 8) {
+    long last = Unchecked.lastWord(length);
+    putLong(to + last, getLong(from + last));
+    for (long at = 0; at != last; at += 8) {
       putLong(to + at, getLong(from + at));
     }
   }
@@ -130,17 +140,21 @@ final class Native {
     return ALL.asSlice(address, length).asByteBuffer();
   }
 
-  /** Compares bytes. Two words at {@code address} must be readable even if they are fewer. */
+  /** Compares bytes. A word at {@code address} must be readable even if they are fewer. */
   static boolean matches(long address, byte[] bytes, int offset, int length) {
-    if (length > 16 || offset < 0 || offset > bytes.length - 16) {
-      return matchesAnyLength(address, bytes, offset, length);
+    if ((offset | (length - 1) | (bytes.length - 7 - length - offset)) < 0) {
+      return matchesAtEnd(address, bytes, offset, length);
     }
-    long first = getLong(address) ^ Unchecked.getLong(bytes, offset);
-    long second = getLong(address + 8) ^ Unchecked.getLong(bytes, offset + 8);
-    return LittleEndian.firstMarked(first, second) >= length;
+    long last = Unchecked.lastWord(length);
+    long difference =
+        (getLong(address + last) ^ Unchecked.getLong(bytes, offset + last)) << (-8 * length);
+    for (long at = 0; at != last; at += 8) {
+      difference |= getLong(address + at) ^ Unchecked.getLong(bytes, offset + at);
+    }
+    return difference == 0;
   }
 
-  private static boolean matchesAnyLength(long address, byte[] bytes, int offset, int length) {
+  private static boolean matchesAtEnd(long address, byte[] bytes, int offset, int length) {
     int at = 0;
     long difference = 0;
     for (; length - at > 8; at += 8) {

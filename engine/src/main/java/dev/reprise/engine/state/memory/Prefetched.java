@@ -14,6 +14,7 @@ public final class Prefetched {
 
   private final byte[] scratch = new byte[Entry.SHORT_BYTES + 32];
   private long entry;
+  private long valueAddress;
 
   /** Starts with no keys, and so declines everything. */
   public Prefetched() {}
@@ -32,14 +33,15 @@ public final class Prefetched {
     }
     long at = EntryLog.addressOf(place);
     long layout = Entry.layout(at);
-    if (!Entry.isLiveAndShort(layout)
+    if (!Entry.isLiveAndShort(layout, length)
         || Entry.hash(at) != hash
-        || !Entry.hasKey(at, key, offset, length)) {
+        || !Native.matches(at + Entry.HEADER_BYTES, key, offset, length)) {
       return false;
     }
-    Entry.readValue(at, layout, scratch);
-    value.reset(scratch, 0, Entry.valueLength(layout));
     entry = at;
+    valueAddress = at + Entry.valueOffset(length);
+    Native.readWords(valueAddress, scratch, 0, Entry.valueLength(layout));
+    value.reset(scratch, 0, Entry.valueLength(layout));
     return true;
   }
 
@@ -51,10 +53,17 @@ public final class Prefetched {
   /** Changes the open key, unless that takes a new entry or a new timer. */
   public boolean update(byte[] value, int length, long wake) {
     long at = entry;
-    if (at == 0 || wake < Entry.wake(at) || !Entry.fits(Entry.layout(at), length)) {
+    if (at == 0 || wake < Entry.wake(at)) {
       return false;
     }
-    Entry.writeValue(at, Entry.layout(at), value, 0, length);
+    long layout = Entry.layout(at);
+    if (length != Entry.valueLength(layout)) {
+      if (!Entry.fits(layout, length)) {
+        return false;
+      }
+      Entry.resize(at, layout, length);
+    }
+    Native.writeWords(valueAddress, value, 0, length);
     Entry.wake(at, wake);
     return true;
   }

@@ -57,17 +57,27 @@ final class SlotIndex {
     return (int) slot;
   }
 
-  /** Brings the hashes' homes into the processor's cache. */
+  /** Brings the hashes' first few slots, which may lie in two lines, into the processor's cache. */
   long touch(long[] hashes, int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      sum += get(home((int) hashes[i]));
+      sum += touch((int) hashes[i]);
     }
     return sum;
   }
 
+  long touch(int tag) {
+    int home = home(tag);
+    long page = pages[home >>> PAGE_SHIFT];
+    return Native.getLong(page + offset(home)) + Native.getLong(page + offset((home + 4) & mask));
+  }
+
   private long address(int position) {
-    return pages[position >>> PAGE_SHIFT] + ((position & (PAGE_SLOTS - 1)) << 3);
+    return pages[position >>> PAGE_SHIFT] + offset(position);
+  }
+
+  private static long offset(long position) {
+    return (position & (PAGE_SLOTS - 1)) << 3;
   }
 
   private static long slot(int tag, int reference) {

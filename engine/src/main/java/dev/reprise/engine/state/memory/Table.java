@@ -374,7 +374,7 @@ public final class Table {
     for (int offset = 0; offset < page.used; ) {
       long layout = Entry.layout(page.address + offset);
       if (!Entry.has(layout, Entry.DEAD)) {
-        sum += index.get(index.home((int) Entry.hash(page.address + offset)));
+        sum += index.touch((int) Entry.hash(page.address + offset));
       }
       offset += Entry.size(layout);
     }

@@ -74,9 +74,12 @@ public final class TimerWheel {
         : Long.compareUnsigned(hash, otherHash);
   }
 
-  /** Whether it holds far more timers, or far more memory, than the table's entries need. */
+  /**
+   * Whether it holds far more timers, or far more memory, than the table's entries need. Memory can
+   * wait until those that are due have fired, which may leave nothing to queue again.
+   */
   public boolean isBloated() {
-    return size > 3L * table.entries() + 4096 || pages.size() > 32 + size / 512;
+    return size > 3L * table.entries() + 4096 || (head == end && pages.size() > 32 + size / 512);
   }
 
   public void add(long time, long hash) {

@@ -19,6 +19,7 @@ public final class RunWriter {
   private static final int BLOCK_BYTES = 1536;
   static final int PARTITION_BYTES = 64 * 1024;
   private static final int TIMER_BLOCK_BYTES = 8 * 1024;
+  private static final int TOUCH_AHEAD = 64;
 
   /** A run has a summary if its indexes are no more than one part in this many. */
   private static final int SUMMARY_SHARE = 64;
@@ -60,6 +61,9 @@ public final class RunWriter {
   private int timerCount;
   private long firstWake = NO_WAKE;
   private long lastWake = Long.MIN_VALUE;
+
+  @SuppressWarnings("UnusedVariable") // Keeps loads alive whose purpose is to fill the cache.
+  private int touched;
 
   /** {@code filterBits} is the fewest bits a key that the filters get. */
   public RunWriter(OutputStream out, int keyGroups, int filterBits) {
@@ -104,7 +108,7 @@ public final class RunWriter {
       buffer.writeFixedLong(cell.wake);
       timers.writeFixedLong(cell.wake);
       timers.writeFixedInt(cell.keyLength);
-      timers.write(cell.bytes, cell.offset, cell.keyLength);
+      timers.writeFew(cell.bytes, cell.offset, cell.keyLength);
       timerCount++;
       firstWake = Math.min(firstWake, cell.wake);
       lastWake = Math.max(lastWake, cell.wake);
@@ -228,6 +232,16 @@ public final class RunWriter {
     return order;
   }
 
+  /** Timers in order of time lie all over their buffer. This lets their cache misses overlap. */
+  private void touch(long[] order, int from) {
+    byte[] bytes = timers.array();
+    int sum = 0;
+    for (int i = from; i < Math.min(timerCount, from + TOUCH_AHEAD); i++) {
+      sum += bytes[(int) order[i]] + bytes[Math.min((int) order[i] + 43, bytes.length - 1)];
+    }
+    touched = sum;
+  }
+
   private int writeTimerBlock(long[] order, int first) throws IOException {
     byte[] bytes = timers.array();
     int next = first;
@@ -235,13 +249,16 @@ public final class RunWriter {
     int at;
     int keyLength;
     do {
+      if (next % TOUCH_AHEAD == 0) {
+        touch(order, next);
+      }
       at = (int) order[next++];
       long previous = time;
       time = LittleEndian.getLong(bytes, at);
       keyLength = LittleEndian.getInt(bytes, at + 8);
       buffer.writeVarint(time - previous);
       buffer.writeVarint(keyLength);
-      buffer.write(bytes, at + 12, keyLength);
+      buffer.writeFew(bytes, at + 12, keyLength);
     } while (next < timerCount && buffer.size() < TIMER_BLOCK_BYTES);
     directory.writeFixedLong(time);
     directory.writeFixedLong(Keys.hash(bytes, at + 12, keyLength));
