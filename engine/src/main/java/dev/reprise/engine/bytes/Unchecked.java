@@ -39,11 +39,15 @@ public final class Unchecked {
   }
 
   public static int getInt(byte[] array, long at) {
-    return ALLOWED ? UNSAFE.getInt(array, BASE + at) : LittleEndian.getInt(array, Math.toIntExact(at));
+    return ALLOWED
+        ? UNSAFE.getInt(array, BASE + at)
+        : LittleEndian.getInt(array, Math.toIntExact(at));
   }
 
   public static long getLong(byte[] array, long at) {
-    return ALLOWED ? UNSAFE.getLong(array, BASE + at) : LittleEndian.getLong(array, Math.toIntExact(at));
+    return ALLOWED
+        ? UNSAFE.getLong(array, BASE + at)
+        : LittleEndian.getLong(array, Math.toIntExact(at));
   }
 
   public static void putByte(byte[] array, long at, int value) {
