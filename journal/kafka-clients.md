@@ -31,10 +31,10 @@ Not built:
 ## What it costs
 
 We now call classes that are not Kafka's public API, so a new version of the client may need changes; the compiler will say where. Connections, TLS, SASL, versions,
-checksums, compression and decoding are still Kafka's. Ours are the choice of leader, the skipping of aborted batches, a record's encoding, and five transaction requests.
+checksums, compression and decoding are still Kafka's. Ours are the choice of leader, the skipping of aborted batches, a record's encoding, and the requests of a transaction.
 
 That is tolerable only because the sink never has to recover in place. Most of a producer is retries, sequence repair and epoch bumps. Here any failure ends the
-producer, and the next one fences it and starts from the marker (kafka-sink.md). The price is that a change of leader costs up to one transaction's work.
+producer, and the next one fences it and sends what the partitions lack (kafka-torn-transactions.md). The price is that a change of leader costs up to one transaction's work.
 At-least-once output has no marker and must not block a task, so it keeps the stock producer.
 
 Lost with the stock clients: reading from the nearest replica, interceptors and custom partitioners.

@@ -4,22 +4,7 @@ The figures are in docs/guarantees.md. This is what the check found on the way.
 
 ## One duplicate in Kafka
 
-`faults/kafka/run faults --brokers 3 --seed 8` gave one line twice, with one `reprise-id`, in one of two runs. The brokers' segments, equal on
-all three replicas, showed this for the lane's producer:
-
-| Seconds | Where | What |
-|---|---|---|
-| 26.29 | stalled-2 | The record, in producer epoch 1 |
-| 26.32 | The transaction log | Ongoing, with the marker's offset added. A broker is killed about now, and started again. |
-| 29.21 | stalled-2 | COMMIT, producer epoch 1, from coordinator epoch 2 |
-| 29.68 | The transaction log | PrepareAbort, from coordinator epoch 3. There is no PrepareCommit before it. |
-| 29.69 | stalled-2 and the offsets | ABORT |
-| 29.71 | stalled-5 | The record again, since the marker says that it is not published |
-
-So Kafka committed in one partition a transaction that its replicated log never decided. Our guess is that the killed coordinator had written
-PrepareCommit only to its own disk, and acted on it as it started, before it learned that it had been replaced; we did not prove that.
-The sink reads only the marker, and can't see this. Reading the topic's tail after a fence could, and was not built. Whether the second version of
-Kafka's transaction protocol, which the sink does not use, prevents it is not known.
+`faults/kafka/run faults --brokers 3 --seed 8` gave one line twice, in one of two runs. [kafka-torn-transactions.md](kafka-torn-transactions.md) has the cause and the fix.
 
 ## A controller that comes back too soon
 
