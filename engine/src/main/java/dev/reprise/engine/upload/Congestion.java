@@ -23,17 +23,13 @@ final class Congestion {
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   /** Smaller uploads need little bandwidth, and say little about it. */
-  private static final long SMALL_BYTES = 1 << 20;
-
-  /** A checkpoint that one stream could write in this time gains nothing from an empty link. */
-  private static final long BRIEF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  static final long SMALL_BYTES = 1 << 20;
 
   private double window = MOST_CAPTURES;
   private long narrowedAt;
   private long periodStart;
   private double bestBytesPerNano;
   private double earlierBestBytesPerNano;
-  private double latestBytesPerNano;
 
   Congestion(long now) {
     narrowedAt = now;
@@ -60,14 +56,8 @@ final class Congestion {
         earlierBestBytesPerNano = bestBytesPerNano;
         bestBytesPerNano = 0;
       }
-      latestBytesPerNano = (double) bytes / Math.max(1, now - start);
-      bestBytesPerNano = Math.max(bestBytesPerNano, latestBytesPerNano);
+      bestBytesPerNano = Math.max(bestBytesPerNano, (double) bytes / Math.max(1, now - start));
     }
-  }
-
-  /** Whether so many bytes will soon be written, whatever else is under way. */
-  boolean brief(long bytes) {
-    return bytes < Math.max(SMALL_BYTES, latestBytesPerNano * BRIEF_NANOS);
   }
 
   /** How many capture uploads may run at once. */

@@ -38,8 +38,8 @@ import org.slf4j.LoggerFactory;
  * All of a node's writes to the store.
  *
  * <p>Each priority has a lane with slots of its own, so a checkpoint never queues behind a capture.
- * Compaction and capture start nothing while a checkpoint is under way, unless that is small for
- * the store's present speed, and not overdue. {@link Congestion} sets the width of capture's lane.
+ * Compaction and capture start nothing while a checkpoint is under way, unless that is small and
+ * not overdue. {@link Congestion} sets the width of capture's lane.
  */
 public final class UploadQueue implements AutoCloseable {
   /** How writes to the store are faring. */
@@ -197,7 +197,7 @@ public final class UploadQueue implements AutoCloseable {
     start(lane(CHECKPOINT), CHECKPOINT_SLOTS);
     start(lane(OUTPUT), CHECKPOINT_SLOTS);
     long awaited = lane(CHECKPOINT).running.stream().mapToLong(upload -> upload.bytes).sum();
-    if (congestion.brief(awaited) && !overdue(lane(CHECKPOINT), now)) {
+    if (awaited < Congestion.SMALL_BYTES && !overdue(lane(CHECKPOINT), now)) {
       start(lane(COMPACTION), COMPACTION_SLOTS);
       start(lane(CAPTURE), congestion.captures());
     }

@@ -12,17 +12,6 @@ class CongestionTest {
   private long now;
 
   @Test
-  void aCheckpointIsBriefOnlyWhileTheStoreIsFast() {
-    var store = new Congestion(0);
-    assertThat(store.brief(16 << 20)).isFalse();
-    store.landed(8 << 20, 0, 10_000_000);
-    assertThat(store.brief(16 << 20)).isTrue();
-    assertThat(store.brief(1 << 30)).isFalse();
-    store.landed(8 << 20, 10_000_000, 900_000_000);
-    assertThat(store.brief(2 << 20)).isFalse();
-  }
-
-  @Test
   void aStoreThatHasAlwaysBeenSlowIsNotCongested() {
     upload(10, 2000);
     assertThat(congestion.captures()).isEqualTo(Congestion.MOST_CAPTURES);
