@@ -21,6 +21,16 @@ It spills like any other state. An 82 MB bundle of `track`, 2.1M events, replaye
 A ZIP file was rejected because its headers have bytes that no checksum covers. One CRC32C over the whole file, checked
 first, means that damage can't look like a divergence, and that `--code` doesn't pass a bundle whose unread jar is damaged.
 
+## A key that no event shows
+
+A task's bundle holds only the cells of keys that have an event in it, on the reasoning that no other is read. A fault check found a false
+"diverged" in 3 of 3 epochs that ended in a storm of timers, while `audit`, which has all the state, said identical. The timers that had not
+yet fired were read after all: the first of them holds the emitted watermark back. Our tests had always let tasks go quiet before a barrier.
+
+Excusing a watermark that is too high would have let a real change pass. Instead, when the last emitted watermark is behind the input's, the
+bundle gets one more cell, whose timer is at that watermark. One is enough, since watermarks never fall. It is found by reading the snapshot
+until one turns up. The runs' timer sections would be quicker for large state, but are full of superseded timers, each costing a look-up.
+
 ## Timers that production never had
 
 Production logs a slice of timers only when it has one due. If the bug is a missing timer, the log has no slice for the

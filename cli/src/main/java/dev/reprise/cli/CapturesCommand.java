@@ -20,7 +20,7 @@ final class CapturesCommand extends PipelineCommand {
     var rows = Captures.list(store, name);
     rows.forEach(row -> Terminal.print(format.of(row)));
     if (rows.isEmpty()) {
-      Terminal.note(name + " has not committed an epoch yet.");
+      Terminal.note(name + " has not committed an epoch yet, or all have expired.");
     }
     return Exit.OK;
   }

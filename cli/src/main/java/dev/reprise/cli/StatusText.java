@@ -39,7 +39,8 @@ final class StatusText {
       lines.add(
           String.format(
               Locale.ROOT,
-              "epochs    %d committed, %d published, %,d input records",
+              "epochs    %d committed, %d published"
+                  + (status.sourceRecords() > 0 ? ", %,d input records" : ""),
               status.epoch(),
               status.published(),
               status.sourceRecords()));

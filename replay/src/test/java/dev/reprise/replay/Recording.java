@@ -224,6 +224,18 @@ final class Recording implements AutoCloseable {
       seen = events();
       Thread.sleep(150); // Longer than a followed file's longest poll.
     }
+    return cut();
+  }
+
+  /** Commits and lists the epoch once the tasks have handled this many more events. */
+  Recording commitAfter(long count) throws Exception {
+    while (events() - read < count) {
+      Thread.sleep(2);
+    }
+    return cut();
+  }
+
+  private Recording cut() throws Exception {
     read = events();
     long epoch = history.lastEpoch() + 1;
     deployment.inject(new Barrier(epoch, capture));

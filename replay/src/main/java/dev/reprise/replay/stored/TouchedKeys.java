@@ -1,9 +1,11 @@
 package dev.reprise.replay.stored;
 
+import dev.reprise.engine.log.LogEntry;
 import dev.reprise.engine.record.Bytes;
 import dev.reprise.engine.record.Keys;
 import dev.reprise.engine.record.Records;
 import dev.reprise.engine.state.Cell;
+import dev.reprise.engine.state.KeyedState;
 import dev.reprise.engine.state.SnapshotReader;
 import dev.reprise.engine.upgrade.StartingState;
 import dev.reprise.replay.bundle.BundleWriter;
@@ -17,8 +19,9 @@ import java.util.List;
 import java.util.function.BiConsumer;
 
 /**
- * The keys of a task's events, which are the only ones whose state it reads. A few are looked up in
- * the starting snapshot one by one; for many, it is cheaper to read the snapshot through.
+ * The keys whose state a task's replay needs: those of its events, and one whose timer was still
+ * holding its watermark back. A few are looked up in the starting snapshot one by one; for many, it
+ * is cheaper to read the snapshot through.
  */
 public final class TouchedKeys {
   /** What reading a snapshot through could have done in the time of one look-up. */
@@ -34,6 +37,8 @@ public final class TouchedKeys {
   private long[] hashes = new long[1024];
 
   private int count;
+  private long watermark = Long.MIN_VALUE;
+  private long emitted = Long.MIN_VALUE;
 
   public TouchedKeys(Capture first, Plan.Task task) {
     StartingState state = first.startingState(task);
@@ -42,6 +47,15 @@ public final class TouchedKeys {
   }
 
   public void note(Frame frame) {
+    if (frame instanceof Frame.Opening opening) {
+      watermark = opening.header().watermark();
+      emitted = opening.header().emittedWatermark();
+    } else if (frame instanceof Step step) {
+      emitted = Math.max(emitted, step.effects().watermark());
+      if (step.cause() instanceof LogEntry.Input input) {
+        watermark = Math.max(watermark, input.watermark());
+      }
+    }
     if (stateBytes > 0 && frame instanceof Step step && step.kind() != Event.Kind.LINE) {
       Bytes inputs = step.inputs();
       for (var all = new Records().reset(inputs.array(), inputs.from(), inputs.to());
@@ -59,6 +73,29 @@ public final class TouchedKeys {
 
   /** Adds the keys' cells to a bundle. {@code progress} hears the bytes done and the total. */
   public void copyCells(BundleWriter out, BiConsumer<Long, Long> progress) throws IOException {
+    copyTouched(out, progress);
+    if (emitted < watermark) {
+      copyUnfired(out);
+    }
+  }
+
+  /**
+   * Any one timer that was left at the emitted watermark holds a replay's where all of them did.
+   */
+  private void copyUnfired(BundleWriter out) throws IOException {
+    for (Cell cell : snapshot) {
+      if (cell.wake() != KeyedState.NO_WAKE && cell.wake() <= emitted + 1 && !touched(cell)) {
+        out.add(cell);
+        return;
+      }
+    }
+  }
+
+  private boolean touched(Cell cell) {
+    return hashes[slot(Keys.hash(cell.key(), 0, cell.key().length))] != 0;
+  }
+
+  private void copyTouched(BundleWriter out, BiConsumer<Long, Long> progress) throws IOException {
     if (areFew()) {
       for (int from = 0; from < few.size(); from += LOOK_UPS_AT_ONCE) {
         int to = Math.min(few.size(), from + LOOK_UPS_AT_ONCE);
@@ -71,7 +108,7 @@ public final class TouchedKeys {
     }
     long read = 0;
     for (Cell cell : snapshot) {
-      if (hashes[slot(Keys.hash(cell.key(), 0, cell.key().length))] != 0) {
+      if (touched(cell)) {
         out.add(cell);
       }
       read += cell.key().length + (cell.value() == null ? 0 : cell.value().length);

@@ -8,6 +8,7 @@ import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.Windows;
 import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 
 /** A pipeline with every kind of operator and route, and a way to make one payment go wrong. */
 public class Bank implements PipelineDefinition {
@@ -54,7 +55,7 @@ public class Bank implements PipelineDefinition {
         payments
             .filter(this::accepts)
             .keyBy(Payment::account)
-            .process("ledger", Balance.class, Posted.class, this::post, Bank::close);
+            .process("ledger", Balance.class, Posted.class, this::post, this::close);
     posted.writeTo("posted");
     sendOn(posted.keyBy(Posted::branch));
     payments
@@ -125,7 +126,7 @@ public class Bank implements PipelineDefinition {
     return new Posted(payment.id(), payment.account(), payment.branch(), entry, total);
   }
 
-  private static void close(String account, KeyState<Balance> state, Emitter<Posted> out) {
+  protected void close(String account, KeyState<Balance> state, Emitter<Posted> out) {
     out.emit(new Posted(-1, account, "head office", "closed", state.remove().total()));
   }
 
@@ -160,6 +161,20 @@ public class Bank implements PipelineDefinition {
     @Override
     protected long quietMillis() {
       return 5_000;
+    }
+  }
+
+  /** Keeps accounts for an hour, and then is slow to close each. */
+  public static final class Sluggish extends Bank {
+    @Override
+    protected long quietMillis() {
+      return 3_600_000;
+    }
+
+    @Override
+    protected void close(String account, KeyState<Balance> state, Emitter<Posted> out) {
+      LockSupport.parkNanos(50_000);
+      super.close(account, state, out);
     }
   }
 
