@@ -49,7 +49,7 @@ final class Check extends FleetBench.Step {
     }
   }
 
-  private record Result(long records, long lines, List<String> faults) {}
+  private record Result(long records, long accounts, long lines, List<String> faults) {}
 
   @Option(
       names = "--part",
@@ -75,9 +75,10 @@ final class Check extends FleetBench.Step {
     List<String> faults = results.stream().flatMap(result -> result.faults.stream()).toList();
     faults.forEach(System.out::println);
     System.out.printf(
-        "pipelines=%d records=%d output_lines=%d check=%s%n",
+        "pipelines=%d records=%d accounts_gb=%.1f output_lines=%d check=%s%n",
         results.size(),
         results.stream().mapToLong(Result::records).sum(),
+        results.stream().mapToLong(Result::accounts).sum() * Tracking.ACCOUNT_BYTES / 1e9,
         results.stream().mapToLong(Result::lines).sum(),
         faults.isEmpty() ? "passed" : "FAILED");
     return faults.isEmpty() ? 0 : 1;
@@ -135,14 +136,23 @@ final class Check extends FleetBench.Step {
     unseen.values().removeIf(start -> start + 2 * Tracking.MINUTE_MILLIS > watermark);
     wrong.stream().limit(3).forEach(line -> faults.add(name + ": wrong or repeated: " + line));
     unseen.keySet().stream().limit(3).forEach(line -> faults.add(name + ": missing: " + line));
-    return new Result(read.stream().mapToLong(Position::lines).sum(), lines, faults);
+    return new Result(
+        read.stream().mapToLong(Position::lines).sum(),
+        read.stream().mapToLong(at -> opened(traffic, at)).sum(),
+        lines,
+        faults);
+  }
+
+  /** A partition skips the accounts that it has not opened when its first scan arrives. */
+  private static long opened(Traffic traffic, Position read) {
+    return Math.min(read.lines(), traffic.accounts() - (read.offset() - read.lines()));
   }
 
   /** Returns each minute's count and weight for each depot. */
   private static Map<Long, long[]> expect(
       Traffic traffic, Position read, Digest delivered, Digest charged) {
     Map<Long, long[]> minutes = new HashMap<>();
-    long opened = traffic.accounts() - (read.offset() - read.lines());
+    long opened = opened(traffic, read);
     long minute = 0;
     long[] totals = {};
     for (long number = traffic.accounts(); number < read.offset(); number++) {
