@@ -105,7 +105,7 @@ final class Words {
 
   /** Likewise in two words, for lengths from 8 to 15. */
   static boolean holdsString(long word, byte[] array, int at) {
-    long second = Unchecked.getLong(array, at + 8) << (120 - 4 * (int) word);
+    long second = Unchecked.getLong(array, at + 8L) << (120 - 4 * (int) word);
     return (word & 0xF1) == 0x10 && ((word | second) & HIGH_BITS) == 0;
   }
 

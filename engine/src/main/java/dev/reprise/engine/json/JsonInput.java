@@ -216,7 +216,7 @@ final class JsonInput {
 
   private int readLead(Names names) {
     long first = getLong(array, position);
-    long second = getLong(array, position + 8);
+    long second = getLong(array, position + 8L);
     Lead lead = leadAt(inOrder, nextLead++);
     if (!lead.matches(first, second, names)) {
       return readUnexpectedLead(lead, first, second, names);

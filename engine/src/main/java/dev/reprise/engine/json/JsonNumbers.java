@@ -17,7 +17,14 @@ final class JsonNumbers {
 
   private JsonNumbers() {}
 
+  /** Unlike a long, an int is often a small count. */
   static int readInt(JsonInput in) {
+    int at = in.position();
+    int digit = (Unchecked.getInt(in.array(), at) & 0xFFFF) ^ (',' << 8 | '0');
+    if (digit < 10) {
+      in.position(at + 1);
+      return digit;
+    }
     long value = readLong(in);
     if (value != (int) value) {
       throw outOfRange(value, "int");
@@ -43,7 +50,7 @@ final class JsonNumbers {
       int count = Long.numberOfTrailingZeros(notDigits) >>> 3;
       return endsAt(in, array, at + count) ? eightDigits(word << (-8 * count)) : -1;
     }
-    long rest = getLong(array, at + 8);
+    long rest = getLong(array, at + 8L);
     int count = Long.numberOfTrailingZeros(notDigits(rest)) >>> 3;
     return count < 8 && endsAt(in, array, at + 8 + count)
         ? eightDigits(word) * POWERS[count] + eightDigits(rest << 8 << (56 - 8 * count))

@@ -22,15 +22,22 @@ final class JsonStrings {
       in.position(start + length + 1);
       return Ascii.ofWord(word, length);
     }
-    int end = plainEnd(array, start + length);
+    long second = getLong(array, start + 8L);
+    int more = Long.numberOfTrailingZeros(specialInJson(second)) >>> 3;
+    if (length == 8 && more < 8 && (byte) (second >>> (8 * more)) == '"') {
+      in.position(start + more + 9);
+      return Ascii.ofTwoWords(array, start, more + 8);
+    }
+    return readLonger(in, start, plainEnd(array, start + length));
+  }
+
+  private static String readLonger(JsonInput in, int start, int end) {
+    byte[] array = in.array();
     if (getByte(array, end) != '"') {
       return readWide(in, start, end);
     }
     in.position(end + 1);
-    length = end - start;
-    return length <= 16
-        ? Ascii.ofTwoWords(array, start, length)
-        : Ascii.string(array, start, length);
+    return Ascii.string(array, start, end - start);
   }
 
   /** Reads a string that is plain up to {@code from}. Without escapes, it is only UTF-8. */

@@ -58,6 +58,7 @@ public final class TimerWheel {
 
   private long size;
   private long firstHash;
+  private boolean firing;
 
   @SuppressWarnings("UnusedVariable") // Keeps loads alive whose purpose is to fill the cache.
   private long touched;
@@ -79,7 +80,7 @@ public final class TimerWheel {
    * wait until those that are due have fired, which may leave nothing to queue again.
    */
   public boolean isBloated() {
-    return size > 3L * table.entries() + 4096 || (head == end && pages.size() > 32 + size / 512);
+    return size > 3L * table.entries() + 4096 || (!firing && pages.size() > 32 + size / 512);
   }
 
   public void add(long time, long hash) {
@@ -153,6 +154,12 @@ public final class TimerWheel {
    * {@code upTo}, the hash is only a lower bound. An empty queue gives {@code NO_WAKE}.
    */
   public long first(long upTo) {
+    long time = findFirst(upTo);
+    firing = time <= upTo;
+    return time;
+  }
+
+  private long findFirst(long upTo) {
     if (head == end && occupiedLevels != 0 && buckets[firstBucket() + 2] <= upTo) {
       sortAhead(upTo);
     }
