@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -196,7 +197,8 @@ final class LayerStack {
         }
         ended = true;
       } catch (IOException | RuntimeException e) {
-        if (!open.isClosed()) {
+        // An attempt that ends withdraws its uploads before its tasks have closed.
+        if (!open.isClosed() && !(e.getCause() instanceof CancellationException)) {
           LOG.warn("A compaction failed, and is tried again at the next barrier: {}", e.toString());
         }
       } finally {

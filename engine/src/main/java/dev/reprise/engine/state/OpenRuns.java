@@ -62,6 +62,7 @@ final class OpenRuns {
     RunSource source = engine.disk.isEnabled() ? new Patient(handle) : handle;
     var reader = new RunReader(run, keyGroups, source, engine.indexes);
     if (closed) {
+      reader.close();
       handle.release(true);
     } else {
       handles.put(reader, handle);
