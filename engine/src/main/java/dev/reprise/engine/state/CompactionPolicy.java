@@ -14,8 +14,8 @@ final class CompactionPolicy {
   /** Everything is merged at least this often, unless nothing has changed. */
   static final Duration MAX_AGE = Duration.ofHours(6);
 
-  /** With this many layers, a task that spills waits for compaction. */
-  static final int STALL_LAYERS = 32;
+  /** With this many layers beside the longest merge, a task that spills waits for compaction. */
+  static final int STALL_LAYERS = 24;
 
   private static final int FEWEST_IN_TIER = 6;
   private static final int TIER_RATIO = 4;

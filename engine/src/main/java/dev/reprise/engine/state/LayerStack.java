@@ -12,7 +12,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -35,7 +34,10 @@ final class LayerStack {
   private final StateSpec spec;
   private final OpenRuns open;
   private final CompactionPolicy policy;
-  private final Set<Layer> compacting = new HashSet<>();
+
+  /** In the order that they began, which is from the oldest layers to the newest. */
+  private final List<Compaction> running = new ArrayList<>();
+
   private final List<RunReader> replaced = new ArrayList<>();
   private volatile View view;
   private volatile long epoch;
@@ -151,12 +153,16 @@ final class LayerStack {
 
   private void compactIfDue() {
     List<Layer> layers = view.layers.list();
-    int free = (int) layers.stream().takeWhile(layer -> !compacting.contains(layer)).count();
+    int free =
+        (int)
+            layers.stream()
+                .takeWhile(layer -> running.stream().noneMatch(it -> it.held.contains(layer)))
+                .count();
     int count = policy.choose(layers, free, engine.clock.millis());
     if (count > 0 && !open.isClosed()) {
       var compaction = new Compaction(new Layers(layers.subList(0, count)), count == layers.size());
       engine.compactions.execute(compaction);
-      compacting.addAll(compaction.held);
+      running.add(compaction);
     }
   }
 
@@ -258,8 +264,6 @@ final class LayerStack {
         view = new View(replace(from, from + held.size(), now), view.flushes);
         new Layers(held)
             .runs().stream().filter(run -> !staying.contains(run)).forEach(replaced::add);
-        held.forEach(compacting::remove);
-        compacting.addAll(now);
         held = now;
         installedRuns = written.size();
         LayerStack.this.notifyAll();
@@ -268,7 +272,7 @@ final class LayerStack {
 
     private void release(boolean ended) {
       synchronized (LayerStack.this) {
-        held.forEach(compacting::remove);
+        running.remove(this);
         LayerStack.this.notifyAll();
         if (ended) {
           compactIfDue();
@@ -277,9 +281,14 @@ final class LayerStack {
     }
   }
 
-  /** Holds back a task that makes layers faster than they are merged. */
+  /**
+   * Holds back a task that makes layers faster than they are merged. The oldest merge may take
+   * minutes, and a barrier would wait with the task, so that merge's layers are not counted.
+   */
   synchronized void awaitFewerLayers() throws InterruptedException {
-    while (view.layers.list().size() >= CompactionPolicy.STALL_LAYERS && !compacting.isEmpty()) {
+    while (!running.isEmpty()
+        && view.layers.list().size() - running.getFirst().held.size()
+            >= CompactionPolicy.STALL_LAYERS) {
       wait();
     }
   }
