@@ -355,6 +355,32 @@ class StateFaultsTest {
     }
   }
 
+  @Test
+  void aTaskSpillsWhileALongMergeOfManyLayersGoesOn() {
+    var runs = new ArrayList<Run>();
+    var merged = new CompletableFuture<Void>();
+    var uploads = StateRig.uploadsTo(objects);
+    Uploads slowToMerge =
+        (priority, name, content) ->
+            priority == Uploads.Priority.COMPACTION
+                ? merged.thenCompose(_ -> uploads.put(priority, name, content))
+                : uploads.put(priority, name, content);
+    try (var engine = new StateEngine(objects, null, 4 * MIB, 0)) {
+      while (runs.size() < 2 * CompactionPolicy.STALL_LAYERS) {
+        try (var state = StateRig.open(engine, List.of())) {
+          fill(state, 10);
+          runs.addAll(state.snapshot(1).join());
+        }
+      }
+      try (var state = engine.open(StateRig.spec(slowToMerge, 0, KEY_GROUPS - 1, runs))) {
+        state.snapshot(2).join();
+        fill(state, KEYS / 4);
+        assertThat(objectsOf(state.snapshot(3).join())).containsAll(objectsOf(runs)).hasSizeGreaterThan(runs.size() + 8);
+        merged.complete(null);
+      }
+    }
+  }
+
   private static List<StoredObject> objectsOf(List<Run> runs) {
     return runs.stream().map(Run::object).toList();
   }
