@@ -375,7 +375,9 @@ class StateFaultsTest {
       try (var state = engine.open(StateRig.spec(slowToMerge, 0, KEY_GROUPS - 1, runs))) {
         state.snapshot(2).join();
         fill(state, KEYS / 4);
-        assertThat(objectsOf(state.snapshot(3).join())).containsAll(objectsOf(runs)).hasSizeGreaterThan(runs.size() + 8);
+        assertThat(objectsOf(state.snapshot(3).join()))
+            .containsAll(objectsOf(runs))
+            .hasSizeGreaterThan(runs.size() + 8);
         merged.complete(null);
       }
     }
