@@ -11,14 +11,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.io.InterruptedIOException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
-
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
@@ -58,11 +50,7 @@ final class Lane implements AutoCloseable {
   private final Topics topics;
   private final String id;
   private final Wire wire;
-
-  /** One round's batches are filled while the last one's are sent. */
-  private List<Batch> batches = new ArrayList<>();
-
-  private List<Batch> otherBatches = new ArrayList<>();
+  private final List<Batch> batches = new ArrayList<>();
   private @Nullable Transactions producer;
 
   /** The last that this producer has finished. */
@@ -123,9 +111,6 @@ final class Lane implements AutoCloseable {
     private boolean open;
     private long openedAt;
 
-    /** A round that another thread is sending. Until it has ended, the producer is that thread's. */
-    private Future<?> sent = CompletableFuture.completedFuture(null);
-
     Sending(
         Transactions producer, long epoch, long[] held, Map<TopicPartition, Topics.Place> places) {
       this.producer = producer;
@@ -141,36 +126,31 @@ final class Lane implements AutoCloseable {
       mark();
       while (batches.size() < held.length) {
         batches.add(new Batch(2 * ROUND_BYTES / held.length));
-        otherBatches.add(new Batch(2 * ROUND_BYTES / held.length));
       }
       var spread = new Spread(id, epoch, held.length);
       long[] skip = held.clone();
-      try (var sender = Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory())) {
-        for (Sink.Part part : parts) {
-          part.readInto((recordId, message) -> {
-            int partition = spread.next(message);
-            if (skip[partition]-- <= 0) {
-              add(partition, recordId.getBytes(UTF_8), message, sender);
-            }
-          });
-        }
-        sendRound(Runnable::run);
-        awaitRound();
+      for (Sink.Part part : parts) {
+        part.readInto((recordId, message) -> {
+          int partition = spread.next(message);
+          if (skip[partition]-- <= 0) {
+            add(batches.get(partition), recordId.getBytes(UTF_8), message);
+          }
+        });
       }
+      sendRound();
       if (open) {
         commit();
       }
     }
 
-    private void add(int partition, byte[] recordId, Message message, Executor sender) throws IOException {
-      if (roundBytes >= ROUND_BYTES || !tryAdd(batches.get(partition), recordId, message)) {
-        sendRound(sender);
+    private void add(Batch batch, byte[] recordId, Message message) throws IOException {
+      if (roundBytes >= ROUND_BYTES || !tryAdd(batch, recordId, message)) {
+        sendRound();
         // Short transactions can't time out, however large the epoch.
         if (System.nanoTime() - openedAt > options.transactionTimeout.toNanos() / 10) {
-          awaitRound();
           commit();
         }
-        tryAdd(batches.get(partition), recordId, message);
+        tryAdd(batch, recordId, message);
       }
     }
 
@@ -182,8 +162,7 @@ final class Lane implements AutoCloseable {
       return bytes > 0;
     }
 
-    private void sendRound(Executor sender) throws IOException {
-      awaitRound();
+    private void sendRound() throws IOException {
       Map<Integer, Batch> filled = new HashMap<>();
       for (int partition = 0; partition < held.length; partition++) {
         if (!batches.get(partition).isEmpty()) {
@@ -193,33 +172,10 @@ final class Lane implements AutoCloseable {
       if (!filled.isEmpty()) {
         openedAt = open ? openedAt : System.nanoTime();
         open = true;
-        var round = new FutureTask<>(() -> {
-          producer.send(filled, places);
-          return true;
-        });
-        sent = round;
-        sender.execute(round);
-        List<Batch> empty = otherBatches;
-        otherBatches = batches;
-        batches = empty;
+        producer.send(filled, places);
       }
       roundBytes = 0;
       roundMillis = System.currentTimeMillis();
-    }
-
-    private void awaitRound() throws IOException {
-      try {
-        sent.get();
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException();
-      } catch (ExecutionException e) {
-        switch (e.getCause()) {
-          case IOException failure -> throw failure;
-          case RuntimeException failure -> throw failure;
-          case null, default -> throw new IOException(e.getCause());
-        }
-      }
     }
 
     private void mark() throws IOException {
