@@ -55,3 +55,21 @@ An approved file gave each key's final value, and a large collection's value is 
 every leaf's size left the root as it was, so a test of state passed, and `keep` refused such a fix as changing nothing. Verdicts
 were never affected, since fingerprints cover the parts that an event writes. The line now ends with a digest of the key's
 parts. Printing the elements would be easier to review, but a kept test is meant to stay under 50 kB.
+
+## A busy key
+
+With half of all events on one key, operators that keep a tree cost two to three times what they do on even keys. In a profile of timers, a quarter went on
+finding and copying the same nodes for every event, and another quarter on walking nodes, where each entry's place waits for two loads from the one before.
+
+1a072f4 keeps a task's last 128 nodes on the heap, and walks a node on the guess that the next entry has the same lengths as this one. No stored byte or
+fingerprint changed, as lists and maps must replay from 0.1.0. `bench/operators --events 1500000 --spans 750000`, old and new in turn on a busy machine, in ns an event:
+
+| | Skewed, before | Skewed, after | Even, before | Even, after |
+|---|---|---|---|---|
+| Interval join | 3,140, 3,093, 2,673 | 2,173, 2,173, 2,727 | 1,547, 1,360, 1,560 | 1,773, 1,453, 1,633 |
+| List | 1,920, 2,093, 2,000 | 1,827, 1,807, 2,053 | 1,080, 1,080, 1,133 | 1,033, 933, 1,060 |
+| Timers | 5,887, 5,113, 5,173 | 4,680, 4,493, 4,873 | 1,687, 1,860, 1,620 | 1,680, 1,527, 1,720 |
+
+By the medians, the busy key is 30%, 9% and 10% cheaper, and still costs 1.3, 1.8 and 2.8 times the even keys. The join on even keys was 5 to 15% dearer in all three pairs,
+and we did not find why. Each event still copies, hashes and stores a whole leaf. Leaves of 640 bytes for joins were no better in one run (2,695 against 2,120).
+Storing a leaf once a batch instead of once an event was not built.

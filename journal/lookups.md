@@ -17,7 +17,7 @@ copy-on-write view of the state. A question without an answer starts its call an
 is in. The real task then runs the batch in order with the answers at hand. Replay knows nothing of this, and a wrong guess costs
 only time. The order in which calls end is recorded for people; nothing depends on it.
 
-The costs are that functions run about three times for each record, and that one slow call holds back later outputs, though not
+The costs are that functions run [two or three times](#the-second-try) for each record, and that one slow call holds back later outputs, though not
 later calls.
 
 ## CPU
@@ -60,3 +60,14 @@ a fix, and `trace` prints them as they are. Production decodes the recorded byte
 The first campaign with the screening example gave wrong verdicts after restarts. A node was sent only the runs of its own key groups,
 which left its copy of a broadcast table incomplete. Both the example's check and `audit` caught it. It was fixed in 3a23de8, and the
 same seeds then passed: 28 faults on both stores.
+
+## The second try
+
+A try was repeated once its answer came, for two reasons: to give the key's later events their state, and to find any further question. Most events have
+neither. Since 1364aab a try with nothing behind it is left, unless the operator has ever asked a second question; the first 64 and then one in 16 are
+repeated to find that out. So a function runs about twice for a record, and three times on a busy key or with several questions.
+
+It saved no CPU that `bench/operators` can see, as its function is trivial: in ns an event on even keys, 5,220, 5,227 and 5,553 before, and 4,547, 6,820 and 6,773 after,
+in turn on a busy machine. It stays because a real function's cost is the user's, and `LookupsTest` counts the runs.
+
+Not trying events at all while the cache answers everything would save another run. It was not built: the first batch that missed would make its calls one at a time.
