@@ -109,10 +109,19 @@ final class TestCluster implements AutoCloseable {
     return PipelineJar.of(dir, definition);
   }
 
+  /** Unlike {@link Files#walk}, this does not fail when a sink removes a draft meanwhile. */
   static List<Path> filesUnder(Path folder) throws IOException {
-    try (Stream<Path> files = Files.walk(folder)) {
-      return files.filter(Files::isRegularFile).toList();
+    List<Path> files = new ArrayList<>();
+    try (Stream<Path> entries = Files.list(folder)) {
+      for (Path entry : entries.toList()) {
+        if (Files.isDirectory(entry)) {
+          files.addAll(filesUnder(entry));
+        } else if (Files.isRegularFile(entry)) {
+          files.add(entry);
+        }
+      }
     }
+    return files;
   }
 
   static int liveNodes(ClusterClient client) throws IOException {
