@@ -157,6 +157,11 @@ class TornIT {
       publish(epoch, () -> {});
     }
 
+    /** Tries again, as a leader does, since Kafka is still moving partitions. */
+    void publishInTime(int epoch) throws Exception {
+      eventually(() -> catchIOException(() -> publish(epoch)) == null);
+    }
+
     /** The leader dies after the step. */
     void dieIn(int epoch, Step step) {
       Step last =
@@ -239,7 +244,7 @@ class TornIT {
       kafka.admin().createPartitions(Map.of(out.topic, NewPartitions.increaseTo(5))).all().get();
       out.dieIn(2, () -> out.end(1, COMMIT));
       out.publish(2);
-      out.publish(3);
+      out.publishInTime(3);
       out.assertHolds(3);
     }
   }
@@ -423,12 +428,12 @@ class TornIT {
                   .activeProducers())
           .as("Kafka has left it open")
           .anyMatch(state -> state.currentTransactionStartOffset().isPresent());
-      out.publish(1);
-      out.publish(2);
+      out.publishInTime(1);
+      out.publishInTime(2);
       out.assertHolds(2);
     }
-    marked.publish(1);
-    marked.publish(2);
+    marked.publishInTime(1);
+    marked.publishInTime(2);
     marked.assertHolds(2);
   }
 
