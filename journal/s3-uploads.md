@@ -57,9 +57,9 @@ contract test for a while, and then failed it once. With eight rivals racing for
 creates ended in an error. Conditional writes to an endpoint now ask for their connection to be closed,
 and none of 3,056 did.
 
-## Where it stands
+## The first measurement
 
-The 10% is missed. At e08f0c7, alternately, on a busy machine:
+The 10% was missed. At e08f0c7, alternately, on a busy machine:
 
 | Capture | Seconds | Node's CPU seconds |
 |---|---|---|
@@ -82,3 +82,41 @@ their sources. It does not keep the cost under 10% everywhere. With 64 tasks an 
 and the keyed operators alone 21% (medians of three, runs 18% apart), where a directory lost 13% and 4%. We had expected half, as the
 bytes are. Runs that last past a second barrier pay for one more flush, which the unrecorded ones mostly escaped, and MinIO's cores may
 share hardware with the nodes'; neither was isolated.
+
+## Two thirds of an upload was pacing
+
+A profile showed tasks being interrupted by the network's timers. So a throw-away C program spliced to MinIO from one core, while a thread
+on that core counted all the time that it lost, interrupts included. Three connections, 1.2 GB a round, in ns a byte:
+
+| 16 MB objects | By round |
+|---|---|
+| As the product sent them, with the host's congestion control, BBR | 0.30, 0.29, 0.26 |
+| A 1 MB pipe, and `SPLICE_F_MORE` | 0.23, 0.27, 0.24 |
+| That, with `SO_SNDBUF` at 4 MB | 0.19, 0.19, 0.19 |
+| Connections kept open | 0.35, 0.37, 0.36 |
+| **Cubic** | 0.11, 0.09, 0.08 |
+| Cubic, the larger pipe, and connections kept open | 0.07, 0.07, 0.07 |
+
+We had expected kept connections to win, by sparing slow start. They lost, presumably because BBR paces more closely once it knows the
+rate. It arms a timer for each burst, and timers are dear in a virtual machine.
+
+So a direct connection leaves BBR for cubic, or for reno where a process may not choose cubic (5936d86). Any other choice of the host's is left alone.
+Plain HTTP means a store in the same data centre, where BBR has little to offer. This was measured on loopback only, and gains nothing on a host
+that uses cubic already. The last row was not worth a pool of connections.
+
+## Fetching output back
+
+Output that is staged on S3 and published to a folder passes through the leader, recorded or not. That took 1.3 to 1.6 ns a byte, a ninth of a
+saturated node: the SDK's streams, half of the time still interpreted, and the zeroing and faulting of a new buffer for each part.
+
+Publishing from the task's memory would save the fetch, but that memory is on any node, and an epoch of output is gigabytes. Instead a
+whole object is now read by one signed request straight into native memory, and buffers pass from copy to copy (719f21d). Any reply but a
+plain 206 goes to the SDK, so retries and errors are written once. With 64 tasks an operator, on two cores:
+
+| ns a scan in the publishing threads | User | Kernel |
+|---|---|---|
+| Before, two runs | 97, 95 | 78, 91 |
+| After, one run | 43 | 96 |
+
+That is less than was hoped. At that width a part is 1.5 MB, and what remains is mostly for each file: 32 threads contend for the lock of
+the folder that holds drafts. It also speeds up the unrecorded side, so it makes the share that recording costs a little larger.

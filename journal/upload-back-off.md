@@ -63,3 +63,14 @@ seconds against 93): an epoch costs as much to record whether or not its logs ar
 recorded for nothing. The leader learns of the overload two or three epochs late. Judging it from the bytes
 queued and the rate at which they drain, before any log is late, is the next thing to try. The second row
 also counts the wait for the last logs, which is why the benchmark now prints the last commit too.
+
+## Letting logs pass a quick checkpoint
+
+With 64 tasks an operator, a recorded node's peak memory is 550 MB above an unrecorded one's, and we blamed the logs that wait through each
+checkpoint. 3402090 held them back only for a checkpoint that would take over 100 ms at the speed of the latest large upload. On a narrow link
+that is the old rule, and on a fast store it is no rule.
+
+It failed `faults/run pressure throttled`: a record waited 5.8 s, against a limit of 4. The throttle's first epoch still had the old
+speed, so its logs went out beside the checkpoint and landed in time, and shedding began an epoch later (`###kk..`). Reverted (af668e9), the
+same build gave 3.3 s, and the build from before gave 3.7 s beside it. Those are single runs. Peak memory had fallen only from 2,105 to 1,955 MiB, so the
+guess about it was mostly wrong as well.
