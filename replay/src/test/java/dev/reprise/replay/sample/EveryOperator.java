@@ -23,11 +23,11 @@ public class EveryOperator extends Bank {
   /** A payment, and what the broadcast table held when it was handled. */
   public record Judged(long id, String account, long limit, long allLimits) {}
 
-  /** The fix adds the limit to the amount, which shows only where the table has one. */
+  /** The fix raises the limit by the amount, which shows only where the table has one. */
   public static final class Fixed extends EveryOperator {
     @Override
     long limit(Payment payment, Long limit) {
-      return limit + payment.amount();
+      return limit + payment.amount() + 1; // An amount may be 0.
     }
   }
 
