@@ -23,8 +23,8 @@ saved nothing on MinIO.
 
 So what can be named is 5 to 8% of a scan, and whole runs lose anything from 2 to 30%. Three things lie between.
 
-- **One more barrier.** A run of 20 to 35 s holds one to three, and the slower side often holds one more. A barrier cost 9 to 12% in runs of
-  15 s, with its flush and the compiling that follows the first. Once it fell on the unrecorded side, and recording "gained" 11%.
+- **One more barrier.** A run of 20 to 35 s holds one to three, and the slower side often holds one more. It brings a flush, and the first brings
+  much compiling. In one pair of 15 s runs it fell on the unrecorded side, and recording "gained" 11%.
   A pipeline that runs for hours has no such step.
 - **The first touch of memory,** which took 2.7 ns a byte on one of these virtual machines. Recorded runs at 64 tasks peak 500 MB higher.
 - **Every method gets slower together,** in some runs. The store is on the same machine, as a server or as a disk in memory, and copies
