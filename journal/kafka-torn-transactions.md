@@ -97,8 +97,23 @@ The sink alone, on five busy cores with its brokers, old and new in turn: four l
 So an epoch takes about 10 ms longer, whatever its size. The check reads what other lanes wrote during the commit, about 17 MB of a 160 MB epoch there. A first measurement seemed to show
 110 ns more for each record. Most of that was the compiler, about 0.7 s once in a JVM; moving the marker out of the record loop, our first guess, changed nothing.
 
+parcel-eta from Kafka to Kafka, 8M scans, 2 s epochs, three cores of a busy machine, one jar with each sink, output checked:
+
+| Order | CPU-seconds before | After |
+|---|---|---|
+| Old first, at 8445d41 | 29.5, 25.6, 30.2 | 28.8, 28.5, 38.5 |
+| New first, at c35d772 | 24.2, 24.1, 26.3, 21.1 | 24.3, 22.4, 26.6, 24.3 |
+
+The median pair differs by 1%, and the mean by 7%. The machine was too noisy to say more than that the cost is probably that of the compiler.
+
 ## The tests
 
 All seven of `TornIT`'s cases fail on the old sink, five with doubled records. The pipeline's fault run had met each of Kafka's faults once in all its runs, so
 `faults/kafka/run sink` kills brokers under sinks that do nothing but commit. With `--brokers 1 --controller within`, the old sink stopped for good at the third kill. With three brokers it passed
 twelve kills, so that run is no evidence about the undecided commit; `TornIT` is.
+
+Two earlier runs of seed 8 never reached their bundles. One had the duplicate, and the harness returned at a doubled id without a word; it now goes on, and ends with its reasons. The other's output was not kept, and
+we could not make it happen again: seven runs of that seed on three brokers, two with the old sink, replayed 181 bundles. One run of another seed did fail, for a reason of the fixture's. Its ports came from the range that
+connections use, and a killed broker found one taken. They now come from below it.
+
+The blows "in a transaction" wait for one that holds records. Otherwise the marker's own would draw them early.
