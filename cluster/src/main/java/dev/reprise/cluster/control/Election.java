@@ -71,6 +71,10 @@ final class Election {
   }
 
   void tick() {
+    // A full store refuses the pulse, which says nothing against a controller that still talks.
+    if (context.storeFull() && !lost()) {
+      pulseSeenAt = context.now();
+    }
     boolean leading = term != null && term.controller().equals(context.self);
     boolean uneasy = term == null || lost() || silentMillis() > 3 * BEAT_MILLIS;
     // A new controller calls every node, so in a large cluster they need not all rush to the store.

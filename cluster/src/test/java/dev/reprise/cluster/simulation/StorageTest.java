@@ -134,6 +134,25 @@ class StorageTest {
   }
 
   @Test
+  void aStoreTooFullForTheControllersPulseRollsNothingBack() {
+    rig.start("p", 3);
+    world.everFull = true;
+    for (int seconds = 15; seconds < 30; seconds++) {
+      // The pulse and its watchers' polls would otherwise keep in step.
+      SimulatedNode controller = rig.controller();
+      controller.pause();
+      rig.time.run(700);
+      controller.resume();
+      world.shared.capacityBytes = 0;
+      rig.time.run(seconds * 1_100L);
+      world.shared.capacityBytes = Long.MAX_VALUE;
+      rig.time.run(20_000);
+    }
+    assertThat(world.term().number()).isOne();
+    assertThat(rig.status("p").attempt()).isOne();
+  }
+
+  @Test
   void aFinishedPipelinesCapturesMakeRoomForARunningOne() {
     rig.status(
         World.submission("old", 3, 200_000, EPOCH_MILLIS, World.OPERATORS, Retention.DEFAULT));
