@@ -246,13 +246,20 @@ public final class ManifestWatch {
           try {
             Checked.read(store, object);
           } catch (NoSuchFileException | Damaged e) {
-            if (mayBeCollected(epoch)) {
-              broke(Promise.CHECKED, owner + " was let go before it was checked: " + e);
-            } else {
+            if (!mayBeCollected(epoch)) {
               broke(Promise.NEVER_TORN, owner + " names an object that is not whole: " + e);
+            } else if (e instanceof Damaged || !isOutput(object)) {
+              broke(Promise.CHECKED, owner + " was let go before it was checked: " + e);
             }
           }
         });
+  }
+
+  /** {@link OutputWatch} holds the published copy of each to the same length and checksum. */
+  private static boolean isOutput(StoredObject object) {
+    return Layout.parseData(object.name())
+        .filter(it -> it.kind() == Layout.Kind.OUTPUT)
+        .isPresent();
   }
 
   /** Whether an epoch has expired, or is a gap whose output and state are no longer needed. */
