@@ -123,6 +123,16 @@ That is not always enough. The usual 30 million scans, whose timers fire all alo
 CPU-seconds, checked, with 88% of timers prompt, but lost the source's log in the first of eight epochs. `bench/state` at
 5 GB had gaps in two epochs of 58 in one run, and one of 52 in another, with a 96 MB heap on an overloaded machine.
 
+### Again, for 0.2.0
+
+The runs above gave Reprise a disk cache of 512 MB, so most of its reads opened a file in the store, while RocksDB had all of its state at hand. That was a fifth of our CPU at 64 MB. With
+`--disk 2g` and 128 MB, which is a tenth of the state, it is 3.3 to 3.8 times Flink at 256 MB ([the figures](../docs/state.md#beside-flink-on-rocksdb)). Flink was faster too, at 142,000 to 150,000.
+Three earlier rounds, at 1a53ce2, gave 3.1 to 3.4 times with no gaps.
+
+Five times is out of this design's reach. In a profile at 128 MB, 29% of the CPU is reading blocks from the kernel's cache, and 17% probing filters. Larger batches of timers would share few reads:
+a batch that fits in memory wants about one block in four. At 64 MB, filters and merge buffers leave each task its least allowance of 512 KiB, so it flushes 130 kB at a time into as many as 32 layers,
+and 15% goes on indexes that don't fit.
+
 ## A heap that was too small
 
 Repeating `bench/state` at 5 GB with that heap lost the node in two runs of three: once as the window closed, with no log
