@@ -3,6 +3,7 @@ package dev.reprise.replay;
 import static java.util.stream.Collectors.toSet;
 
 import dev.reprise.replay.sample.Bank;
+import dev.reprise.replay.sample.Bulky;
 import dev.reprise.replay.sample.EveryOperator;
 import dev.reprise.replay.sample.Hoard;
 import dev.reprise.replay.sample.Mailed;
@@ -115,6 +116,10 @@ final class Sample {
           .commit();
       run.use(Mailed.Counting.class, mail).feedLine("7,a0\n8,a2").start(1, all).commit();
       saveFeatures(run, "ledger", features.resolve("messages-upgraded.zip"));
+    }
+    try (var run = recording(Bulky.class)) {
+      run.start(1, Set.of("in", "ledger")).feed(200, 50).commit().feed(40, 50).commit();
+      saveFeatures(run, "ledger", features.resolve("large-values.zip"));
     }
   }
 
