@@ -80,7 +80,7 @@ final class DeferredUpload implements Content.Target {
                   .destinationKey(key)
                   .uploadId(id)
                   .partNumber(1));
-      ticket = id + " " + part.copyPartResult().eTag();
+      ticket = id + " " + S3Store.confirmed(part.copyPartResult()).eTag();
       return;
     }
     int bytes = Math.clamp(original.length(), 0, MAX_BYTES_IN_MEMORY);
@@ -114,12 +114,14 @@ final class DeferredUpload implements Content.Target {
             .checksumCRC32C(words.length > 2 ? words[2] : null)
             .build();
     try {
-      client.completeMultipartUpload(request ->
-          request
-              .bucket(url.bucket())
-              .key(key)
-              .uploadId(words[0])
-              .multipartUpload(parts -> parts.parts(part)));
+      var reply =
+          client.completeMultipartUpload(request ->
+              request
+                  .bucket(url.bucket())
+                  .key(key)
+                  .uploadId(words[0])
+                  .multipartUpload(parts -> parts.parts(part)));
+      S3Store.confirmed(reply.eTag());
       return true;
     } catch (S3Exception e) {
       if (isGone(e)) {

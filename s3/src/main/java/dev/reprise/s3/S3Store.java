@@ -35,6 +35,7 @@ import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.SdkHttpClient;
@@ -280,14 +281,17 @@ final class S3Store implements Deferring {
       call(
           name,
           () ->
-              client.copyObject(request ->
-                  request
-                      .sourceBucket(other.url.bucket())
-                      .sourceKey(other.key(original.name()))
-                      .destinationBucket(url.bucket())
-                      .destinationKey(key(name))
-                      .serverSideEncryption(url.sse())
-                      .ssekmsKeyId(url.sseKey())));
+              confirmed(
+                  client
+                      .copyObject(request ->
+                          request
+                              .sourceBucket(other.url.bucket())
+                              .sourceKey(other.key(original.name()))
+                              .destinationBucket(url.bucket())
+                              .destinationKey(key(name))
+                              .serverSideEncryption(url.sse())
+                              .ssekmsKeyId(url.sseKey()))
+                      .copyObjectResult()));
     } else {
       Checked.copy(source, original, this, name);
     }
@@ -442,6 +446,14 @@ final class S3Store implements Deferring {
       into.put(piece, 0, count);
     }
     return into.position();
+  }
+
+  /** S3 sends 200 before it copies or completes, so only the body says that it has. */
+  static <T> T confirmed(@Nullable T result) {
+    if (result == null) {
+      throw SdkClientException.create("the server's reply ended before its result");
+    }
+    return result;
   }
 
   static String base64(int crc32c) {

@@ -72,6 +72,17 @@ class S3FaultsTest {
   }
 
   @Test
+  void aCompletionWhoseReplyHasNoBodyIsNotDone() throws IOException {
+    replies(
+        reply(200, ""),
+        reply(
+            200, "<CompleteMultipartUploadResult><ETag>e</ETag></CompleteMultipartUploadResult>"));
+    assertThatThrownBy(() -> ((S3Store) store).redeem("file", "upload tag"))
+        .isInstanceOf(IOException.class);
+    assertThat(((S3Store) store).redeem("file", "upload tag")).isTrue();
+  }
+
+  @Test
   void aConflictIsNotAnAnswer() throws IOException {
     HttpHandler conflict = error(409, "ConditionalRequestConflict");
     replies(conflict, conflict, reply(200, ""));
