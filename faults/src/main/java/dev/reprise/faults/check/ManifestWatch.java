@@ -248,7 +248,7 @@ public final class ManifestWatch {
           } catch (NoSuchFileException | Damaged e) {
             if (!mayBeCollected(epoch)) {
               broke(Promise.NEVER_TORN, owner + " names an object that is not whole: " + e);
-            } else if (e instanceof Damaged || !isOutput(object)) {
+            } else if (e instanceof Damaged || !isOutputOfGap(object, epoch)) {
               broke(Promise.CHECKED, owner + " was let go before it was checked: " + e);
             }
           }
@@ -256,10 +256,9 @@ public final class ManifestWatch {
   }
 
   /** {@link OutputWatch} holds the published copy of each to the same length and checksum. */
-  private static boolean isOutput(StoredObject object) {
-    return Layout.parseData(object.name())
-        .filter(it -> it.kind() == Layout.Kind.OUTPUT)
-        .isPresent();
+  private boolean isOutputOfGap(StoredObject object, long epoch) throws IOException {
+    return Layout.parseData(object.name()).filter(it -> it.kind() == Layout.Kind.OUTPUT).isPresent()
+        && manifest.read().epoch(epoch).filter(it -> it.status() == Epoch.Status.GAP).isPresent();
   }
 
   /** Whether an epoch has expired, or is a gap whose output and state are no longer needed. */
