@@ -6,12 +6,14 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.faults.ledger.Traffic;
 import dev.reprise.faults.rig.Cli;
+import dev.reprise.faults.rig.Wait;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -35,6 +37,7 @@ public final class ReplayCheck {
   private record Capture(String pipeline, long epoch) {}
 
   private static final String CHAIN = "chain";
+  private static final Duration PUBLISH_LIMIT = Duration.ofSeconds(90);
   private static final Pattern EPOCH = Pattern.compile("epoch (\\d+)");
 
   private final Cli cli;
@@ -174,7 +177,9 @@ public final class ReplayCheck {
 
   /** The lines that were published for some tasks of the last operator. */
   private static List<String> entries(PipelineWatch watch, Epoch epoch, IntPredicate tasks)
-      throws IOException {
+      throws IOException, InterruptedException {
+    // A capture may be listed before its output is out. If that never is, the read fails.
+    Wait.until(PUBLISH_LIMIT, () -> watch.manifest().history().published() >= epoch.number());
     List<String> lines = new ArrayList<>();
     for (Commit.File file :
         requireNonNull(watch.manifest().commits().get(epoch.number())).files()) {
