@@ -130,7 +130,7 @@ public final class SubmitCommand implements Callable<Integer> {
             new Retention(retention.toMillis(), budget.bytes()));
     try (Store store = storeOption.open();
         var client = ClusterClient.connect(store)) {
-      PipelineStatus submitted = client.submit(job);
+      PipelineStatus submitted = waits ? client.submitPatiently(job) : client.submit(job);
       CheckCommand.warn(jar);
       PipelineStatus status = waits ? WaitCommand.await(client, name) : submitted;
       Terminal.print(format.of(status));

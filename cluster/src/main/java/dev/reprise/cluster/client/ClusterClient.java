@@ -91,6 +91,15 @@ public final class ClusterClient implements AutoCloseable {
    * this returns, the pipeline is in the manifest, and outlives any node.
    */
   public PipelineStatus submit(Job job) throws IOException {
+    return ask(prepare(job));
+  }
+
+  /** As {@link #submit}, but once the request is made, no outage of the cluster ends the wait. */
+  public PipelineStatus submitPatiently(Job job) throws IOException {
+    return statusIn(router.askUntilAnswered(prepare(job)), job.name());
+  }
+
+  private Request.Submit prepare(Job job) throws IOException {
     checkJar(job.jar());
     Folders.checkPlaces(job, store);
     int parallelism = job.parallelism() > 0 ? job.parallelism() : defaultParallelism();
@@ -101,7 +110,7 @@ public final class ClusterClient implements AutoCloseable {
       Folders.claim(job, store, _ -> true);
     }
     Submission submission = submission(job, storeJar(job, ""), captured, Map.of());
-    return ask(new Request.Submit(UUID.randomUUID().toString(), submission, plan));
+    return new Request.Submit(UUID.randomUUID().toString(), submission, plan);
   }
 
   static List<String> captured(Job job, Plan plan) {

@@ -14,9 +14,13 @@ import dev.reprise.cluster.pipelines.Counting;
 import dev.reprise.cluster.pipelines.Mixing;
 import dev.reprise.cluster.pipelines.Watched;
 import dev.reprise.engine.connect.FolderUrl;
+import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Layout;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -78,6 +82,37 @@ class ClusterTest {
     assertThat(waiting.get().state()).isEqualTo(State.FINISHED);
     assertThat(waiting.get().attempt()).isGreaterThanOrEqualTo(3);
     assertThat(cluster.output("words")).isEqualTo(counts(60_000));
+  }
+
+  @Test
+  void aPatientSubmissionOutlastsTheLossOfEveryNode() throws Exception {
+    var back =
+        new FutureTask<>(() -> {
+          Thread.sleep(12_000); // Longer than a client waits for an election.
+          cluster.addNode();
+          return true;
+        });
+    InvocationHandler downOnceTheJarIsStored =
+        (_, method, arguments) -> {
+          if (method.getName().equals("put") && arguments[0].toString().contains("/code/")) {
+            List.copyOf(cluster.nodes).forEach(node -> cluster.stop(node.member().address()));
+            Thread.startVirtualThread(back);
+          }
+          try {
+            return method.invoke(cluster.store, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    Class<?>[] types = {Store.class};
+    var store =
+        (Store) Proxy.newProxyInstance(getClass().getClassLoader(), types, downOnceTheJarIsStored);
+    try (var patient = ClusterClient.connect(store)) {
+      patient.submitPatiently(cluster.job("words", counting, 1, 100, 100_000));
+      assertThat(back.get()).isTrue();
+      assertThat(patient.await("words").state()).isEqualTo(State.FINISHED);
+    }
+    assertThat(cluster.output("words")).isEqualTo(counts(100));
   }
 
   @Test
