@@ -96,6 +96,11 @@ run of each input was checked, and was right.
 | One dominant depot | 13.9, 15.0 | 12.1, 12.5 |
 | Ten times the parcels | 22.1, 21.7 | 18.8, 20.4 |
 
+**The headline did not move.** Alone on the machine, in turn with the peers, f6f50a0 ran at 2,468, 2,460 and 2,549 thousand scans a second, where
+573bf0b had run at 2,519, 2,276 and 2,487 on another day. Flink's median was the same (918 and 920), Jet's nearly (894 and 907), and the baseline's
+6% lower (1,709 and 1,819). So the gain is 6% by the baseline and none by the peers, against 12% side by side. We don't know why. Three busy
+builds on one host may make the compiler's work dearer, and the earlier build was not run in this series, which would have settled it.
+
 ## Wrong guesses
 
 - **That one fused loop would remove the records and strings.** It gained nothing once warm, and nearly doubled the compiler's work.
