@@ -112,8 +112,7 @@ final class Sweeper {
         && since >= Context.recheckMillis(sweptAt - newsSweptAt)) {
       return true;
     }
-    long much = Math.max(MUCH_GARBAGE_BYTES, Expiry.captureBytes(history) / SWEEPS_A_RETENTION);
-    if (history.change() != sweptChange && supersededBytes(history) >= much) {
+    if (history.change() != sweptChange && muchToFree(history)) {
       return true;
     }
     long epochMillis = history.version().submission().epochMillis();
@@ -128,6 +127,12 @@ final class Sweeper {
             || trimDue()
             || Collector.released(history, context.env.wallMillis()).size()
                 > unrecorded(history).size());
+  }
+
+  private boolean muchToFree(History history) {
+    long bytes = supersededBytes(history);
+    return bytes >= MUCH_GARBAGE_BYTES
+        && bytes >= Expiry.captureBytes(history) / SWEEPS_A_RETENTION;
   }
 
   /** About what a sweep would free of runs. */
