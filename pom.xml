@@ -19,7 +19,11 @@
     <module>api</module>
     <module>fixtures</module>
     <module>store</module>
+    <module>data</module>
+    <module>state</module>
+    <module>capture</module>
     <module>engine</module>
+    <module>runtime</module>
     <module>replay</module>
     <module>junit</module>
     <module>s3</module>

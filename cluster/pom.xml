@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.reprise</groupId>
-      <artifactId>reprise-engine</artifactId>
+      <artifactId>reprise-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

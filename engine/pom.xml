@@ -7,51 +7,13 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>reprise-engine</artifactId>
-  <description>Codecs, state, operators and logs: runs tasks and knows no network.</description>
-
-  <!-- With "release", javac's warning about sun.misc.Unsafe can't be turned off. -->
-  <properties>
-    <maven.compiler.release/>
-    <maven.compiler.source>25</maven.compiler.source>
-    <maven.compiler.target>25</maven.compiler.target>
-  </properties>
+  <description>Pipelines' graphs and operators: the deterministic tasks that production and replay both run.</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.reprise</groupId>
-      <artifactId>reprise-api</artifactId>
+      <artifactId>reprise-capture</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.reprise</groupId>
-      <artifactId>reprise-store</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.avro</groupId>
-      <artifactId>avro</artifactId>
-      <version>1.12.2</version>
-    </dependency>
-    <dependency>
-      <!-- For Avro files that were compressed with it. -->
-      <groupId>org.xerial.snappy</groupId>
-      <artifactId>snappy-java</artifactId>
-      <version>1.1.10.8</version>
-    </dependency>
-    <dependency>
-      <groupId>de.siegmar</groupId>
-      <artifactId>fastcsv</artifactId>
-      <version>4.1.0</version>
-    </dependency>
-    <dependency>
-      <groupId>com.dynatrace.hash4j</groupId>
-      <artifactId>hash4j</artifactId>
-      <version>0.31.0</version>
-    </dependency>
-    <dependency>
-      <groupId>com.github.luben</groupId>
-      <artifactId>zstd-jni</artifactId>
-      <version>1.6.0-1</version>
     </dependency>
     <dependency>
       <groupId>dev.reprise</groupId>

@@ -1,6 +1,8 @@
 package dev.reprise.cli;
 
 import dev.reprise.cli.LocalCluster.Settings;
+import dev.reprise.cli.terminal.Exit;
+import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import java.io.IOException;

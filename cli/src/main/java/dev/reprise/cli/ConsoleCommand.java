@@ -1,5 +1,8 @@
 package dev.reprise.cli;
 
+import dev.reprise.cli.terminal.Exit;
+import dev.reprise.cli.terminal.StoreOption;
+import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.net.Secret;
 import dev.reprise.console.Tunnel;

@@ -1,7 +1,9 @@
 package dev.reprise.cli;
 
+import dev.reprise.cli.terminal.Exit;
+import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.replay.Answers;
-import dev.reprise.replay.Breakpoint;
+import dev.reprise.replay.show.Breakpoint;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.BindException;

@@ -5,7 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.NoCluster;
-import dev.reprise.cluster.control.Member;
+import dev.reprise.cluster.protocol.Member;
 import dev.reprise.store.Json;
 import dev.reprise.store.Store;
 import java.io.IOException;

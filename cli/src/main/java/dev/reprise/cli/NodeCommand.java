@@ -1,10 +1,13 @@
 package dev.reprise.cli;
 
+import dev.reprise.cli.terminal.Exit;
+import dev.reprise.cli.terminal.StoreOption;
+import dev.reprise.cli.terminal.Units;
 import dev.reprise.cluster.node.Node;
 import dev.reprise.console.Console;
 import dev.reprise.console.Tunnel;
 import dev.reprise.console.WebServer;
-import dev.reprise.replay.Remote;
+import dev.reprise.replay.remote.Remote;
 import dev.reprise.store.Store;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -1,5 +1,6 @@
 package dev.reprise.cli;
 
+import dev.reprise.cli.terminal.Units;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

@@ -1,14 +1,19 @@
 package dev.reprise.cli;
 
+import dev.reprise.cli.terminal.AnswersOption;
+import dev.reprise.cli.terminal.Exit;
+import dev.reprise.cli.terminal.FormatOption;
+import dev.reprise.cli.terminal.ProgressNotes;
+import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
-import dev.reprise.replay.Change;
-import dev.reprise.replay.Changes;
 import dev.reprise.replay.Remedy;
-import dev.reprise.replay.Replay;
-import dev.reprise.replay.Tally;
-import dev.reprise.replay.Verdict;
 import dev.reprise.replay.bundle.Counts;
+import dev.reprise.replay.trial.Change;
+import dev.reprise.replay.trial.Changes;
+import dev.reprise.replay.trial.Tally;
+import dev.reprise.replay.verify.Replay;
+import dev.reprise.replay.verify.Verdict;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -2,8 +2,10 @@ package dev.reprise.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.reprise.replay.Sampler;
-import dev.reprise.replay.Sampler.Sampled;
+import dev.reprise.cli.terminal.Exit;
+import dev.reprise.cli.terminal.Terminal;
+import dev.reprise.replay.audit.Sampler;
+import dev.reprise.replay.audit.Sampler.Sampled;
 import dev.reprise.store.FileTrees;
 import dev.reprise.store.Json;
 import dev.reprise.store.Store;

@@ -3,6 +3,7 @@ package dev.reprise.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.bench.referee.Generator;
+import dev.reprise.cli.terminal.Exit;
 import dev.reprise.fixtures.Minio;
 import dev.reprise.fixtures.NeedsMinio;
 import java.net.URI;

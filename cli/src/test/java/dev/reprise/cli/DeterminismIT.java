@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.cli.counting.Counting;
+import dev.reprise.cli.terminal.Exit;
 import dev.reprise.fixtures.PipelineJar;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.versions.Tills;
 import dev.reprise.fixtures.PipelineJar;
 import dev.reprise.store.Store;

@@ -9,6 +9,7 @@ import com.sun.jdi.ObjectReference;
 import com.sun.jdi.VirtualMachine;
 import com.sun.jdi.event.BreakpointEvent;
 import com.sun.jdi.event.EventSet;
+import dev.reprise.cli.terminal.Exit;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

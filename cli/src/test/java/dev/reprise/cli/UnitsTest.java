@@ -3,6 +3,7 @@ package dev.reprise.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.reprise.cli.terminal.Units;
 import dev.reprise.replay.bundle.Counts;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;

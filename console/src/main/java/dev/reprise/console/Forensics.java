@@ -1,15 +1,15 @@
 package dev.reprise.console;
 
 import dev.reprise.replay.CannotVerify;
-import dev.reprise.replay.Fetcher;
-import dev.reprise.replay.Finder;
-import dev.reprise.replay.KeyHistory;
-import dev.reprise.replay.Moment;
 import dev.reprise.replay.Moments;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Selection;
 import dev.reprise.replay.Span;
+import dev.reprise.replay.fetch.Fetcher;
+import dev.reprise.replay.search.Finder;
+import dev.reprise.replay.search.KeyHistory;
 import dev.reprise.replay.stored.Archive;
+import dev.reprise.replay.verify.Moment;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;

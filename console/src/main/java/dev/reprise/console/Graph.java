@@ -1,6 +1,6 @@
 package dev.reprise.console;
 
-import dev.reprise.engine.run.Gauge;
+import dev.reprise.runtime.Gauge;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.TaskSnapshot;

@@ -1,8 +1,8 @@
 package dev.reprise.console;
 
-import dev.reprise.cluster.control.PipelineStatus;
-import dev.reprise.cluster.control.Sampling;
-import dev.reprise.engine.run.Gauge;
+import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.cluster.protocol.Sampling;
+import dev.reprise.runtime.Gauge;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;

@@ -1,8 +1,8 @@
 package dev.reprise.console;
 
-import dev.reprise.cluster.control.PipelineStatus;
-import dev.reprise.engine.run.Gauge;
+import dev.reprise.cluster.protocol.PipelineStatus;
 import dev.reprise.replay.bundle.Counts;
+import dev.reprise.runtime.Gauge;
 import java.util.Comparator;
 import java.util.List;
 

@@ -3,7 +3,7 @@ package dev.reprise.faults;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.cluster.client.ClusterClient;
-import dev.reprise.cluster.control.Reply;
+import dev.reprise.cluster.protocol.Reply;
 import dev.reprise.faults.check.ManifestWatch;
 import dev.reprise.faults.check.Promise;
 import dev.reprise.faults.check.ReplayCheck;

@@ -2,13 +2,13 @@ package dev.reprise.junit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.reprise.engine.bytes.ByteReader;
-import dev.reprise.engine.json.JsonLines;
-import dev.reprise.engine.json.LineReader;
-import dev.reprise.replay.Approval;
-import dev.reprise.replay.Divergence;
-import dev.reprise.replay.Transcript;
-import dev.reprise.replay.Verdict;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.json.JsonLines;
+import dev.reprise.data.json.LineReader;
+import dev.reprise.replay.describe.Divergence;
+import dev.reprise.replay.keep.Approval;
+import dev.reprise.replay.keep.Transcript;
+import dev.reprise.replay.verify.Verdict;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

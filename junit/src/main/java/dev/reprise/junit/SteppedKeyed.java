@@ -1,18 +1,18 @@
 package dev.reprise.junit;
 
-import dev.reprise.engine.exchange.Batch;
-import dev.reprise.engine.exchange.Inbox;
-import dev.reprise.engine.exchange.Peer;
-import dev.reprise.engine.log.LogEntry;
-import dev.reprise.engine.record.Keys;
-import dev.reprise.engine.state.Cell;
-import dev.reprise.engine.state.KeyedState;
-import dev.reprise.engine.state.Runs;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.data.record.Keys;
 import dev.reprise.engine.task.AlarmIndex;
 import dev.reprise.engine.task.KeyedTask;
 import dev.reprise.engine.task.Tables;
 import dev.reprise.engine.task.Task;
 import dev.reprise.engine.upgrade.StartingState;
+import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.Inbox;
+import dev.reprise.runtime.exchange.Peer;
+import dev.reprise.state.Cell;
+import dev.reprise.state.KeyedState;
+import dev.reprise.state.Runs;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.ArrayDeque;

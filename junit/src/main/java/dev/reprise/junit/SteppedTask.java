@@ -1,10 +1,10 @@
 package dev.reprise.junit;
 
-import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.exchange.Batch;
-import dev.reprise.engine.log.LogHeader;
-import dev.reprise.engine.task.Outbox;
+import dev.reprise.capture.log.LogHeader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.engine.output.Outbox;
 import dev.reprise.engine.task.Task;
+import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;

@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.Format;
 import dev.reprise.api.Message;
-import dev.reprise.engine.bytes.ByteReader;
-import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.format.Decoder;
-import dev.reprise.engine.format.Formats;
-import dev.reprise.engine.record.Bytes;
-import dev.reprise.engine.record.MessageLines;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.format.Decoder;
+import dev.reprise.data.format.Formats;
+import dev.reprise.data.record.MessageLines;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,11 +1,11 @@
 package dev.reprise.junit;
 
+import dev.reprise.capture.log.LogHeader;
+import dev.reprise.capture.log.Origin;
+import dev.reprise.capture.log.Readings;
+import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.effects.RecordedOutside;
-import dev.reprise.engine.log.LogHeader;
-import dev.reprise.engine.log.Origin;
-import dev.reprise.engine.log.Readings;
-import dev.reprise.engine.record.Bytes;
-import dev.reprise.engine.task.Outbox;
+import dev.reprise.engine.output.Outbox;
 import dev.reprise.replay.Answers;
 import java.time.Instant;
 import java.util.SplittableRandom;

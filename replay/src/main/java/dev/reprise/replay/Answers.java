@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.api.PipelineDefinition;
-import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.json.JsonLines;
-import dev.reprise.engine.log.Readings.Answer;
-import dev.reprise.engine.log.Readings.Outcome;
-import dev.reprise.engine.log.Readings.Question;
-import dev.reprise.engine.record.Bytes;
+import dev.reprise.capture.log.Readings.Answer;
+import dev.reprise.capture.log.Readings.Outcome;
+import dev.reprise.capture.log.Readings.Question;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.json.JsonLines;
 import dev.reprise.store.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** What a person says that lookups would answer, for questions that production never asked. */
 public final class Answers {
   /** Code that is replayed with these answers. */
-  record Supplied(Supplier<PipelineDefinition> code, Answers answers)
+  public record Supplied(Supplier<PipelineDefinition> code, Answers answers)
       implements Supplier<PipelineDefinition> {
     @Override
     public PipelineDefinition get() {

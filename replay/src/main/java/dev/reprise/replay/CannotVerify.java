@@ -1,6 +1,6 @@
 package dev.reprise.replay;
 
-import dev.reprise.engine.bytes.Malformed;
+import dev.reprise.data.bytes.Malformed;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
@@ -14,7 +14,7 @@ public final class CannotVerify extends Exception {
   }
 
   /** Explains a failure to read recorded data. */
-  CannotVerify(Exception cause) {
+  public CannotVerify(Exception cause) {
     super(explain(cause), cause);
   }
 

@@ -6,10 +6,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 
 /** Loads production's jar. */
-final class Code {
+public final class Code {
   private Code() {}
 
-  static PipelineCode of(Bundle bundle, Scratch scratch) throws IOException, CannotVerify {
+  public static PipelineCode of(Bundle bundle, Scratch scratch) throws IOException, CannotVerify {
     byte[] jar = bundle.code();
     if (jar == null) {
       throw new CannotVerify(
@@ -18,7 +18,7 @@ final class Code {
     return of(jar, scratch);
   }
 
-  static PipelineCode of(byte[] jar, Scratch scratch) throws IOException {
+  public static PipelineCode of(byte[] jar, Scratch scratch) throws IOException {
     return PipelineCode.load(Files.write(scratch.file(".jar"), jar));
   }
 }

@@ -1,6 +1,6 @@
 package dev.reprise.replay;
 
-import dev.reprise.engine.log.LogHeader;
+import dev.reprise.capture.log.LogHeader;
 import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.store.manifest.Epoch;
@@ -18,7 +18,7 @@ public record EventId(String operator, int task, long attempt, long epoch, long 
       Pattern.compile("(.+)\\.(\\d{1,9})\\.a(\\d{1,18})\\.e(\\d{1,18})\\.n(\\d{1,18})");
 
   /** Null if the text is no event's id. */
-  static @Nullable EventId parse(String text) {
+  public static @Nullable EventId parse(String text) {
     Matcher parts = FORM.matcher(text.strip());
     return parts.matches()
         ? new EventId(
@@ -30,18 +30,18 @@ public record EventId(String operator, int task, long attempt, long epoch, long 
         : null;
   }
 
-  static EventId of(LogHeader log, long number) {
+  public static EventId of(LogHeader log, long number) {
     return new EventId(log.operator(), log.task(), log.attempt(), log.epoch(), number);
   }
 
-  static EventId of(Capture capture, Plan.Task task, long number) {
+  public static EventId of(Capture capture, Plan.Task task, long number) {
     Epoch epoch = capture.epoch();
     return new EventId(
         task.operator().name(), task.index(), epoch.attempt(), epoch.number(), number);
   }
 
   /** The event that a bundle was fetched for. */
-  static EventId of(Contents.Focus focus) {
+  public static EventId of(Contents.Focus focus) {
     EventId event = parse(focus.id());
     if (event != null) {
       return event;

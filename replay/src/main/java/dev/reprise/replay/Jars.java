@@ -9,15 +9,15 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** Loads each jar that some captures ran, once. */
-final class Jars implements Closeable {
+public final class Jars implements Closeable {
   private final Map<StoredObject, PipelineCode> loaded = new HashMap<>();
   private final Scratch scratch;
 
-  Jars(Scratch scratch) {
+  public Jars(Scratch scratch) {
     this.scratch = scratch;
   }
 
-  synchronized PipelineCode of(Capture capture) throws IOException {
+  public synchronized PipelineCode of(Capture capture) throws IOException {
     StoredObject jar = capture.version().submission().code();
     PipelineCode code = loaded.get(jar);
     if (code == null) {

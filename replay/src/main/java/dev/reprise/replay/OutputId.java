@@ -39,7 +39,7 @@ public record OutputId(String operator, int task, long attempt, long epoch, int 
   }
 
   /** The task that wrote this output, or a refusal if the capture has no such output. */
-  Plan.Task task(Capture capture, String pipeline) throws IOException {
+  public Plan.Task task(Capture capture, String pipeline) throws IOException {
     List<Plan.Task> tasks = capture.plan().tasks(operator);
     if (task >= tasks.size()
         || line

@@ -12,14 +12,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The bundles of one operator each that a chain is made of. Any other bundle is its only part. */
-final class Parts implements Closeable {
+public final class Parts implements Closeable {
   private final List<Bundle> all = new ArrayList<>();
   private final List<Bundle> opened = new ArrayList<>();
 
   private Parts() {}
 
   /** {@code bundle} stays the caller's to close. */
-  static Parts of(Bundle bundle, Scratch scratch) throws IOException {
+  public static Parts of(Bundle bundle, Scratch scratch) throws IOException {
     if (bundle.contents().chain() == null) {
       var parts = new Parts();
       parts.all.add(bundle);
@@ -33,7 +33,7 @@ final class Parts implements Closeable {
     return parts;
   }
 
-  static Parts open(List<Path> files) throws IOException {
+  public static Parts open(List<Path> files) throws IOException {
     var parts = new Parts();
     try {
       for (Path file : files) {
@@ -48,7 +48,7 @@ final class Parts implements Closeable {
   }
 
   /** Writes a chain of {@code files}, in which each operator comes after those that feed it. */
-  static Contents chain(
+  public static Contents chain(
       List<Path> files,
       Contents.@Nullable Focus focus,
       List<String> limits,
@@ -82,7 +82,7 @@ final class Parts implements Closeable {
   }
 
   /** A bundle of {@code files} without code: a chain, unless there is only one. */
-  static Path join(List<Path> files, Contents.@Nullable Focus focus, Scratch scratch)
+  public static Path join(List<Path> files, Contents.@Nullable Focus focus, Scratch scratch)
       throws IOException {
     if (files.size() == 1) {
       return files.getFirst();
@@ -93,11 +93,11 @@ final class Parts implements Closeable {
   }
 
   /** Upstream first. */
-  List<Bundle> all() {
+  public List<Bundle> all() {
     return all;
   }
 
-  long events() {
+  public long events() {
     return all.stream().mapToLong(part -> part.contents().events()).sum();
   }
 

@@ -15,7 +15,7 @@ public final class Remedy {
     }
   }
 
-  static String of(Contents contents) {
+  public static String of(Contents contents) {
     String fetch =
         "reprise fetch %s --chain %s"
             .formatted(

@@ -1,9 +1,9 @@
 package dev.reprise.replay;
 
-import dev.reprise.engine.state.KeyedState;
-import dev.reprise.engine.state.StateEngine;
-import dev.reprise.engine.state.StateSpec;
-import dev.reprise.engine.upload.UploadQueue;
+import dev.reprise.state.KeyedState;
+import dev.reprise.state.StateEngine;
+import dev.reprise.state.StateSpec;
+import dev.reprise.state.upload.UploadQueue;
 import dev.reprise.store.Checked;
 import dev.reprise.store.FileTrees;
 import dev.reprise.store.MemoryStore;
@@ -23,7 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * A temporary folder, and the engine's own state over it. State that outgrows memory spills there,
  * so a replay never writes to the store that it reads.
  */
-final class Scratch implements Closeable {
+public final class Scratch implements Closeable {
   private static final String SPILLED = "spilled/";
 
   private final Path folder = Files.createTempDirectory("reprise-replay-");
@@ -33,12 +33,12 @@ final class Scratch implements Closeable {
   private final UploadQueue queue;
   private final UploadQueue.Session uploads;
 
-  Scratch() throws IOException {
+  public Scratch() throws IOException {
     this(new MemoryStore());
   }
 
   /** State may start from runs in {@code production}. */
-  Scratch(Store production) throws IOException {
+  public Scratch(Store production) throws IOException {
     this.production = production;
     Files.createDirectory(folder.resolve(SPILLED));
     Store both = new Overlay(production, Stores.open(folder.toString()));
@@ -48,12 +48,12 @@ final class Scratch implements Closeable {
   }
 
   /** A path that nothing has used. */
-  Path file(String suffix) {
+  public Path file(String suffix) {
     return folder.resolve(names.getAndIncrement() + suffix);
   }
 
   /** Copies a run here, where a look-up in it costs far less than in a distant store. */
-  Run download(Run run) throws IOException {
+  public Run download(Run run) throws IOException {
     StoredObject original = run.object();
     String name = SPILLED + names.getAndIncrement();
     Files.write(folder.resolve(name), Checked.read(production, original));
@@ -68,7 +68,7 @@ final class Scratch implements Closeable {
   }
 
   /** Deletes those of the runs that were downloaded. */
-  void release(List<Run> runs) throws IOException {
+  public void release(List<Run> runs) throws IOException {
     for (Run run : runs) {
       if (run.object().name().matches(SPILLED + "[0-9]+")) { // Others are as a manifest named them.
         Files.deleteIfExists(folder.resolve(run.object().name()));
@@ -76,7 +76,7 @@ final class Scratch implements Closeable {
     }
   }
 
-  KeyedState state(int keyGroups, int firstGroup, int lastGroup, List<Run> runs) {
+  public KeyedState state(int keyGroups, int firstGroup, int lastGroup, List<Run> runs) {
     return engine.open(
         new StateSpec(
             keyGroups,

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What to cut out of a pipeline's captures. Epoch ranges include both ends. */
 public sealed interface Selection {
-  /** The events of one key that led to an output. {@code id} is as {@link Finder} gave it. */
+  /** The events of one key that led to an output. {@code id} is as {@code Finder} gave it. */
   record Output(String id) implements Selection {}
 
   /** Everything that one task consumed. */

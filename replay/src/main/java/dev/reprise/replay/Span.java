@@ -31,7 +31,7 @@ public record Span(@Nullable Long atMillis, long withinMillis) {
   }
 
   /** Nearest first, or else newest first. Says in {@code notes} if the moment has no capture. */
-  List<Epoch> epochs(Archive archive, List<String> notes) throws CannotVerify {
+  public List<Epoch> epochs(Archive archive, List<String> notes) throws CannotVerify {
     List<Epoch> all = archive.history().epochs().reversed();
     List<Epoch> retained = all.stream().filter(it -> it.status() != Epoch.Status.EXPIRED).toList();
     if (atMillis == null) {
@@ -87,7 +87,7 @@ public record Span(@Nullable Long atMillis, long withinMillis) {
   }
 
   /** Says which of the epochs lack a capture of an operator, if any does. */
-  static Optional<String> gaps(List<Epoch> epochs, Predicate<String> operator) {
+  public static Optional<String> gaps(List<Epoch> epochs, Predicate<String> operator) {
     List<Long> numbers =
         epochs.stream()
             .filter(it ->

@@ -2,8 +2,12 @@ package dev.reprise.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.replay.keep.Keeper;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.sample.Fixes;
+import dev.reprise.replay.trial.Change;
+import dev.reprise.replay.trial.Changes;
+import dev.reprise.replay.verify.Replay;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

@@ -4,10 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.reprise.engine.state.Cell;
+import dev.reprise.replay.audit.Auditor;
 import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.keep.Keeper;
+import dev.reprise.replay.keep.Transcript;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.sample.Hoard;
+import dev.reprise.replay.show.Listing;
+import dev.reprise.replay.verify.Replay;
+import dev.reprise.replay.verify.Verdict;
+import dev.reprise.state.Cell;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;

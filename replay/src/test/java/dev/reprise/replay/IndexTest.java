@@ -4,7 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import dev.reprise.replay.fetch.Fetcher;
 import dev.reprise.replay.sample.Bank;
+import dev.reprise.replay.search.Finder;
+import dev.reprise.replay.verify.Replay;
+import dev.reprise.replay.verify.Verdict;
 import dev.reprise.store.Json;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.StagedPart;

@@ -3,9 +3,13 @@ package dev.reprise.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.PipelineDefinition;
-import dev.reprise.replay.Verdict.Outcome;
+import dev.reprise.replay.audit.Auditor;
+import dev.reprise.replay.describe.Divergence;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.sample.Statements;
+import dev.reprise.replay.verify.Replay;
+import dev.reprise.replay.verify.Verdict;
+import dev.reprise.replay.verify.Verdict.Outcome;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.util.List;

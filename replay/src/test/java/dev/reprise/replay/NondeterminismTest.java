@@ -11,6 +11,7 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Stage;
 import dev.reprise.replay.sample.Bank.Payment;
 import dev.reprise.replay.sample.Habits;
+import dev.reprise.replay.verify.Replay;
 import dev.reprise.store.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,10 +2,17 @@ package dev.reprise.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.replay.Verdict.Outcome;
+import dev.reprise.replay.audit.Auditor;
+import dev.reprise.replay.audit.Sampler;
+import dev.reprise.replay.keep.Keeper;
+import dev.reprise.replay.keep.Transcript;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.sample.Bank.Payment;
 import dev.reprise.replay.sample.EveryOperator;
+import dev.reprise.replay.search.Finder;
+import dev.reprise.replay.verify.Replay;
+import dev.reprise.replay.verify.Verdict;
+import dev.reprise.replay.verify.Verdict.Outcome;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -6,16 +6,18 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.connect.Connector;
-import dev.reprise.engine.exchange.Barrier;
 import dev.reprise.engine.graph.PipelineCode;
-import dev.reprise.engine.run.Assignment;
-import dev.reprise.engine.run.Deployment;
-import dev.reprise.engine.run.Gauge;
-import dev.reprise.engine.run.Planner;
-import dev.reprise.engine.run.Report;
-import dev.reprise.engine.run.Worker;
+import dev.reprise.replay.fetch.Fetcher;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.sample.Mailed;
+import dev.reprise.replay.search.Finder;
+import dev.reprise.runtime.Assignment;
+import dev.reprise.runtime.Deployment;
+import dev.reprise.runtime.Gauge;
+import dev.reprise.runtime.Planner;
+import dev.reprise.runtime.Report;
+import dev.reprise.runtime.Worker;
+import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Json;
 import dev.reprise.store.MemoryStore;
@@ -50,16 +52,16 @@ import java.util.jar.JarOutputStream;
 import java.util.stream.Stream;
 
 /** Records {@link Bank} with the engine's own worker, playing the leader to it. */
-final class Recording implements AutoCloseable {
-  static final String NAME = "bank";
-  static final Set<String> ALL = Set.of("in", "ledger", "branches", "turnover");
-  static final long EPOCH_MILLIS = 3_600_000;
+public final class Recording implements AutoCloseable {
+  public static final String NAME = "bank";
+  public static final Set<String> ALL = Set.of("in", "ledger", "branches", "turnover");
+  public static final long EPOCH_MILLIS = 3_600_000;
   private static final int PARTITIONS = 3;
 
-  final Store store = new MemoryStore();
-  final Manifest manifest = new Manifest(store, NAME);
+  public final Store store = new MemoryStore();
+  public final Manifest manifest = new Manifest(store, NAME);
   final Path dir;
-  History history = History.EMPTY;
+  public History history = History.EMPTY;
 
   private final Worker worker =
       new Worker(store, null, new Worker.Limits(256 << 20, 64 << 20, 64 << 20, 0));
@@ -72,11 +74,11 @@ final class Recording implements AutoCloseable {
   private long payments;
   private long read;
 
-  Recording(Path dir, long seed) throws IOException {
+  public Recording(Path dir, long seed) throws IOException {
     this(dir, seed, Bank.class);
   }
 
-  Recording(Path dir, long seed, Class<? extends Bank> definition) throws IOException {
+  public Recording(Path dir, long seed, Class<? extends Bank> definition) throws IOException {
     this.dir = dir;
     this.random = new Random(seed);
     Files.createDirectories(dir.resolve("in"));
@@ -113,7 +115,8 @@ final class Recording implements AutoCloseable {
   }
 
   /** A jar of a sample pipeline, and those that it extends. */
-  static Path jar(Path dir, Class<? extends PipelineDefinition> definition) throws IOException {
+  public static Path jar(Path dir, Class<? extends PipelineDefinition> definition)
+      throws IOException {
     Path jar = dir.resolve(definition.getSimpleName() + ".jar");
     String folder = Bank.class.getPackageName().replace('.', '/');
     String nests =
@@ -141,7 +144,7 @@ final class Recording implements AutoCloseable {
   }
 
   /** Starts an attempt from the last commit. */
-  Recording start(int parallelism, Set<String> captured) throws IOException {
+  public Recording start(int parallelism, Set<String> captured) throws IOException {
     if (deployment != null) {
       deployment.close();
     }
@@ -176,7 +179,7 @@ final class Recording implements AutoCloseable {
   }
 
   /** Feeds payments a millisecond apart, half of them to one branch, a few at a time. */
-  Recording feed(int count, int accounts) throws Exception {
+  public Recording feed(int count, int accounts) throws Exception {
     for (int left = count; left > 0; ) {
       List<Bank.Payment> some = new ArrayList<>();
       for (int i = Math.min(left, 1 + random.nextInt(count / 10 + 1)); i > 0; i--, left--) {
@@ -192,7 +195,7 @@ final class Recording implements AutoCloseable {
     return this;
   }
 
-  Recording feed(List<Bank.Payment> some) throws IOException {
+  public Recording feed(List<Bank.Payment> some) throws IOException {
     var lines = List.of(new StringBuilder(), new StringBuilder(), new StringBuilder());
     for (Bank.Payment payment : some) {
       lines
@@ -213,13 +216,13 @@ final class Recording implements AutoCloseable {
     return this;
   }
 
-  Recording feedLine(String line) throws IOException {
+  public Recording feedLine(String line) throws IOException {
     Files.writeString(partition(0), line + "\n", StandardOpenOption.APPEND);
     return this;
   }
 
   /** Waits for the tasks to go quiet, then commits and lists the epoch. */
-  Recording commit() throws Exception {
+  public Recording commit() throws Exception {
     for (long seen = -1; seen != events() || seen - read <= 0; ) {
       seen = events();
       Thread.sleep(150); // Longer than a followed file's longest poll.
@@ -264,7 +267,7 @@ final class Recording implements AutoCloseable {
     return this;
   }
 
-  Recording awaitCrash() throws Exception {
+  public Recording awaitCrash() throws Exception {
     var failed = (Report.Failed) next();
     append(
         new Entry.Crashed(
@@ -292,12 +295,12 @@ final class Recording implements AutoCloseable {
     return (history.lastEpoch() + 1) * EPOCH_MILLIS;
   }
 
-  void append(Entry... entries) throws IOException {
+  public void append(Entry... entries) throws IOException {
     history = manifest.append(history, new Fence(1, 1), now(), List.of(entries)).history();
   }
 
   /** Replaces all that followed the start of the first attempt. */
-  void rewriteManifest(Entry... entries) throws IOException {
+  public void rewriteManifest(Entry... entries) throws IOException {
     Plan plan = history.version().plan();
     for (Store.Listed object : store.list(Layout.pipeline(NAME) + "manifest/", "")) {
       store.delete(object.name());
@@ -317,7 +320,7 @@ final class Recording implements AutoCloseable {
   }
 
   /** The bytes that a task with one sink committed. */
-  String output(long epoch, String operator, int task) throws IOException {
+  public String output(long epoch, String operator, int task) throws IOException {
     var text = new StringBuilder();
     for (StagedPart part : staged(epoch, operator, task)) {
       text.append(new String(store.read(part.object().name()), UTF_8));
@@ -325,20 +328,20 @@ final class Recording implements AutoCloseable {
     return text.toString();
   }
 
-  Path fetch(Selection selection) throws Exception {
+  public Path fetch(Selection selection) throws Exception {
     Path file = Files.createTempFile(dir, "fetched", ".bundle");
     Fetcher.fetch(store, NAME, selection, file, Progress.NONE);
     return file;
   }
 
-  List<Finder.Match> find(String text) throws CannotVerify {
+  public List<Finder.Match> find(String text) throws CannotVerify {
     List<Finder.Match> matches = new ArrayList<>();
     Finder.find(store, NAME, new Finder.Query(text, null, Integer.MAX_VALUE), matches::add);
     return matches;
   }
 
   /** Stops production. The store stays. */
-  Recording stop() {
+  public Recording stop() {
     deployment.close();
     return this;
   }

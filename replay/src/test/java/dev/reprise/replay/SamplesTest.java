@@ -3,9 +3,14 @@ package dev.reprise.replay;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.engine.log.LogIndex;
+import dev.reprise.capture.log.LogIndex;
+import dev.reprise.replay.audit.Auditor;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Contents;
+import dev.reprise.replay.fetch.Fetcher;
+import dev.reprise.replay.search.Finder;
+import dev.reprise.replay.verify.Replay;
+import dev.reprise.replay.verify.Verdict;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.History;

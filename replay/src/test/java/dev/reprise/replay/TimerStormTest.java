@@ -2,8 +2,10 @@ package dev.reprise.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.replay.Verdict.Outcome;
 import dev.reprise.replay.sample.Bank;
+import dev.reprise.replay.verify.Replay;
+import dev.reprise.replay.verify.Verdict;
+import dev.reprise.replay.verify.Verdict.Outcome;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;

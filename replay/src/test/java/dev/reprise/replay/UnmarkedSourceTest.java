@@ -2,8 +2,8 @@ package dev.reprise.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.engine.log.LogIndex;
-import dev.reprise.engine.record.Bytes;
+import dev.reprise.capture.log.LogIndex;
+import dev.reprise.data.bytes.Bytes;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.sample.EveryOperator;
 import dev.reprise.replay.stored.Archive;

@@ -2,7 +2,7 @@ package dev.reprise.bench;
 
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.Job;
-import dev.reprise.cluster.control.PipelineStatus;
+import dev.reprise.cluster.protocol.PipelineStatus;
 import dev.reprise.fixtures.Minio;
 import dev.reprise.fixtures.Throttle;
 import dev.reprise.store.Store;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.reprise.engine.log.LogIndex;
-import dev.reprise.engine.log.Mark;
+import dev.reprise.capture.log.LogIndex;
+import dev.reprise.capture.log.Mark;
 import dev.reprise.fixtures.Minio;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Json;

@@ -2,7 +2,7 @@ package dev.reprise.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.reprise.engine.record.Keys;
+import dev.reprise.data.record.Keys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

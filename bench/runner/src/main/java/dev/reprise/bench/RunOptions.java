@@ -2,8 +2,8 @@ package dev.reprise.bench;
 
 import static java.util.stream.Collectors.toMap;
 
-import dev.reprise.cli.SubmitCommand;
-import dev.reprise.cli.Units;
+import dev.reprise.cli.operate.SubmitCommand;
+import dev.reprise.cli.terminal.Units;
 import dev.reprise.cluster.client.Job;
 import java.io.IOException;
 import java.nio.file.Path;

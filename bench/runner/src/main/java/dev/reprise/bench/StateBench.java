@@ -3,7 +3,7 @@ package dev.reprise.bench;
 import dev.reprise.bench.referee.Folders;
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.Job;
-import dev.reprise.cluster.control.PipelineStatus;
+import dev.reprise.cluster.protocol.PipelineStatus;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.Epoch;
@@ -131,7 +131,7 @@ public final class StateBench implements Callable<Integer> {
               "reprise", "cluster", "up", "--dir", work.cluster(), "--nodes", 1, "--store", url);
       up.addAll(List.of("--memory=" + memory, "--disk=" + disk));
       String flags =
-          "%s -Xmx%s -Xmn32m -Dorg.slf4j.simpleLogger.log.dev.reprise.engine.state.Residency=debug"
+          "%s -Xmx%s -Xmn32m -Dorg.slf4j.simpleLogger.log.dev.reprise.state.Residency=debug"
               .formatted(System.getenv().getOrDefault("REPRISE_JAVA_OPTS", ""), heap);
       up.addAll(0, List.of("env", "REPRISE_JAVA_OPTS=" + flags));
       Programs.run(cores.pin(up));

@@ -1,12 +1,12 @@
 package dev.reprise.cluster.client;
 
-import dev.reprise.cluster.control.Member;
-import dev.reprise.cluster.control.Message;
-import dev.reprise.cluster.control.Reply;
-import dev.reprise.cluster.control.Request;
 import dev.reprise.cluster.net.Messages;
 import dev.reprise.cluster.net.Secret;
 import dev.reprise.cluster.net.Transport;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.cluster.protocol.Message;
+import dev.reprise.cluster.protocol.Reply;
+import dev.reprise.cluster.protocol.Request;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;

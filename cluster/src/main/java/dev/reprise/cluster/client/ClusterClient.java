@@ -1,13 +1,13 @@
 package dev.reprise.cluster.client;
 
-import dev.reprise.cluster.control.Member;
-import dev.reprise.cluster.control.PipelineStatus;
-import dev.reprise.cluster.control.Reply;
-import dev.reprise.cluster.control.Request;
 import dev.reprise.cluster.net.Secret;
-import dev.reprise.engine.connect.Connectors;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.cluster.protocol.Reply;
+import dev.reprise.cluster.protocol.Request;
 import dev.reprise.engine.graph.PipelineCode;
-import dev.reprise.engine.run.Planner;
+import dev.reprise.runtime.Planner;
+import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;

@@ -1,10 +1,10 @@
 package dev.reprise.cluster.client;
 
-import dev.reprise.cluster.control.Farewell;
-import dev.reprise.cluster.control.Member;
-import dev.reprise.cluster.control.Reply;
-import dev.reprise.cluster.control.Request;
-import dev.reprise.cluster.control.Term;
+import dev.reprise.cluster.protocol.Farewell;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.cluster.protocol.Reply;
+import dev.reprise.cluster.protocol.Request;
+import dev.reprise.cluster.protocol.Term;
 import dev.reprise.store.Store;
 import java.io.IOException;
 import java.io.InterruptedIOException;

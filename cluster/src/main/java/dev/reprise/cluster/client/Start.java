@@ -1,6 +1,6 @@
 package dev.reprise.cluster.client;
 
-import dev.reprise.cluster.control.Request;
+import dev.reprise.cluster.protocol.Request;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;

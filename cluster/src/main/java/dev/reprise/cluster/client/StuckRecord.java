@@ -1,10 +1,10 @@
 package dev.reprise.cluster.client;
 
-import dev.reprise.engine.bytes.ByteReader;
-import dev.reprise.engine.format.SetAside;
-import dev.reprise.engine.log.CrashEvidence;
-import dev.reprise.engine.log.LogEntry;
-import dev.reprise.engine.log.LogReader;
+import dev.reprise.capture.log.CrashEvidence;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.LogReader;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.format.SetAside;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Crash;

@@ -1,10 +1,10 @@
 package dev.reprise.cluster.client;
 
-import dev.reprise.cluster.control.PipelineStatus;
-import dev.reprise.cluster.control.Request;
+import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.cluster.protocol.Request;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
-import dev.reprise.engine.upgrade.Succession;
+import dev.reprise.runtime.Succession;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;

@@ -1,7 +1,7 @@
 package dev.reprise.cluster.client;
 
-import dev.reprise.engine.Secrets;
-import dev.reprise.engine.connect.Connectors;
+import dev.reprise.data.host.Secrets;
+import dev.reprise.runtime.connect.Connectors;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,7 +1,9 @@
 package dev.reprise.cluster.control;
 
-import dev.reprise.cluster.control.Message.Demand;
-import dev.reprise.cluster.control.Message.Move;
+import dev.reprise.cluster.leader.Spread;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.cluster.protocol.Message.Demand;
+import dev.reprise.cluster.protocol.Message.Move;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

@@ -1,9 +1,20 @@
 package dev.reprise.cluster.control;
 
-import dev.reprise.cluster.control.Environment.Pressure;
-import dev.reprise.cluster.control.Message.Demand;
-import dev.reprise.cluster.control.Message.Heartbeat;
-import dev.reprise.cluster.control.Message.Orders;
+import dev.reprise.cluster.leader.Leader;
+import dev.reprise.cluster.protocol.Context;
+import dev.reprise.cluster.protocol.Drain;
+import dev.reprise.cluster.protocol.Environment;
+import dev.reprise.cluster.protocol.Environment.Pressure;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.cluster.protocol.Message;
+import dev.reprise.cluster.protocol.Message.Demand;
+import dev.reprise.cluster.protocol.Message.Heartbeat;
+import dev.reprise.cluster.protocol.Message.Orders;
+import dev.reprise.cluster.protocol.Question;
+import dev.reprise.cluster.protocol.Reply;
+import dev.reprise.cluster.protocol.Request;
+import dev.reprise.cluster.protocol.Roster;
+import dev.reprise.cluster.protocol.Term;
 import dev.reprise.store.manifest.Fence;
 import java.util.ArrayList;
 import java.util.List;

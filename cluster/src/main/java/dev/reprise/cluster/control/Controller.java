@@ -1,11 +1,17 @@
 package dev.reprise.cluster.control;
 
-import static dev.reprise.cluster.control.Context.SILENCE_MILLIS;
+import static dev.reprise.cluster.protocol.Context.SILENCE_MILLIS;
 
-import dev.reprise.cluster.control.Message.Advice;
-import dev.reprise.cluster.control.Message.Heartbeat;
-import dev.reprise.cluster.control.Message.Move;
-import dev.reprise.cluster.control.Message.Orders;
+import dev.reprise.cluster.protocol.Context;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.cluster.protocol.Message.Advice;
+import dev.reprise.cluster.protocol.Message.Heartbeat;
+import dev.reprise.cluster.protocol.Message.Move;
+import dev.reprise.cluster.protocol.Message.Orders;
+import dev.reprise.cluster.protocol.Placement;
+import dev.reprise.cluster.protocol.Reply;
+import dev.reprise.cluster.protocol.Request;
+import dev.reprise.cluster.protocol.Roster;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Fence;
 import dev.reprise.store.manifest.Manifest;

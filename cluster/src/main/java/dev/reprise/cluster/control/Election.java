@@ -1,10 +1,14 @@
 package dev.reprise.cluster.control;
 
-import static dev.reprise.cluster.control.Context.BEAT_MILLIS;
-import static dev.reprise.cluster.control.Context.SILENCE_MILLIS;
+import static dev.reprise.cluster.protocol.Context.BEAT_MILLIS;
+import static dev.reprise.cluster.protocol.Context.SILENCE_MILLIS;
 
-import dev.reprise.cluster.control.Message.Canvass;
-import dev.reprise.cluster.control.Message.Canvassed;
+import dev.reprise.cluster.protocol.Context;
+import dev.reprise.cluster.protocol.Environment;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.cluster.protocol.Message.Canvass;
+import dev.reprise.cluster.protocol.Message.Canvassed;
+import dev.reprise.cluster.protocol.Term;
 import dev.reprise.store.Store;
 import java.util.HashSet;
 import java.util.List;

@@ -1,5 +1,7 @@
 package dev.reprise.cluster.control;
 
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.cluster.protocol.Roster;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;

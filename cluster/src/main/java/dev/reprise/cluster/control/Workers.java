@@ -1,12 +1,16 @@
 package dev.reprise.cluster.control;
 
-import static dev.reprise.cluster.control.Context.BEAT_MILLIS;
-import static dev.reprise.cluster.control.Context.SILENCE_MILLIS;
+import static dev.reprise.cluster.protocol.Context.BEAT_MILLIS;
+import static dev.reprise.cluster.protocol.Context.SILENCE_MILLIS;
 
-import dev.reprise.cluster.control.Message.Deploy;
-import dev.reprise.cluster.control.Message.Steer;
-import dev.reprise.engine.run.Deployment;
-import dev.reprise.engine.run.Report;
+import dev.reprise.cluster.leader.Attempt;
+import dev.reprise.cluster.protocol.Context;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.cluster.protocol.Message;
+import dev.reprise.cluster.protocol.Message.Deploy;
+import dev.reprise.cluster.protocol.Message.Steer;
+import dev.reprise.runtime.Deployment;
+import dev.reprise.runtime.Report;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

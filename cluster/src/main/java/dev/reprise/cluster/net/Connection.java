@@ -1,8 +1,8 @@
 package dev.reprise.cluster.net;
 
-import dev.reprise.cluster.control.Member;
-import dev.reprise.engine.bytes.Malformed;
-import dev.reprise.engine.exchange.Peer;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.data.bytes.Malformed;
+import dev.reprise.runtime.exchange.Peer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;

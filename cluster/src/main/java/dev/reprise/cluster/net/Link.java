@@ -1,8 +1,8 @@
 package dev.reprise.cluster.net;
 
-import dev.reprise.cluster.control.Member;
-import dev.reprise.engine.exchange.Batch;
-import dev.reprise.engine.exchange.Peer;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.Peer;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

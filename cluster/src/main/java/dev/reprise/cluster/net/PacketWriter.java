@@ -2,12 +2,12 @@ package dev.reprise.cluster.net;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.reprise.cluster.control.Member;
-import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.exchange.Barrier;
-import dev.reprise.engine.exchange.Batch;
-import dev.reprise.engine.exchange.Peer;
-import dev.reprise.engine.record.Bytes;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.Peer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.reprise.cluster.net;
 
-import dev.reprise.cluster.control.Member;
-import dev.reprise.engine.exchange.Peer;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.runtime.exchange.Peer;
 import java.io.OutputStream;
 import java.util.Objects;
 

@@ -2,9 +2,9 @@ package dev.reprise.cluster.net;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.reprise.cluster.control.Member;
-import dev.reprise.engine.exchange.Batch;
-import dev.reprise.engine.exchange.Peer;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.Peer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;

@@ -2,9 +2,9 @@ package dev.reprise.cluster.net;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.exchange.Batch;
-import dev.reprise.engine.exchange.Peer;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.Peer;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;

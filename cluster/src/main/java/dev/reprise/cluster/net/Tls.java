@@ -1,6 +1,6 @@
 package dev.reprise.cluster.net;
 
-import dev.reprise.cluster.control.Member;
+import dev.reprise.cluster.protocol.Member;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;

@@ -1,8 +1,8 @@
 package dev.reprise.cluster.net;
 
-import dev.reprise.cluster.control.Member;
-import dev.reprise.engine.Threads;
-import dev.reprise.engine.exchange.Peer;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.data.host.Threads;
+import dev.reprise.runtime.exchange.Peer;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;

@@ -1,7 +1,7 @@
 package dev.reprise.cluster.node;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.reprise.engine.run.Worker;
+import dev.reprise.runtime.Worker;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

@@ -1,17 +1,17 @@
 package dev.reprise.cluster.node;
 
-import dev.reprise.cluster.control.Member;
 import dev.reprise.cluster.net.Exchange;
 import dev.reprise.cluster.net.Transport;
-import dev.reprise.engine.exchange.Barrier;
-import dev.reprise.engine.exchange.Batch;
-import dev.reprise.engine.exchange.Peer;
+import dev.reprise.cluster.protocol.Member;
 import dev.reprise.engine.graph.PipelineCode;
-import dev.reprise.engine.run.Assignment;
-import dev.reprise.engine.run.Deployment;
-import dev.reprise.engine.run.Gauge;
-import dev.reprise.engine.run.Report;
-import dev.reprise.engine.run.Worker;
+import dev.reprise.runtime.Assignment;
+import dev.reprise.runtime.Deployment;
+import dev.reprise.runtime.Gauge;
+import dev.reprise.runtime.Report;
+import dev.reprise.runtime.Worker;
+import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.Peer;
 import dev.reprise.store.StoredObject;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -2,10 +2,10 @@ package dev.reprise.cluster.node;
 
 import dev.reprise.api.connect.Sink;
 import dev.reprise.cluster.client.Survey;
-import dev.reprise.engine.connect.Connectors;
-import dev.reprise.engine.connect.OutputUrl;
 import dev.reprise.engine.graph.PipelineCode;
-import dev.reprise.engine.run.Planner;
+import dev.reprise.runtime.Planner;
+import dev.reprise.runtime.connect.Connectors;
+import dev.reprise.runtime.connect.OutputUrl;
 import dev.reprise.store.Json;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Submission;

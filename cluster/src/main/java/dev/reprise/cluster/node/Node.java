@@ -3,10 +3,10 @@ package dev.reprise.cluster.node;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.reprise.cluster.control.Member;
-import dev.reprise.cluster.control.Sampling;
 import dev.reprise.cluster.net.Secret;
-import dev.reprise.engine.run.Worker;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.cluster.protocol.Sampling;
+import dev.reprise.runtime.Worker;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import java.io.IOException;

@@ -2,9 +2,9 @@ package dev.reprise.cluster.client;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.reprise.cluster.control.Member;
-import dev.reprise.cluster.control.Term;
 import dev.reprise.cluster.net.Secret;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.cluster.protocol.Term;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.manifest.Envelope;
 import dev.reprise.store.manifest.Layout;

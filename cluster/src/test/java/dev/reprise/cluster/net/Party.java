@@ -3,10 +3,10 @@ package dev.reprise.cluster.net;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.cluster.control.Member;
-import dev.reprise.engine.exchange.Barrier;
-import dev.reprise.engine.exchange.Batch;
-import dev.reprise.engine.exchange.Peer;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.Peer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -2,7 +2,7 @@ package dev.reprise.cluster.net;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.reprise.cluster.control.Member;
+import dev.reprise.cluster.protocol.Member;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -3,7 +3,7 @@ package dev.reprise.cluster.net;
 import static dev.reprise.cluster.net.Party.next;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.cluster.control.Member;
+import dev.reprise.cluster.protocol.Member;
 import dev.reprise.store.MemoryStore;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;

@@ -4,12 +4,12 @@ import static dev.reprise.cluster.net.Party.next;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.reprise.cluster.control.Member;
 import dev.reprise.cluster.net.Party.Delivered;
 import dev.reprise.cluster.net.Party.Granted;
-import dev.reprise.engine.exchange.Barrier;
-import dev.reprise.engine.exchange.Batch;
-import dev.reprise.engine.exchange.Peer;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.Peer;
 import dev.reprise.store.MemoryStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;

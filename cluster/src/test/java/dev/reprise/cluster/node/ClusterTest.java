@@ -8,12 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.Job;
 import dev.reprise.cluster.client.Upgrade;
-import dev.reprise.cluster.control.PipelineStatus;
-import dev.reprise.cluster.control.PipelineStatus.State;
 import dev.reprise.cluster.pipelines.Counting;
 import dev.reprise.cluster.pipelines.Mixing;
 import dev.reprise.cluster.pipelines.Watched;
-import dev.reprise.engine.connect.FolderUrl;
+import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.cluster.protocol.PipelineStatus.State;
+import dev.reprise.runtime.connect.FolderUrl;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Layout;
 import java.io.IOException;

@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.NoCluster;
-import dev.reprise.cluster.control.Farewell;
-import dev.reprise.cluster.control.Member;
-import dev.reprise.cluster.control.Term;
 import dev.reprise.cluster.net.Secret;
+import dev.reprise.cluster.protocol.Farewell;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.cluster.protocol.Term;
 import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.Envelope;
 import dev.reprise.store.manifest.Layout;

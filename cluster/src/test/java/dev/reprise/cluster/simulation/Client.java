@@ -1,10 +1,10 @@
 package dev.reprise.cluster.simulation;
 
-import dev.reprise.cluster.control.Member;
-import dev.reprise.cluster.control.Message;
-import dev.reprise.cluster.control.Reply;
-import dev.reprise.cluster.control.Request;
-import dev.reprise.cluster.control.Term;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.cluster.protocol.Message;
+import dev.reprise.cluster.protocol.Reply;
+import dev.reprise.cluster.protocol.Request;
+import dev.reprise.cluster.protocol.Term;
 import java.io.IOException;
 import java.util.function.Consumer;
 

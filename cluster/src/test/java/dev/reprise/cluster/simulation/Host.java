@@ -1,7 +1,7 @@
 package dev.reprise.cluster.simulation;
 
-import dev.reprise.cluster.control.Member;
-import dev.reprise.cluster.control.Message;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.cluster.protocol.Message;
 import java.util.ArrayList;
 import java.util.List;
 

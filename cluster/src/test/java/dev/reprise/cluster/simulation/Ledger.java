@@ -3,8 +3,8 @@ package dev.reprise.cluster.simulation;
 import static dev.reprise.cluster.simulation.Violation.check;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.reprise.cluster.control.Member;
-import dev.reprise.engine.run.Assignment;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.runtime.Assignment;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Change;

@@ -2,9 +2,9 @@ package dev.reprise.cluster.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.cluster.control.PipelineStatus.State;
-import dev.reprise.cluster.control.Reply;
-import dev.reprise.cluster.control.Request;
+import dev.reprise.cluster.protocol.PipelineStatus.State;
+import dev.reprise.cluster.protocol.Reply;
+import dev.reprise.cluster.protocol.Request;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Retention;
 import dev.reprise.store.manifest.TaskSnapshot;

@@ -2,13 +2,13 @@ package dev.reprise.cluster.simulation;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.reprise.cluster.control.Member;
-import dev.reprise.engine.exchange.Barrier;
-import dev.reprise.engine.exchange.Batch;
-import dev.reprise.engine.run.Assignment;
-import dev.reprise.engine.run.Deployment;
-import dev.reprise.engine.run.Gauge;
-import dev.reprise.engine.run.Report;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.runtime.Assignment;
+import dev.reprise.runtime.Deployment;
+import dev.reprise.runtime.Gauge;
+import dev.reprise.runtime.Report;
+import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Extent;
 import dev.reprise.store.StoreFull;

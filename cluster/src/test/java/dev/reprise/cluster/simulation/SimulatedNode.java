@@ -2,12 +2,12 @@ package dev.reprise.cluster.simulation;
 
 import dev.reprise.api.connect.Sink;
 import dev.reprise.cluster.control.ControlPlane;
-import dev.reprise.cluster.control.Environment;
-import dev.reprise.cluster.control.Member;
-import dev.reprise.cluster.control.Message;
-import dev.reprise.engine.run.Assignment;
-import dev.reprise.engine.run.Deployment;
-import dev.reprise.engine.run.Report;
+import dev.reprise.cluster.protocol.Environment;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.cluster.protocol.Message;
+import dev.reprise.runtime.Assignment;
+import dev.reprise.runtime.Deployment;
+import dev.reprise.runtime.Report;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package dev.reprise.cluster.simulation;
 
-import dev.reprise.cluster.control.Request;
+import dev.reprise.cluster.protocol.Request;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;

@@ -1,9 +1,9 @@
 package dev.reprise.cluster.simulation;
 
-import dev.reprise.cluster.control.Member;
-import dev.reprise.cluster.control.Reply;
-import dev.reprise.cluster.control.Request;
-import dev.reprise.cluster.control.Term;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.cluster.protocol.Reply;
+import dev.reprise.cluster.protocol.Request;
+import dev.reprise.cluster.protocol.Term;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Envelope;

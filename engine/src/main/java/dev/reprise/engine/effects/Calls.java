@@ -1,14 +1,14 @@
 package dev.reprise.engine.effects;
 
-import dev.reprise.engine.log.Readings.Answer;
-import dev.reprise.engine.log.Readings.Question;
+import dev.reprise.capture.log.Readings.Answer;
+import dev.reprise.capture.log.Readings.Question;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** One task's calls to other systems. Only the task's thread uses it. */
-final class Calls {
+public final class Calls {
   private final Map<String, Caller<?, ?>> callers = new HashMap<>();
   private final AtomicLong ended = new AtomicLong();
 
@@ -17,7 +17,7 @@ final class Calls {
   }
 
   /** A call that always completes normally, unless the task stops. */
-  CompletableFuture<Answer> start(DeclaredLookup<?, ?> lookup, Question question) {
+  public CompletableFuture<Answer> start(DeclaredLookup<?, ?> lookup, Question question) {
     return callers
         .computeIfAbsent(question.lookup(), _ -> new Caller<>(lookup, ended))
         .ask(question);

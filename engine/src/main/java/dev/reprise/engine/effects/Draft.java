@@ -1,11 +1,11 @@
 package dev.reprise.engine.effects;
 
-import dev.reprise.engine.bytes.ByteReader;
-import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.record.Bytes;
-import dev.reprise.engine.record.Keys;
-import dev.reprise.engine.state.Cell;
-import dev.reprise.engine.state.KeyedState;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.Keys;
+import dev.reprise.state.Cell;
+import dev.reprise.state.KeyedState;
 import dev.reprise.store.manifest.Run;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -15,10 +15,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The state that a {@link Scout}'s task sees: the real one, with its own changes kept apart. */
+/** The state that a {@code Scout}'s task sees: the real one, with its own changes kept apart. */
 public final class Draft implements KeyedState {
   /** A key's state as the events tried so far would leave it. */
-  static final class Copy {
+  public static final class Copy {
     private byte @Nullable [] value;
     private long wake;
     private final Map<Long, byte @Nullable []> parts = new HashMap<>();
@@ -31,9 +31,9 @@ public final class Draft implements KeyedState {
   private @Nullable UncheckedIOException failure;
 
   /** Whether the event being tried is waiting for an answer, so that its changes don't count. */
-  boolean frozen;
+  public boolean frozen;
 
-  Draft(KeyedState real) {
+  public Draft(KeyedState real) {
     this.real = real;
   }
 
@@ -42,14 +42,14 @@ public final class Draft implements KeyedState {
    *
    * @param timer the only key whose timer may fire
    */
-  void use(Map<Bytes, Copy> changed, @Nullable Bytes timer) {
+  public void use(Map<Bytes, Copy> changed, @Nullable Bytes timer) {
     copies = changed;
     waking = timer;
     frozen = false;
   }
 
   /** A failure of the real state ends the task, whatever the code made of it. */
-  void checkReads() {
+  public void checkReads() {
     if (failure != null) {
       throw failure;
     }

@@ -1,9 +1,9 @@
 package dev.reprise.engine.effects;
 
-import dev.reprise.engine.log.Readings;
-import dev.reprise.engine.log.Readings.Answer;
-import dev.reprise.engine.log.Readings.Question;
-import dev.reprise.engine.record.Bytes;
+import dev.reprise.capture.log.Readings;
+import dev.reprise.capture.log.Readings.Answer;
+import dev.reprise.capture.log.Readings.Question;
+import dev.reprise.data.bytes.Bytes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +20,7 @@ public final class LiveOutside extends Outside implements AutoCloseable {
   /** Set when an event makes a call that was not started for it. */
   public boolean surprised;
 
-  final Calls calls = new Calls();
+  public final Calls calls = new Calls();
 
   private final LongSupplier events;
   private final Consumer<CompletableFuture<?>> await;
@@ -49,12 +49,12 @@ public final class LiveOutside extends Outside implements AutoCloseable {
   }
 
   @Override
-  long event() {
+  protected long event() {
     return events.getAsLong();
   }
 
   @Override
-  long millis() {
+  protected long millis() {
     long event = event();
     reads = event == readingEvent ? reads + 1 : 1;
     readingEvent = event;
@@ -87,12 +87,12 @@ public final class LiveOutside extends Outside implements AutoCloseable {
   }
 
   /** Gives the next cause the calls that were started for it. */
-  void prepared(Map<Question, CompletableFuture<Answer>> started) {
+  public void prepared(Map<Question, CompletableFuture<Answer>> started) {
     atHand = started;
   }
 
   @Override
-  void expect(DeclaredLookup<?, ?> lookup, List<Question> questions) {
+  protected void expect(DeclaredLookup<?, ?> lookup, List<Question> questions) {
     for (Question question : questions) {
       var _ = call(lookup, question);
     }
@@ -104,7 +104,7 @@ public final class LiveOutside extends Outside implements AutoCloseable {
   }
 
   @Override
-  Answer answer(DeclaredLookup<?, ?> lookup, Question question) {
+  protected Answer answer(DeclaredLookup<?, ?> lookup, Question question) {
     CompletableFuture<Answer> call = call(lookup, question);
     if (!call.isDone()) {
       await.accept(call);

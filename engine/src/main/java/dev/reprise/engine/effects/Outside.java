@@ -1,9 +1,9 @@
 package dev.reprise.engine.effects;
 
-import dev.reprise.engine.log.LogHeader;
-import dev.reprise.engine.log.Origin;
-import dev.reprise.engine.log.Readings.Answer;
-import dev.reprise.engine.log.Readings.Question;
+import dev.reprise.capture.log.LogHeader;
+import dev.reprise.capture.log.Origin;
+import dev.reprise.capture.log.Readings.Answer;
+import dev.reprise.capture.log.Readings.Question;
 import java.nio.charset.Charset;
 import java.time.ZoneId;
 import java.util.List;
@@ -30,7 +30,7 @@ public abstract class Outside {
   private long drawingEvent;
   private long draws;
 
-  Outside() {}
+  public Outside() {}
 
   static @Nullable Outside current() {
     return CURRENT.get();
@@ -54,17 +54,17 @@ public abstract class Outside {
   }
 
   /** The number that production gave the event being handled, or a negative one if it had none. */
-  abstract long event();
+  protected abstract long event();
 
-  abstract long millis();
+  protected abstract long millis();
 
   /** Says that the code has been blocked, so that the clock has moved on. */
   void waited() {}
 
   /** Says that all of these are about to be asked. */
-  void expect(DeclaredLookup<?, ?> lookup, List<Question> questions) {}
+  protected void expect(DeclaredLookup<?, ?> lookup, List<Question> questions) {}
 
-  abstract Answer answer(DeclaredLookup<?, ?> lookup, Question question);
+  protected abstract Answer answer(DeclaredLookup<?, ?> lookup, Question question);
 
   /** Whether the log is of release 0.1.0, which ran classes as they were. */
   @SuppressWarnings("ReferenceEquality")

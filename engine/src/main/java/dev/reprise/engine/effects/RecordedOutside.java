@@ -1,11 +1,11 @@
 package dev.reprise.engine.effects;
 
-import dev.reprise.engine.log.LogHeader;
-import dev.reprise.engine.log.Origin;
-import dev.reprise.engine.log.Readings;
-import dev.reprise.engine.log.Readings.Answer;
-import dev.reprise.engine.log.Readings.Question;
-import dev.reprise.engine.record.Bytes;
+import dev.reprise.capture.log.LogHeader;
+import dev.reprise.capture.log.Origin;
+import dev.reprise.capture.log.Readings;
+import dev.reprise.capture.log.Readings.Answer;
+import dev.reprise.capture.log.Readings.Question;
+import dev.reprise.data.bytes.Bytes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,12 +60,12 @@ public final class RecordedOutside extends Outside {
   }
 
   @Override
-  long event() {
+  protected long event() {
     return events.getAsLong();
   }
 
   @Override
-  long millis() {
+  protected long millis() {
     if (predatesRedirects()) {
       return System.currentTimeMillis();
     }
@@ -88,7 +88,7 @@ public final class RecordedOutside extends Outside {
   }
 
   @Override
-  Answer answer(DeclaredLookup<?, ?> lookup, Question question) {
+  protected Answer answer(DeclaredLookup<?, ?> lookup, Question question) {
     long event = event();
     Answer answer = answers.get(new Place(event, question));
     answer = answer == null ? supplied.apply(question) : answer;

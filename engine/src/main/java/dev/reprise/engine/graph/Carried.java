@@ -1,11 +1,11 @@
 package dev.reprise.engine.graph;
 
 import dev.reprise.api.Either;
-import dev.reprise.engine.bytes.ByteReader;
-import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.codec.Codec;
-import dev.reprise.engine.codec.Codecs;
-import dev.reprise.engine.codec.Scalars;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.codec.Codec;
+import dev.reprise.data.codec.Codecs;
+import dev.reprise.data.codec.Scalars;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;

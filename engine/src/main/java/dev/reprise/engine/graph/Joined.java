@@ -2,7 +2,7 @@ package dev.reprise.engine.graph;
 
 import dev.reprise.api.JoinedFlow;
 import dev.reprise.api.Windows;
-import dev.reprise.engine.collection.TreeSchemas;
+import dev.reprise.state.collection.TreeSchemas;
 import java.util.List;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;

@@ -2,7 +2,7 @@ package dev.reprise.engine.graph;
 
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.WindowedFlow;
-import dev.reprise.engine.collection.TreeSchemas;
+import dev.reprise.state.collection.TreeSchemas;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.apache.avro.Schema;

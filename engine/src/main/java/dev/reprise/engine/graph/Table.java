@@ -1,7 +1,7 @@
 package dev.reprise.engine.graph;
 
 import dev.reprise.api.KeyedFlow;
-import dev.reprise.engine.codec.Codecs;
+import dev.reprise.data.codec.Codecs;
 import org.apache.avro.Schema;
 
 /**

@@ -1,11 +1,11 @@
 package dev.reprise.engine.task;
 
-import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.log.LogEntry;
-import dev.reprise.engine.record.Bytes;
-import dev.reprise.engine.record.Keys;
-import dev.reprise.engine.record.Records;
-import dev.reprise.engine.state.KeyedState;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.Keys;
+import dev.reprise.data.record.Records;
+import dev.reprise.state.KeyedState;
 import dev.reprise.store.manifest.Run;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.api.DeadLetter;
 import dev.reprise.api.Emitter;
-import dev.reprise.engine.bytes.ByteReader;
-import dev.reprise.engine.bytes.Malformed;
-import dev.reprise.engine.bytes.Utf8;
-import dev.reprise.engine.format.SetAside;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.bytes.Malformed;
+import dev.reprise.data.bytes.Utf8;
+import dev.reprise.data.format.SetAside;
+import dev.reprise.data.json.BadLine;
 import dev.reprise.engine.graph.Logic;
-import dev.reprise.engine.json.BadLine;
-import dev.reprise.engine.record.Bytes;
 
 /** Stands before a source's decoder, and sends some of its records to its dead-letter output. */
 final class DeadLetters {

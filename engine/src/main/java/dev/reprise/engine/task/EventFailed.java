@@ -1,7 +1,7 @@
 package dev.reprise.engine.task;
 
-import dev.reprise.engine.log.LogEntry;
-import dev.reprise.engine.state.Cell;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.state.Cell;
 import org.jspecify.annotations.Nullable;
 
 /** The pipeline's code threw, or its input can't be decoded. The task can't go on. */

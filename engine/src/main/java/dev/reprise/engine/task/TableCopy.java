@@ -1,11 +1,11 @@
 package dev.reprise.engine.task;
 
 import dev.reprise.api.Broadcast;
-import dev.reprise.engine.bytes.ByteReader;
-import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.codec.Codec;
-import dev.reprise.engine.record.Bytes;
-import dev.reprise.engine.record.TableChange;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.codec.Codec;
+import dev.reprise.data.record.TableChange;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,6 +1,7 @@
 package dev.reprise.engine.task;
 
-import dev.reprise.engine.log.LogEntry;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.engine.output.Outbox;
 
 /**
  * The deterministic core of a task, which production and replay both drive. What it puts in its

@@ -1,8 +1,8 @@
 package dev.reprise.engine.task;
 
-import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.record.Bytes;
-import dev.reprise.engine.record.Keys;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.Keys;
 import java.util.Arrays;
 
 /**

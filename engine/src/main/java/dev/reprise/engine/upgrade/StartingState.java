@@ -1,9 +1,9 @@
 package dev.reprise.engine.upgrade;
 
-import dev.reprise.engine.state.Cell;
-import dev.reprise.engine.state.KeyedState;
-import dev.reprise.engine.state.Runs;
-import dev.reprise.engine.state.SnapshotReader;
+import dev.reprise.state.Cell;
+import dev.reprise.state.KeyedState;
+import dev.reprise.state.Runs;
+import dev.reprise.state.SnapshotReader;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Run;

@@ -1,15 +1,15 @@
 package dev.reprise.engine.upgrade;
 
-import static dev.reprise.engine.state.KeyedState.NO_WAKE;
+import static dev.reprise.state.KeyedState.NO_WAKE;
 
-import dev.reprise.engine.bytes.ByteReader;
-import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.codec.Codecs;
-import dev.reprise.engine.codec.SameBytes;
-import dev.reprise.engine.collection.TreeSchemas;
-import dev.reprise.engine.collection.TreeUpgrade;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.codec.Codecs;
+import dev.reprise.data.codec.SameBytes;
 import dev.reprise.engine.graph.Logic;
-import dev.reprise.engine.state.Cell;
+import dev.reprise.state.Cell;
+import dev.reprise.state.collection.TreeSchemas;
+import dev.reprise.state.collection.TreeUpgrade;
 import dev.reprise.store.manifest.Plan;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -73,7 +73,7 @@ public final class StateUpgrade implements UnaryOperator<Cell> {
     return same ? null : upgrade;
   }
 
-  static Schema parse(@Nullable String schema) {
+  public static Schema parse(@Nullable String schema) {
     return new Schema.Parser().parse(Objects.requireNonNull(schema, "a source has no state"));
   }
 

@@ -8,11 +8,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.capture.log.LogHeader;
+import dev.reprise.capture.log.Origin;
+import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.effects.RecordedOutside;
 import dev.reprise.engine.effects.Redirected;
-import dev.reprise.engine.log.LogHeader;
-import dev.reprise.engine.log.Origin;
-import dev.reprise.engine.record.Bytes;
 import dev.reprise.store.StoredObject;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;

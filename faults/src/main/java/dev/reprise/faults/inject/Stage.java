@@ -2,7 +2,7 @@ package dev.reprise.faults.inject;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.reprise.cluster.control.Reply;
+import dev.reprise.cluster.protocol.Reply;
 import dev.reprise.faults.check.Findings;
 import dev.reprise.faults.check.Promise;
 import dev.reprise.faults.check.ReplayCheck;

@@ -1,6 +1,6 @@
 package dev.reprise.replay.bundle;
 
-import dev.reprise.engine.state.Cell;
+import dev.reprise.state.Cell;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Json;
 import java.io.Closeable;

@@ -1,7 +1,7 @@
 package dev.reprise.replay.bundle;
 
-import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.state.Cell;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.state.Cell;
 import dev.reprise.store.Json;
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package dev.reprise.replay.bundle;
 
-import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.log.LogEntry;
-import dev.reprise.engine.record.Bytes;
-import dev.reprise.engine.record.Records;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.Records;
 import java.util.List;
 
 /**

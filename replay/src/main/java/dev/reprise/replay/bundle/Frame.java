@@ -1,9 +1,9 @@
 package dev.reprise.replay.bundle;
 
-import dev.reprise.engine.bytes.Malformed;
-import dev.reprise.engine.log.LogEntry;
-import dev.reprise.engine.log.LogHeader;
-import dev.reprise.engine.state.Cell;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.LogHeader;
+import dev.reprise.data.bytes.Malformed;
+import dev.reprise.state.Cell;
 import dev.reprise.store.manifest.Plan;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,12 @@
 package dev.reprise.replay.bundle;
 
-import dev.reprise.engine.bytes.ByteReader;
-import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.bytes.Malformed;
-import dev.reprise.engine.log.LogEncoder;
-import dev.reprise.engine.log.LogEntry;
-import dev.reprise.engine.log.LogReader;
-import dev.reprise.engine.state.Cell;
+import dev.reprise.capture.log.LogEncoder;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.LogReader;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Malformed;
+import dev.reprise.state.Cell;
 import dev.reprise.store.Json;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

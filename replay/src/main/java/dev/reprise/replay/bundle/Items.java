@@ -1,9 +1,9 @@
 package dev.reprise.replay.bundle;
 
-import dev.reprise.engine.bytes.LittleEndian;
-import dev.reprise.engine.bytes.Malformed;
-import dev.reprise.engine.record.Bytes;
-import dev.reprise.engine.record.Records;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.bytes.LittleEndian;
+import dev.reprise.data.bytes.Malformed;
+import dev.reprise.data.record.Records;
 
 /** A cursor that takes whole lines, or whole keyed records, from the front of some bytes. */
 public final class Items {

@@ -1,12 +1,12 @@
 package dev.reprise.replay.bundle;
 
-import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.bytes.Malformed;
-import dev.reprise.engine.log.LogEntry;
-import dev.reprise.engine.log.Readings;
-import dev.reprise.engine.log.Trace;
-import dev.reprise.engine.record.Bytes;
-import dev.reprise.engine.record.Records;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.Readings;
+import dev.reprise.capture.log.Trace;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.bytes.Malformed;
+import dev.reprise.data.record.Records;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
 import java.util.HashMap;

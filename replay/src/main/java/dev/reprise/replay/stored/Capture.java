@@ -1,10 +1,10 @@
 package dev.reprise.replay.stored;
 
-import dev.reprise.engine.record.Bytes;
-import dev.reprise.engine.record.Keys;
-import dev.reprise.engine.state.Cell;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.Keys;
 import dev.reprise.engine.task.Tables;
 import dev.reprise.engine.upgrade.StartingState;
+import dev.reprise.state.Cell;
 import dev.reprise.store.Ahead;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Damaged;

@@ -2,12 +2,12 @@ package dev.reprise.replay.stored;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.connect.Connectors;
-import dev.reprise.engine.log.Mark;
-import dev.reprise.engine.record.Bytes;
-import dev.reprise.engine.record.Keys;
-import dev.reprise.engine.sink.StagedOutput;
+import dev.reprise.capture.log.Mark;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.Keys;
+import dev.reprise.runtime.connect.Connectors;
+import dev.reprise.runtime.sink.StagedOutput;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;

@@ -1,13 +1,13 @@
 package dev.reprise.replay.stored;
 
-import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.bytes.Malformed;
-import dev.reprise.engine.log.LogEntry;
-import dev.reprise.engine.log.LogIndex;
-import dev.reprise.engine.log.LogReader;
-import dev.reprise.engine.log.Mark;
-import dev.reprise.engine.log.SegmentFilter;
-import dev.reprise.engine.log.StoredLog;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.LogIndex;
+import dev.reprise.capture.log.LogReader;
+import dev.reprise.capture.log.Mark;
+import dev.reprise.capture.log.SegmentFilter;
+import dev.reprise.capture.log.StoredLog;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Malformed;
 import dev.reprise.store.Ahead;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Extent;

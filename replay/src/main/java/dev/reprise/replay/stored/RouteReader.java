@@ -1,7 +1,7 @@
 package dev.reprise.replay.stored;
 
-import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.record.Bytes;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
 import dev.reprise.replay.bundle.Items;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;

@@ -1,18 +1,18 @@
 package dev.reprise.replay.stored;
 
-import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.bytes.Malformed;
-import dev.reprise.engine.log.LogEntry;
-import dev.reprise.engine.log.Mark;
-import dev.reprise.engine.log.SegmentNotes;
-import dev.reprise.engine.record.Bytes;
-import dev.reprise.engine.record.Keys;
-import dev.reprise.engine.state.Cell;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.Mark;
+import dev.reprise.capture.log.SegmentNotes;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.bytes.Malformed;
+import dev.reprise.data.record.Keys;
 import dev.reprise.engine.task.Tables;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Items;
 import dev.reprise.replay.bundle.Step;
+import dev.reprise.state.Cell;
 import dev.reprise.store.Ahead;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package dev.reprise.replay.stored;
 
-import dev.reprise.engine.log.LogEntry;
-import dev.reprise.engine.log.LogHeader;
-import dev.reprise.engine.log.LogReader;
-import dev.reprise.engine.log.Mark;
-import dev.reprise.engine.log.StoredLog;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.LogHeader;
+import dev.reprise.capture.log.LogReader;
+import dev.reprise.capture.log.Mark;
+import dev.reprise.capture.log.StoredLog;
 import dev.reprise.replay.bundle.Items;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.store.manifest.Plan;

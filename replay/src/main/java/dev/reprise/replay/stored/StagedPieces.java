@@ -1,8 +1,8 @@
 package dev.reprise.replay.stored;
 
-import dev.reprise.engine.bytes.ByteWriter;
-import dev.reprise.engine.log.Mark;
-import dev.reprise.engine.record.Bytes;
+import dev.reprise.capture.log.Mark;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.ReadAhead;

@@ -1,11 +1,11 @@
 package dev.reprise.replay.stored;
 
-import dev.reprise.engine.bytes.Malformed;
-import dev.reprise.engine.log.LogEntry;
-import dev.reprise.engine.log.LogHeader;
-import dev.reprise.engine.log.LogReader;
-import dev.reprise.engine.log.StoredLog;
-import dev.reprise.engine.log.Trace;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.LogHeader;
+import dev.reprise.capture.log.LogReader;
+import dev.reprise.capture.log.StoredLog;
+import dev.reprise.capture.log.Trace;
+import dev.reprise.data.bytes.Malformed;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.bundle.Tape;

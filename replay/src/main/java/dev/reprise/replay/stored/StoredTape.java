@@ -1,9 +1,9 @@
 package dev.reprise.replay.stored;
 
-import dev.reprise.engine.log.LogEntry;
-import dev.reprise.engine.log.LogReader;
-import dev.reprise.engine.log.StoredLog;
-import dev.reprise.engine.record.Bytes;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.LogReader;
+import dev.reprise.capture.log.StoredLog;
+import dev.reprise.data.bytes.Bytes;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.bundle.Tape;

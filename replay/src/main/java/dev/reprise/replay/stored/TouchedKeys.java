@@ -1,17 +1,17 @@
 package dev.reprise.replay.stored;
 
-import dev.reprise.engine.log.LogEntry;
-import dev.reprise.engine.record.Bytes;
-import dev.reprise.engine.record.Keys;
-import dev.reprise.engine.record.Records;
-import dev.reprise.engine.state.Cell;
-import dev.reprise.engine.state.KeyedState;
-import dev.reprise.engine.state.SnapshotReader;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.Keys;
+import dev.reprise.data.record.Records;
 import dev.reprise.engine.upgrade.StartingState;
 import dev.reprise.replay.bundle.BundleWriter;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
+import dev.reprise.state.Cell;
+import dev.reprise.state.KeyedState;
+import dev.reprise.state.SnapshotReader;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.util.ArrayList;

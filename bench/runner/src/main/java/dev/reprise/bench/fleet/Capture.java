@@ -1,6 +1,6 @@
 package dev.reprise.bench.fleet;
 
-import dev.reprise.cli.SubmitCommand;
+import dev.reprise.cli.operate.SubmitCommand;
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.Upgrade;
 import dev.reprise.store.Store;

@@ -3,7 +3,7 @@ package dev.reprise.bench.fleet;
 import dev.reprise.bench.traffic.Generated;
 import dev.reprise.bench.traffic.Tracking;
 import dev.reprise.bench.traffic.Traffic;
-import dev.reprise.cli.SubmitCommand;
+import dev.reprise.cli.operate.SubmitCommand;
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.Job;
 import dev.reprise.store.Parallel;

@@ -3,7 +3,7 @@ package dev.reprise.bench.stores;
 import static dev.reprise.bench.stores.Traffic.KEY_BYTES;
 import static dev.reprise.bench.stores.Traffic.VALUE_BYTES;
 
-import dev.reprise.engine.bytes.LittleEndian;
+import dev.reprise.data.bytes.LittleEndian;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

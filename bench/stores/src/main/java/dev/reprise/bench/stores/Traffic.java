@@ -2,7 +2,7 @@ package dev.reprise.bench.stores;
 
 import dev.reprise.bench.referee.Folders;
 import dev.reprise.bench.referee.Options;
-import dev.reprise.engine.bytes.LittleEndian;
+import dev.reprise.data.bytes.LittleEndian;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

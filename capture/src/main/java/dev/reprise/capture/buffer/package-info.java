@@ -1,0 +1,2 @@
+/** The memory in which logs and output wait for the store. */
+package dev.reprise.capture.buffer;

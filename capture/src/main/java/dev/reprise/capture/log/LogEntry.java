@@ -1,0 +1,112 @@
+package dev.reprise.capture.log;
+
+import dev.reprise.data.bytes.Bytes;
+
+/**
+ * One step of a log. A log is a {@link Header}, any number of {@link Cause}s each followed by its
+ * {@link Effects}, with {@link Aligned}, {@link Output} and {@link Anchors} between those pairs,
+ * and a {@link Trailer}.
+ */
+public sealed interface LogEntry {
+  record Header(LogHeader header) implements LogEntry {}
+
+  /** What a task consumes. Each line, record or timer in it is one <em>event</em>. */
+  sealed interface Cause extends LogEntry {}
+
+  /**
+   * Whole lines of a source's partition, as they were read; a message is a line too. Blank lines
+   * are events. An entry with no lines says only that the partition is new, or how it now stands.
+   *
+   * @param name empty where the plan has it
+   * @param offset the reader's, before these lines
+   * @param firstLine counted from 1
+   * @param context what the format needs to decode these lines
+   */
+  record Lines(
+      int partition,
+      String name,
+      long offset,
+      long firstLine,
+      Then then,
+      Bytes context,
+      Bytes lines)
+      implements Cause {
+    public Lines withContext(Bytes other) {
+      return new Lines(partition, name, offset, firstLine, then, other, lines);
+    }
+
+    /** How the partition stands after the lines. Logs hold the ordinal. */
+    public enum Then {
+      MORE,
+      ENDED,
+      IDLE,
+      GONE
+    }
+
+    /** Lines of a planned partition, which ends after them if they are the {@code last}. */
+    public Lines(int partition, long offset, long firstLine, boolean last, Bytes lines) {
+      this(partition, "", offset, firstLine, last ? Then.ENDED : Then.MORE, Bytes.EMPTY, lines);
+    }
+
+    /** Some of these lines, of which the first lay at {@code from} in their array. */
+    public Lines part(int from, long line, Bytes some) {
+      return new Lines(
+          partition, name, offset + from - lines.from(), line, Then.MORE, context, some);
+    }
+  }
+
+  /**
+   * A batch of records from one channel. Its watermarks hold after its records.
+   *
+   * @param watermark the lowest of all channels, which is the one that the operator sees
+   */
+  record Input(int channel, long channelWatermark, long watermark, Bytes records)
+      implements Cause {}
+
+  /**
+   * Fires every timer up to and including this time and key, in timer order.
+   *
+   * @param fired the timers that this fired in production, as records without values; replay goes
+   *     by the cursor alone
+   */
+  record Timers(long time, Bytes key, Bytes fired) implements Cause {}
+
+  /**
+   * Visits keys whose processing-time timers were due. The clock decides which of them fire.
+   *
+   * @param keys as records without values
+   */
+  record Alarms(Bytes keys) implements Cause {}
+
+  /**
+   * What the cause before it did.
+   *
+   * @param watermark the task's emitted watermark afterwards
+   * @param trace see {@link Trace}
+   * @param readings see {@link Readings}
+   */
+  record Effects(long watermark, Bytes trace, Bytes readings) implements LogEntry {
+    /** Of a cause that learnt nothing from outside. */
+    public Effects(long watermark, Bytes trace) {
+      this(watermark, trace, Bytes.EMPTY);
+    }
+  }
+
+  /** The channel's barrier arrived, so it is held until the epoch ends. */
+  record Aligned(int channel) implements LogEntry {}
+
+  /**
+   * The next records on a route whose consumer is not recorded. They are in their causes' segment.
+   */
+  record Output(int route, Bytes records) implements LogEntry {}
+
+  /** May end a segment. See {@link SegmentNotes}; a replay does not need it. */
+  record Anchors(Bytes anchors) implements LogEntry {}
+
+  /**
+   * Ends the log.
+   *
+   * @param stateDigest of each event's key and the state that it left, in order
+   */
+  record Trailer(long events, long outputs, long stateDigest) implements LogEntry {}
+}

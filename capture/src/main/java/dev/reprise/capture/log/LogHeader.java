@@ -1,0 +1,34 @@
+package dev.reprise.capture.log;
+
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Position;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a log starts. The attempt pins the graph, schemas and key groups, which are in its plan.
+ *
+ * @param task the index of the task within its operator
+ * @param watermark of the task's input
+ * @param emittedWatermark of the task's output
+ * @param positions a source's partitions
+ * @param captured the operators recorded in this epoch; this log holds its own output to any other
+ * @param environment the engine's version and the JVM's settings that could change a result
+ * @param origin null in a log of release 0.1.0
+ */
+public record LogHeader(
+    String pipeline,
+    long attempt,
+    long epoch,
+    String operator,
+    int task,
+    StoredObject code,
+    Map<String, String> parameters,
+    long watermark,
+    long emittedWatermark,
+    List<Position> positions,
+    Set<String> captured,
+    Map<String, String> environment,
+    @Nullable Origin origin) {}

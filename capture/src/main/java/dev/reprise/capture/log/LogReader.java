@@ -1,0 +1,112 @@
+package dev.reprise.capture.log;
+
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.bytes.Malformed;
+import dev.reprise.data.bytes.Utf8;
+import dev.reprise.store.Json;
+import java.io.IOException;
+import java.io.InputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads what {@link LogEncoder} wrote. Entries own their bytes. */
+public final class LogReader {
+  private static final int MAX_ENTRY_BYTES = 1 << 30;
+  private static final int TRUSTED_BYTES = 1 << 20;
+
+  private final InputStream in;
+
+  public LogReader(InputStream in) {
+    this.in = in;
+  }
+
+  /**
+   * The next entry, or null at the end of the stream. The caller checks that it saw a trailer.
+   *
+   * @throws Malformed if the stream is no log, or ends inside an entry
+   */
+  public @Nullable LogEntry next() throws IOException {
+    int kind = in.read();
+    if (kind < 0) {
+      return null;
+    }
+    int fieldsLength = readLength();
+    int payloadLength = readLength();
+    var fields = new ByteReader(read(fieldsLength));
+    Bytes payload = Bytes.of(read(payloadLength));
+    return switch (kind) {
+      case LogEncoder.HEADER -> header(fields.readVarint(), payload);
+      case LogEncoder.LINES -> lines(fields, payload);
+      case LogEncoder.INPUT ->
+          new LogEntry.Input(
+              (int) fields.readVarint(), fields.readFixedLong(), fields.readFixedLong(), payload);
+      case LogEncoder.TIMERS -> new LogEntry.Timers(fields.readFixedLong(), rest(fields), payload);
+      case LogEncoder.EFFECTS ->
+          new LogEntry.Effects(fields.readFixedLong(), payload, rest(fields));
+      case LogEncoder.ALIGNED -> new LogEntry.Aligned((int) fields.readVarint());
+      case LogEncoder.OUTPUT -> new LogEntry.Output((int) fields.readVarint(), payload);
+      case LogEncoder.ALARMS -> new LogEntry.Alarms(payload);
+      case LogEncoder.ANCHORS -> new LogEntry.Anchors(payload);
+      case LogEncoder.TRAILER ->
+          new LogEntry.Trailer(fields.readVarint(), fields.readVarint(), fields.readFixedLong());
+      default -> throw new Malformed("a log has an entry of unknown kind " + kind);
+    };
+  }
+
+  /** In format 1, the fields end before the name. */
+  @SuppressWarnings("EnumOrdinal")
+  private static LogEntry lines(ByteReader fields, Bytes payload) {
+    int partition = (int) fields.readVarint();
+    long offset = fields.readVarint();
+    long firstLine = fields.readVarint();
+    int then = fields.readByte();
+    if (then >= LogEntry.Lines.Then.values().length) {
+      throw new Malformed("a log has a partition in the unknown state " + then);
+    }
+    long length = fields.remaining() == 0 ? 0 : fields.readVarint();
+    return new LogEntry.Lines(
+        partition,
+        Utf8.decode(fields.array(), fields.skip(length), (int) length),
+        offset,
+        firstLine,
+        LogEntry.Lines.Then.values()[then],
+        rest(fields),
+        payload);
+  }
+
+  private static Bytes rest(ByteReader fields) {
+    return new Bytes(fields.array(), fields.position(), fields.limit());
+  }
+
+  private static LogEntry header(long version, Bytes json) throws IOException {
+    if (version < 1 || version > LogEncoder.VERSION) {
+      throw new Malformed("the log has format " + version + "; read it with a later release");
+    }
+    return new LogEntry.Header(Json.parse(json.array(), LogHeader.class));
+  }
+
+  private int readLength() throws IOException {
+    long length = 0;
+    for (int shift = 0; shift < 35; shift += 7) {
+      int next = in.read();
+      length |= (long) (next & 0x7F) << shift;
+      if (next < 0 || length > MAX_ENTRY_BYTES) {
+        break;
+      }
+      if (next < 0x80) {
+        return (int) length;
+      }
+    }
+    throw new Malformed("a log entry has no valid length");
+  }
+
+  /** Allocates a large length only as its bytes arrive. */
+  private byte[] read(int length) throws IOException {
+    byte[] bytes = length <= TRUSTED_BYTES ? new byte[length] : in.readNBytes(length);
+    int got = length <= TRUSTED_BYTES ? in.readNBytes(bytes, 0, length) : bytes.length;
+    if (got < length) {
+      throw new Malformed("a log ends inside an entry");
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,2 @@
+/** The format of a task's log and of its index. */
+package dev.reprise.capture.log;

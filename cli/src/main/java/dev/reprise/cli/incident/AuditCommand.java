@@ -1,0 +1,41 @@
+package dev.reprise.cli.incident;
+
+import dev.reprise.cli.terminal.Exit;
+import dev.reprise.cli.terminal.FormatOption;
+import dev.reprise.cli.terminal.PipelineCommand;
+import dev.reprise.cli.terminal.Terminal;
+import dev.reprise.replay.audit.Auditor;
+import dev.reprise.store.Store;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "audit",
+    description = {
+      "Replay every task of every listed capture.",
+      "Prints each verdict other than identical (with --json, all of them), and exits as replay"
+          + " does. The cluster may be down."
+    },
+    footer = {"", "Example:", "  reprise audit eta"})
+public final class AuditCommand extends PipelineCommand {
+  @Mixin FormatOption format;
+
+  @Override
+  protected int run(Store store) throws Exception {
+    var summary =
+        Auditor.audit(
+            store,
+            name,
+            verdict -> {
+              if (format.json || verdict.exitCode() != Exit.OK) {
+                Terminal.print(format.of(verdict));
+              }
+            });
+    if (format.json) {
+      Terminal.note(summary);
+    } else {
+      Terminal.print(summary);
+    }
+    return summary.exitCode();
+  }
+}

@@ -1,0 +1,76 @@
+package dev.reprise.cli.incident;
+
+import dev.reprise.cli.terminal.AnswersOption;
+import dev.reprise.cli.terminal.Exit;
+import dev.reprise.cli.terminal.ProgressNotes;
+import dev.reprise.cli.terminal.Terminal;
+import dev.reprise.replay.keep.Keeper;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "keep",
+    description = {
+      "Turn a bundle into a JUnit test.",
+      "Cuts it to the fewest events that tell the bug from the fix, confirms that the test fails on"
+          + " production's jar and passes on yours, and adds the test, the events and the approved"
+          + " output to a Maven project. It says what production data those hold."
+    },
+    footer = {
+      "",
+      "Examples:",
+      "  reprise keep incident.bundle --code target/fixed.jar --project . --name skewed-eta",
+      "  reprise keep incident.bundle --code target/fixed.jar --project . --pseudonyms parcel,dest"
+    })
+public final class KeepCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "FILE", description = "A bundle from fetch.")
+  Path bundle;
+
+  @Option(
+      names = "--code",
+      required = true,
+      paramLabel = "FIXED.jar",
+      description = "The fixed code.")
+  Path code;
+
+  @Option(
+      names = "--project",
+      required = true,
+      paramLabel = "DIR",
+      description = "The pipeline's project.")
+  Path project;
+
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description = "Names the test and its files. Default: after the operator and the epoch.")
+  @Nullable String name;
+
+  @Option(
+      names = "--pseudonyms",
+      paramLabel = "FIELD",
+      split = ",",
+      description = "Replace these fields' values with random ones of the same shape.")
+  List<String> pseudonyms = new ArrayList<>();
+
+  @Mixin AnswersOption answers;
+
+  @Override
+  public Integer call() throws Exception {
+    Terminal.print(
+        Keeper.keep(
+            bundle,
+            code,
+            project,
+            new Keeper.Options(name, pseudonyms, answers.file),
+            new ProgressNotes()));
+    return Exit.OK;
+  }
+}

@@ -1,0 +1,24 @@
+package dev.reprise.cli.operate;
+
+import dev.reprise.cli.terminal.TimeRange;
+import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.cluster.protocol.PipelineStatus;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "purge",
+    description = {
+      "Delete the captures of a time range now.",
+      "Published output and live state stay."
+    },
+    footer = {"", "Example:", "  reprise purge eta --from '2h ago' --to '1h ago'"})
+public final class PurgeCommand extends ControlCommand {
+  @Mixin TimeRange range;
+
+  @Override
+  PipelineStatus ask(ClusterClient client) throws IOException {
+    return client.purge(name, range.from, range.to);
+  }
+}

@@ -1,0 +1,38 @@
+package dev.reprise.cli.operate;
+
+import dev.reprise.cli.terminal.Exit;
+import dev.reprise.cli.terminal.FormatOption;
+import dev.reprise.cli.terminal.StoreOption;
+import dev.reprise.cli.terminal.Terminal;
+import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.store.Store;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "status", description = "Show one pipeline, or all of them.")
+public final class StatusCommand implements Callable<Integer> {
+  @Parameters(arity = "0..1", paramLabel = "NAME", description = "The pipeline.")
+  @Nullable String name;
+
+  @Mixin StoreOption storeOption;
+  @Mixin FormatOption format;
+
+  @Override
+  public Integer call() throws IOException {
+    try (Store store = storeOption.open();
+        var client = ClusterClient.connect(store)) {
+      List<PipelineStatus> all = name == null ? client.status() : List.of(client.status(name));
+      all.forEach(status -> Terminal.print(format.of(status)));
+      if (all.isEmpty()) {
+        Terminal.note("The cluster is up, and has no pipelines. Start one with: reprise submit");
+      }
+    }
+    return Exit.OK;
+  }
+}

@@ -1,0 +1,160 @@
+package dev.reprise.cli.operate;
+
+import dev.reprise.cli.terminal.Exit;
+import dev.reprise.cli.terminal.FormatOption;
+import dev.reprise.cli.terminal.StoreOption;
+import dev.reprise.cli.terminal.Terminal;
+import dev.reprise.cli.terminal.Units;
+import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.cluster.client.Job;
+import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Retention;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "submit",
+    description = "Start a pipeline.",
+    sortOptions = false,
+    sortSynopsis = false,
+    footer = {
+      "",
+      "Example:",
+      "  reprise submit examples/parcel-eta/target/parcel-eta.jar --name eta --in scans=in --wait"
+          + " \\",
+      "    --out estimates=out/estimates --out stalled=out/stalled --out lanes=out/lanes"
+    })
+public final class SubmitCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "JAR", description = "The pipeline's code.")
+  Path jar;
+
+  @Option(
+      names = "--name",
+      required = true,
+      paramLabel = "NAME",
+      description = "What to call the pipeline.")
+  String name;
+
+  @Option(
+      names = "--in",
+      paramLabel = "NAME=URL",
+      description =
+          "An input: kafka://HOST:PORT/TOPIC, or a folder, a partition a file. End a folder's URL"
+              + " with ?follow=true to keep reading as the files grow, or ?rate=N to read N records"
+              + " a second.")
+  List<String> inputs = new ArrayList<>();
+
+  @Option(
+      names = "--out",
+      paramLabel = "NAME=URL",
+      description = "An output: kafka://HOST:PORT/TOPIC, or a folder.")
+  List<String> outputs = new ArrayList<>();
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "A parameter for the pipeline's code.")
+  List<String> parameters = new ArrayList<>();
+
+  @Option(
+      names = "--parallelism",
+      paramLabel = "N",
+      description = "Tasks for each operator. Default: one for each core, up to 8.")
+  int parallelism;
+
+  @Option(
+      names = "--epoch",
+      paramLabel = "TIME",
+      description = "Time between commits. Default: 30s.")
+  Duration epoch = Duration.ofSeconds(30);
+
+  @Option(
+      names = "--capture",
+      paramLabel = "all|none|OP,OP",
+      description =
+          "The operators to record. Default: all, but on S3 not the sources while they are far"
+              + " behind.")
+  @Nullable String capture;
+
+  @Option(
+      names = "--retention",
+      paramLabel = "TIME",
+      description = "How long to keep captures. Default: 72h.")
+  Duration retention = Duration.ofMillis(Retention.DEFAULT.millis());
+
+  @Option(
+      names = "--capture-budget",
+      paramLabel = "SIZE",
+      description =
+          "The most that captures may keep in the store, such as 500G; the oldest expire first."
+              + " Default: no limit.")
+  Units.Size budget = new Units.Size(Retention.NO_BUDGET);
+
+  @Option(
+      names = "--wait",
+      description =
+          "Wait through any failover, and exit with 0 only once the pipeline has finished.")
+  boolean waits;
+
+  @Mixin StoreOption storeOption;
+  @Mixin FormatOption format;
+
+  /** The operators that a value of {@code --capture} names. */
+  public static List<String> operators(String capture) {
+    return switch (capture) {
+      case "all" -> Job.EVERY_OPERATOR;
+      case "none" -> List.of();
+      default -> List.of(capture.split(",", -1));
+    };
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    var job =
+        new Job(
+            name,
+            jar,
+            pairs("--set", parameters),
+            pairs("--in", inputs),
+            pairs("--out", outputs),
+            parallelism,
+            epoch,
+            capture == null ? null : operators(capture),
+            new Retention(retention.toMillis(), budget.bytes()));
+    try (Store store = storeOption.open();
+        var client = ClusterClient.connect(store)) {
+      PipelineStatus submitted = waits ? client.submitPatiently(job) : client.submit(job);
+      CheckCommand.warn(jar);
+      PipelineStatus status = waits ? WaitCommand.await(client, name) : submitted;
+      Terminal.print(format.of(status));
+      return waits ? WaitCommand.exitCodeOnceEnded(status) : Exit.OK;
+    }
+  }
+
+  static Map<String, String> pairs(String option, List<String> values) {
+    Map<String, String> pairs = new LinkedHashMap<>();
+    for (String value : values) {
+      String[] pair = value.split("=", 2);
+      if (pair.length < 2 || pair[0].isEmpty()) {
+        throw new IllegalArgumentException(
+            "%s takes NAME=VALUE, not '%s'".formatted(option, value));
+      }
+      if (pairs.put(pair[0], pair[1]) != null) {
+        throw new IllegalArgumentException("%s gives '%s' twice".formatted(option, pair[0]));
+      }
+    }
+    return pairs;
+  }
+}

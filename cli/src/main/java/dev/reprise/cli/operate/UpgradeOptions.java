@@ -1,0 +1,91 @@
+package dev.reprise.cli.operate;
+
+import static dev.reprise.cli.operate.SubmitCommand.pairs;
+
+import dev.reprise.cluster.client.Upgrade;
+import dev.reprise.cluster.protocol.PipelineStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** What {@code upgrade} and {@code fork} may change. All else stays as it is. */
+final class UpgradeOptions {
+  @Option(
+      names = "--in",
+      paramLabel = "NAME=URL",
+      description = "A new input, or an input's new options.")
+  List<String> inputs = new ArrayList<>();
+
+  @Option(
+      names = "--out",
+      paramLabel = "NAME=URL",
+      description = "A new output, or an output's new place.")
+  List<String> outputs = new ArrayList<>();
+
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A new or changed parameter.")
+  List<String> parameters = new ArrayList<>();
+
+  @Option(names = "--parallelism", paramLabel = "N", description = "Tasks for each operator.")
+  int parallelism;
+
+  @Option(names = "--epoch", paramLabel = "TIME", description = "Time between commits.")
+  @Nullable Duration epoch;
+
+  @Option(
+      names = "--capture",
+      paramLabel = "all|none|OP,OP",
+      description = "The operators to record.")
+  @Nullable String capture;
+
+  @Option(
+      names = "--drop",
+      paramLabel = "OP",
+      description = "Let go of the state of an operator that the new code lacks.")
+  List<String> dropped = new ArrayList<>();
+
+  @Option(
+      names = "--from-epoch",
+      paramLabel = "N",
+      description = "Go back to the start of a listed epoch, and read the input again from there.")
+  @Nullable Long fromEpoch;
+
+  @Option(
+      names = "--republish",
+      description = "Allow output that was committed to be written again to the same place.")
+  boolean republish;
+
+  interface Request {
+    PipelineStatus send(Upgrade change) throws IOException;
+  }
+
+  /** Sends the change, and then says what in a new jar could keep it from replaying. */
+  PipelineStatus send(@Nullable Path jar, Request request) throws IOException {
+    PipelineStatus status = request.send(change(jar));
+    if (jar != null) {
+      CheckCommand.warn(jar);
+    }
+    return status;
+  }
+
+  private Upgrade change(@Nullable Path jar) {
+    if (fromEpoch != null && fromEpoch < 1) {
+      throw new IllegalArgumentException("epochs are counted from 1");
+    }
+    return new Upgrade(
+        jar,
+        pairs("--set", parameters),
+        pairs("--in", inputs),
+        pairs("--out", outputs),
+        parallelism,
+        epoch,
+        was -> capture == null ? was : SubmitCommand.operators(capture),
+        dropped,
+        fromEpoch == null ? 0 : fromEpoch,
+        republish,
+        List.of());
+  }
+}

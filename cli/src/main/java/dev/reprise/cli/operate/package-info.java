@@ -1,0 +1,2 @@
+/** The commands that submit, change and watch pipelines. */
+package dev.reprise.cli.operate;

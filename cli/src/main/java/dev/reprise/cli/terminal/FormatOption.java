@@ -1,0 +1,18 @@
+package dev.reprise.cli.terminal;
+
+import dev.reprise.cluster.protocol.PipelineStatus;
+import picocli.CommandLine.Option;
+
+/** The choice between text for people and JSON for programs. */
+public final class FormatOption {
+  @Option(names = "--json", description = "Print one JSON object a line.")
+  public boolean json;
+
+  public String of(Object result) {
+    return json ? Terminal.json(result) : result.toString();
+  }
+
+  public String of(PipelineStatus status) {
+    return json ? Terminal.json(status) : StatusText.of(status);
+  }
+}

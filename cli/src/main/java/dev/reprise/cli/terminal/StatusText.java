@@ -1,0 +1,144 @@
+package dev.reprise.cli.terminal;
+
+import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.cluster.protocol.Sampling;
+import dev.reprise.console.Words;
+import dev.reprise.data.json.BadLine;
+import dev.reprise.replay.bundle.Counts;
+import dev.reprise.runtime.Gauge;
+import dev.reprise.store.manifest.Crash;
+import dev.reprise.store.manifest.Hold;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** A pipeline's status, for people. */
+final class StatusText {
+  private StatusText() {}
+
+  static String of(PipelineStatus status) {
+    List<String> lines = new ArrayList<>();
+    lines.add(status.name() + ": " + status.state().name().toLowerCase(Locale.ROOT));
+    if (status.problem() != null) {
+      lines.add("problem   " + status.problem());
+      if (status.problem().startsWith("can't publish")) {
+        lines.add(
+            "          if it never will: reprise upgrade "
+                + status.name()
+                + " --out OUTPUT=URL --redirect OUTPUT");
+      }
+    }
+    if (!status.nodes().isEmpty()) {
+      lines.add(
+          "tasks     %d an operator, attempt %d, on %s"
+              .formatted(
+                  status.parallelism(), status.attempt(), String.join(", ", status.nodes())));
+    }
+    if (status.epoch() > 0) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "epochs    %d committed, %d published"
+                  + (status.sourceRecords() > 0 ? ", %,d input records" : ""),
+              status.epoch(),
+              status.published(),
+              status.sourceRecords()));
+      lines.add(
+          "captures  %d listed (%s), gaps: %d"
+              .formatted(status.listed(), Counts.ofBytes(status.captureBytes()), status.gaps()));
+    }
+    status.operators().forEach(gauge -> lines.add("operator  " + of(gauge)));
+    if (status.lateRecords() > 0) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "late      %,d missed a window or a join; raise the lag, allow lateness, or keep them"
+                  + " with lateTo",
+              status.lateRecords()));
+    }
+    if (!status.shed().isEmpty()) {
+      lines.add(
+          "shed      "
+              + String.join(", ", status.shed())
+              + ": not being recorded, as the store is under pressure or the pipeline is far"
+              + " behind");
+    }
+    lines.addAll(samples(status));
+    for (Hold hold : status.holds()) {
+      lines.add(
+          "hold      %s to %s, until %s"
+              .formatted(
+                  Instant.ofEpochMilli(hold.fromMillis()),
+                  Instant.ofEpochMilli(hold.toMillis()),
+                  Instant.ofEpochMilli(hold.untilMillis())));
+    }
+    Crash crash = status.crash();
+    if (crash != null) {
+      boolean over = crash.epoch() <= status.epoch();
+      lines.add(
+          "crash     %s%s[%d] in epoch %d, at %s: %s"
+              .formatted(
+                  over ? "over, as its epoch has since committed: " : "",
+                  crash.operator(),
+                  crash.task(),
+                  crash.epoch(),
+                  Instant.ofEpochMilli(crash.timeMillis()),
+                  crash.exception()));
+      if (crash.event() != null) {
+        lines.add("          on " + crash.event());
+      }
+      if (crash.evidence() != null) {
+        lines.add(
+            "          to reproduce it: reprise fetch "
+                + status.name()
+                + " --crash -o crash.bundle");
+      }
+      if (crash.exception().startsWith(BadLine.class.getName())
+          && !over
+          && status.state() == PipelineStatus.State.RESTARTING) {
+        lines.add(
+            "          to set it aside and go on: reprise dead-letter "
+                + status.name()
+                + " --out dead-letters=FOLDER");
+      }
+    }
+    return String.join("\n  ", lines);
+  }
+
+  private static List<String> samples(PipelineStatus status) {
+    List<String> lines = new ArrayList<>();
+    long matched = status.samples().stream().mapToLong(Sampling.Result::events).sum();
+    if (matched > 0) {
+      lines.add("sampled   " + Counts.of(matched, "event") + " replayed as in production");
+    }
+    for (Sampling.Result result : status.samples()) {
+      if (result.divergence() != null) {
+        lines.add(
+            "diverges  %s, in %s of %s: %s"
+                .formatted(
+                    result.operator(),
+                    result.diverged(),
+                    Counts.of(result.samples(), "sample"),
+                    result.divergence()));
+        lines.add(
+            "          to see it: reprise fetch %s --operator %s --epoch %s --task %s -o it.bundle"
+                .formatted(status.name(), result.operator(), result.epoch(), result.task()));
+      } else if (result.skipped() != null) {
+        lines.add("unsampled " + result.operator() + ": " + result.skipped());
+      }
+    }
+    return lines;
+  }
+
+  private static String of(Gauge gauge) {
+    return "%s: %s, busiest task %s, back-pressured %s, watermark %s%s"
+        .formatted(
+            gauge.operator(),
+            Words.rate(gauge.eventsPerSecond()),
+            Words.percent(gauge.busiest()),
+            Words.percent(gauge.backPressured() / gauge.tasks()),
+            Words.watermark(gauge.watermark()),
+            gauge.behind() ? ", has a backlog" : gauge.idle() ? ", idle" : "");
+  }
+}

@@ -1,0 +1,63 @@
+package dev.reprise.cli.terminal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.store.Json;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+
+/** Standard output carries a command's results and nothing else; notes go to standard error. */
+public final class Terminal {
+  /** Unlike {@code System.out}, this throws when a write fails. */
+  public static final OutputStream RESULTS =
+      new FileOutputStream(FileDescriptor.out) {
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+          try {
+            super.write(bytes, offset, length);
+          } catch (IOException e) {
+            if ("Broken pipe".equals(e.getMessage())) {
+              System.exit(Exit.READER_GONE);
+            }
+            throw e;
+          }
+        }
+      };
+
+  private Terminal() {}
+
+  /** Sends whatever a pipeline's own code prints to standard error. */
+  public static void claimStandardOutput() {
+    System.setOut(System.err);
+  }
+
+  public static PrintWriter writer() {
+    return new PrintWriter(RESULTS, true, UTF_8);
+  }
+
+  public static synchronized void print(Object line) {
+    try {
+      byte[] bytes = (line + "\n").getBytes(UTF_8);
+      RESULTS.write(bytes, 0, bytes.length);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public static void note(Object line) {
+    System.err.println(line);
+  }
+
+  public static String json(Object value) {
+    return new String(Json.bytes(value), UTF_8);
+  }
+
+  /** A word of a command that is offered for pasting into a shell. */
+  public static String quoted(String word) {
+    return word.matches("[\\w./:=@+,-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
+  }
+}

@@ -1,0 +1,411 @@
+package dev.reprise.cluster.leader;
+
+import static dev.reprise.cluster.protocol.Context.BEAT_MILLIS;
+import static dev.reprise.cluster.protocol.Context.SILENCE_MILLIS;
+import static java.util.stream.Collectors.toCollection;
+
+import dev.reprise.cluster.protocol.Context;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.cluster.protocol.Message;
+import dev.reprise.cluster.protocol.Message.Progress;
+import dev.reprise.runtime.Assignment;
+import dev.reprise.runtime.Gauge;
+import dev.reprise.runtime.Report;
+import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.store.manifest.Crash;
+import dev.reprise.store.manifest.Entry;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.TaskSnapshot;
+import dev.reprise.store.manifest.Version;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's side of one attempt: it deploys the tasks, sends barriers, gathers reports and
+ * watches the nodes. It writes nothing; the leader asks it what may be committed.
+ *
+ * <pre>
+ * DEPLOYING --all ready--&gt; RUNNING --last epoch, or a task failed--&gt; CLOSING
+ *     |                       |                                         | captures settled
+ *     +------- node lost -----+-------------------------------------&gt; OVER
+ * </pre>
+ */
+public final class Attempt {
+  enum Phase {
+    DEPLOYING,
+    RUNNING,
+    /** No more barriers, but the nodes may still be uploading committed epochs' logs. */
+    CLOSING,
+    OVER
+  }
+
+  /** Why an attempt ended. It has {@code failed} unless the leader chose to end it. */
+  record Outcome(String why, boolean failed, @Nullable Crash crash) {}
+
+  private static final int LONGEST_TEXT = 4_000;
+  private static final long STUCK_MILLIS = 5_000;
+  private static final String STOPPED = "it was stopped";
+
+  /** How long a stop waits for a last epoch to commit, before it settles for the one before. */
+  private static final long STOP_MILLIS = 30_000;
+
+  private static final class Node {
+    long heardAt;
+    boolean ready;
+    boolean drained;
+    int reports;
+    List<Gauge> gauges = List.of();
+    @Nullable List<TaskSnapshot> checkpoint;
+  }
+
+  private final Context context;
+  private final Runnable wake;
+  private final long number;
+  private final Version version;
+  private final String pipeline;
+  private final Map<Member, Node> nodes = new LinkedHashMap<>();
+  private final Recordings recordings;
+  private Phase phase = Phase.DEPLOYING;
+  private @Nullable Outcome outcome;
+
+  /** Why the attempt is to end at its next barrier, or has sent its last. */
+  private @Nullable String retiring;
+
+  /** Why it should run elsewhere, and whether that is worth ending an epoch early. */
+  private @Nullable String moving;
+
+  private boolean hurried;
+  private long stopBy = Long.MAX_VALUE;
+
+  private @Nullable Barrier barrier;
+  private long lastEpoch;
+  private long openEpoch;
+  private long openedAtWall;
+  private long closedStartWall;
+  private long barrierDue;
+  private long steeredAt;
+
+  /** Deploys the newest attempt of {@code history}. {@code wake} asks for a {@link #step}. */
+  Attempt(Context context, History history, List<Member> members, Runnable wake) {
+    this.context = context;
+    this.wake = wake;
+    number = history.attempt();
+    version = history.version();
+    pipeline = version.submission().name();
+    openEpoch = history.lastEpoch() + 1;
+    steeredAt = context.now();
+    recordings = new Recordings(context, version, number, members.size());
+    Set<String> capture = recordings.open(openEpoch, true);
+    List<Plan.Task> tasks = version.plan().tasks();
+    Plan restored = history.committed().plan();
+    for (Member member : members) {
+      nodes.computeIfAbsent(member, _ -> new Node()).heardAt = context.now();
+      Set<Integer> share =
+          tasks.stream()
+              .filter(task -> nodeOf(task, members).equals(member))
+              .map(Plan.Task::id)
+              .collect(toCollection(TreeSet::new));
+      var assignment =
+          new Assignment(
+              version.submission(),
+              version.plan(),
+              number,
+              openEpoch,
+              history.snapshots(),
+              share,
+              capture,
+              restored.equals(version.plan()) ? null : restored,
+              history.committedAttempt());
+      context.env.send(member, new Message.Deploy(pipeline, number, assignment, members));
+    }
+  }
+
+  public static Member nodeOf(Plan.Task task, List<Member> nodes) {
+    return nodes.get(task.index() % nodes.size());
+  }
+
+  long number() {
+    return number;
+  }
+
+  Phase phase() {
+    return phase;
+  }
+
+  Recordings recordings() {
+    return recordings;
+  }
+
+  /** Null while it deploys or runs. */
+  @Nullable Outcome outcome() {
+    return outcome;
+  }
+
+  List<Gauge> gauges() {
+    return Gauge.byOperator(nodes.values().stream().flatMap(node -> node.gauges.stream()));
+  }
+
+  List<Member> members() {
+    return List.copyOf(nodes.keySet());
+  }
+
+  List<Gauge> gauges(Member node) {
+    return Objects.requireNonNull(nodes.get(node)).gauges;
+  }
+
+  /** Ends the attempt at its next barrier, which is sent {@code atOnce} or when it is due. */
+  void retire(String why, boolean atOnce) {
+    if (!hurried) {
+      moving = why;
+      hurried = atOnce;
+    }
+  }
+
+  /** Says which operator is stuck, who is holding up a barrier, or which input is held up. */
+  @Nullable String delay() {
+    for (Gauge gauge : phase == Phase.RUNNING ? gauges() : List.<Gauge>of()) {
+      if (gauge.stuckMillis() > STUCK_MILLIS) {
+        return "%s has been on one batch for %d s: its code may loop or block, or wait for the store"
+            .formatted(gauge.operator(), gauge.stuckMillis() / 1_000);
+      }
+    }
+    List<Member> late =
+        nodes.entrySet().stream()
+            .filter(node -> node.getValue().checkpoint == null)
+            .map(Map.Entry::getKey)
+            .toList();
+    return phase == Phase.RUNNING
+            && barrier != null
+            && !late.isEmpty()
+            && context.env.monotonicMillis() > barrierDue + 2_000
+        ? "epoch " + barrier.epoch() + " is waiting for " + late
+        : heldInput();
+  }
+
+  private @Nullable String heldInput() {
+    return phase != Phase.RUNNING
+        ? null
+        : gauges().stream().map(Gauge::held).filter(Objects::nonNull).findFirst().orElse(null);
+  }
+
+  /** The entry that commits the epoch after {@code history}'s last, once every node has it. */
+  Entry.@Nullable EpochCommitted commit(History history) {
+    if (barrier == null
+        || barrier.epoch() != history.lastEpoch() + 1
+        || !history.mayCommit(number)
+        || nodes.values().stream().anyMatch(node -> node.checkpoint == null)) {
+      return null;
+    }
+    List<String> order = version.plan().operators().stream().map(Plan.Operator::name).toList();
+    List<TaskSnapshot> snapshots =
+        nodes.values().stream()
+            .flatMap(node -> Objects.requireNonNull(node.checkpoint).stream())
+            .sorted(
+                Comparator.comparingInt((TaskSnapshot task) -> order.indexOf(task.operator()))
+                    .thenComparingInt(TaskSnapshot::index))
+            .toList();
+    return new Entry.EpochCommitted(number, barrier.epoch(), closedStartWall, snapshots);
+  }
+
+  /** Moves on as far as {@code history} allows. A barrier waits unless {@code mayEndEpoch}. */
+  void step(History history, boolean mayEndEpoch) {
+    // An epoch that restores other snapshots has the number of this attempt's open one.
+    lastEpoch = history.attempt() == number ? history.lastEpoch() : lastEpoch;
+    recordings.committed(lastEpoch);
+    boolean committed = history.lastEpoch() == openEpoch - 1;
+    if (history.stopped()) {
+      retire(STOPPED, true);
+      stopBy = Math.min(stopBy, context.now() + STOP_MILLIS);
+    }
+    if (history.ended() || history.drained()) {
+      close(new Outcome("the pipeline ended", false, null));
+    } else if (!history.mayCommit(number)) {
+      close(new Outcome("it was upgraded", false, null));
+    } else if (history.stopped() && (phase == Phase.DEPLOYING || context.now() >= stopBy)) {
+      close(new Outcome(STOPPED, false, null));
+    } else if (phase == Phase.DEPLOYING && nodes.values().stream().allMatch(node -> node.ready)) {
+      phase = Phase.RUNNING;
+      openedAtWall = context.env.wallMillis();
+      planBarrier();
+      steer();
+    } else if (phase == Phase.RUNNING && committed && retiring != null) {
+      close(new Outcome(retiring, false, null));
+    } else if (phase == Phase.RUNNING && committed && mayEndEpoch) {
+      considerBarrier(history);
+    }
+    if (phase == Phase.CLOSING && recordings.decided(lastEpoch)) {
+      stop();
+    }
+  }
+
+  void tick() {
+    long now = context.now();
+    nodes.forEach((member, node) -> {
+      if (now - node.heardAt > SILENCE_MILLIS) {
+        lose(member, "has gone silent");
+      }
+    });
+    if (phase != Phase.OVER && now - steeredAt >= BEAT_MILLIS) {
+      steer();
+    }
+  }
+
+  void disconnected(Member peer) {
+    if (nodes.containsKey(peer)) {
+      lose(peer, "closed its connection");
+    }
+  }
+
+  void receive(Member from, Message.ToLeader news) {
+    Node node = nodes.get(from);
+    if (node == null || phase == Phase.OVER) {
+      return;
+    }
+    switch (news) {
+      case Progress progress -> progress(from, node, progress);
+      case Message.Reported reported -> {
+        node.reports++;
+        report(from, node, reported.report());
+      }
+      case Message.Abandoned abandoned -> fail(from + " " + abandoned.why());
+    }
+  }
+
+  /** Ends the attempt now, giving up any logs that are still uploading. */
+  void abort(Outcome why) {
+    close(why);
+    stop();
+  }
+
+  private void considerBarrier(History history) {
+    boolean drained = nodes.values().stream().allMatch(node -> node.drained);
+    boolean rescaled = history.version().firstAttempt() > number;
+    if (!drained && !rescaled && !hurried && context.env.monotonicMillis() < barrierDue) {
+      return;
+    }
+    if (rescaled) {
+      retiring = "it was rescaled";
+    } else if (!drained) {
+      retiring = moving;
+    }
+    barrier = new Barrier(openEpoch, recordings.open(openEpoch + 1, !drained && retiring == null));
+    openEpoch++;
+    closedStartWall = openedAtWall;
+    openedAtWall = context.env.wallMillis();
+    nodes.values().forEach(node -> node.checkpoint = null);
+    planBarrier();
+    steer();
+  }
+
+  private void planBarrier() {
+    long millis = version.submission().epochMillis();
+    if (context.placement.crowded()) {
+      // Each pipeline has its own moment in the epoch, which it reaches by two shorter epochs.
+      long moment = new SplittableRandom(pipeline.hashCode()).nextLong(millis);
+      long wait = Math.floorMod(moment - context.env.wallMillis(), millis);
+      millis = wait <= millis / 50 ? millis : wait < millis / 2 ? (wait + millis) / 2 : wait;
+    }
+    barrierDue = context.env.monotonicMillis() + millis;
+    // Ticks serve a long epoch well enough, and a far timer would pin an ended attempt.
+    if (millis <= 60_000) {
+      context.env.schedule(millis, wake);
+    }
+  }
+
+  private void steer() {
+    steeredAt = context.now();
+    var steer =
+        new Message.Steer(
+            pipeline, number, phase != Phase.DEPLOYING, barrier, recordings.unsettled());
+    nodes.keySet().forEach(member -> context.env.send(member, steer));
+  }
+
+  private void progress(Member from, Node node, Progress progress) {
+    node.heardAt = context.now();
+    node.ready = progress.ready();
+    node.gauges = progress.gauges();
+    recordings.pressure(progress.pressure());
+    recordings.backlog(gauges().stream().anyMatch(Gauge::behind));
+    if (progress.reports() > node.reports) {
+      fail("a report from " + from + " was lost");
+    } else if (context.cutOffFromStore(progress.storeSilentMillis())) {
+      lose(from, "can't reach the store");
+    }
+  }
+
+  private void report(Member from, Node node, Report report) {
+    switch (report) {
+      case Report.Checkpointed done -> {
+        if (barrier != null && done.epoch() == barrier.epoch()) {
+          node.checkpoint = done.snapshots();
+        }
+      }
+      case Report.Recorded recorded -> recordings.add(from, recorded);
+      case Report.Drained _ -> node.drained = true;
+      case Report.Failed failed -> close(outcome(failed));
+    }
+  }
+
+  private Outcome outcome(Report.Failed failed) {
+    String exception = clip(failed.exception());
+    String why =
+        "%s[%d] failed: %s"
+            .formatted(failed.operator(), failed.task(), exception.lines().findFirst().orElse(""));
+    if (failed.event() == null && failed.crash() == null) {
+      return new Outcome(why, true, null);
+    }
+    var crash =
+        new Crash(
+            number,
+            failed.epoch(),
+            context.env.wallMillis(),
+            failed.operator(),
+            failed.task(),
+            exception,
+            failed.event() == null ? null : clip(failed.event()),
+            failed.crash());
+    return new Outcome(why, true, crash);
+  }
+
+  private void lose(Member member, String how) {
+    if (phase != Phase.OVER) {
+      context.placement.suspect(member, context.now());
+      fail(member + " " + how);
+    }
+  }
+
+  private void fail(String why) {
+    abort(new Outcome(why, true, null));
+  }
+
+  private void close(Outcome why) {
+    if (outcome == null) {
+      outcome = why;
+      if (phase == Phase.DEPLOYING) {
+        stop();
+      } else {
+        phase = Phase.CLOSING;
+      }
+    }
+  }
+
+  private void stop() {
+    if (phase != Phase.OVER) {
+      phase = Phase.OVER;
+      recordings.end(outcome == null ? "" : outcome.why());
+      nodes.keySet().forEach(node -> context.env.send(node, new Message.Stop(pipeline, number)));
+    }
+  }
+
+  private static String clip(String text) {
+    return text.length() <= LONGEST_TEXT ? text : text.substring(0, LONGEST_TEXT) + "...";
+  }
+}

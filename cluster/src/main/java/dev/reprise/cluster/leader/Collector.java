@@ -1,0 +1,177 @@
+package dev.reprise.cluster.leader;
+
+import dev.reprise.store.Parallel;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One sweep for the objects that a history no longer needs. It blocks.
+ *
+ * <p>It deletes only what no later history can need either, so a sweep by a stale leader, or one
+ * that stalls for a day, is harmless. Three facts give that: an attempt that is over commits
+ * nothing more; an epoch that has expired or become a gap is never listed; and a run that has left
+ * the snapshots never returns to them.
+ */
+final class Collector {
+  private final Store store;
+  private final Manifest manifest;
+  private final Executor threads;
+  private final History history;
+  private final long nowMillis;
+
+  /** The epochs whose closing snapshots must stay. */
+  private final NavigableMap<Long, Epoch> pinned = new TreeMap<>();
+
+  /** For each attempt, its last epoch in {@link #pinned}. */
+  private final NavigableMap<Long, Epoch> lastPinned = new TreeMap<>();
+
+  private final Map<Long, Set<String>> pinnedRuns = new HashMap<>();
+
+  Collector(Store store, Manifest manifest, Executor threads, History history, long nowMillis) {
+    this.store = store;
+    this.manifest = manifest;
+    this.threads = threads;
+    this.history = history;
+    this.nowMillis = nowMillis;
+    for (Epoch epoch : history.epochs()) {
+      if (epoch.commitChange() != 0 && pins(history, epoch, nowMillis)) {
+        pinned.put(epoch.number(), epoch);
+        lastPinned.put(epoch.attempt(), epoch);
+      }
+    }
+  }
+
+  /** The epochs whose snapshots are no longer needed, and not yet collected. */
+  static List<Epoch> released(History history, long now) {
+    return history.epochs().stream()
+        .filter(epoch -> epoch.commitChange() != 0 && !pins(history, epoch, now))
+        .toList();
+  }
+
+  /**
+   * Deletes the garbage, and returns the epochs whose snapshots it collected.
+   *
+   * @param forfeited the live attempt's epochs that its leader will never list
+   */
+  List<Long> sweep(Set<Long> forfeited) throws IOException {
+    List<Epoch> released = released(history, nowMillis);
+    Set<String> superseded = new HashSet<>();
+    for (Epoch epoch : released) {
+      // The snapshots that use a run are consecutive, so the nearest pinned ones speak for all.
+      Set<String> runs = runs(epoch);
+      runs.removeAll(pinnedRuns(pinned.lowerEntry(epoch.number())));
+      runs.removeAll(pinnedRuns(pinned.higherEntry(epoch.number())));
+      superseded.addAll(runs);
+    }
+    List<String> garbage = new ArrayList<>();
+    for (Store.Listed listed : store.list(Layout.data(history.version().submission().name()), "")) {
+      Layout.Data object = Layout.parseData(listed.name()).orElse(null);
+      if (object != null && (superseded.contains(object.name()) || garbage(object, forfeited))) {
+        garbage.add(object.name());
+      }
+    }
+    Parallel.forEach(threads, garbage, store::delete);
+    return released.stream().map(Epoch::number).toList();
+  }
+
+  private static boolean pins(History history, Epoch epoch, long now) {
+    long retention = history.version().submission().retention().millis();
+    return captured(epoch, now)
+        || epoch.number() > history.published()
+        || history.epoch(epoch.number() + 1).filter(next -> captured(next, now)).isPresent()
+        || (epoch.number() == history.lastEpoch()
+            && (!history.ended() || now - history.endMillis() < retention));
+  }
+
+  private static boolean captured(Epoch epoch, long now) {
+    return switch (epoch.status()) {
+      case PENDING, LISTED -> true;
+      case GAP -> false;
+      case EXPIRED -> now < epoch.deleteAtMillis();
+    };
+  }
+
+  private boolean garbage(Layout.Data object, Set<Long> forfeited) throws IOException {
+    boolean over = object.attempt() < history.attempt() || history.ended();
+    boolean decided =
+        over || (object.attempt() == history.attempt() && object.epoch() <= history.lastEpoch());
+    Epoch epoch =
+        history.epoch(object.epoch()).filter(e -> e.attempt() == object.attempt()).orElse(null);
+    boolean captured = epoch != null && captured(epoch, nowMillis);
+    return switch (object.kind()) {
+      case LOG ->
+          (decided && !captured)
+              || (object.attempt() == history.attempt() && forfeited.contains(object.epoch()));
+      case OUTPUT ->
+          decided && !captured && (epoch == null || epoch.number() <= history.published());
+      // A commit covers all that was seen by earlier attempts, and by its own up to its barrier.
+      case SEEN ->
+          history.ended()
+              || object.attempt() < history.committedAttempt()
+              || (object.attempt() == history.committedAttempt()
+                  && object.epoch() <= history.lastEpoch());
+      case CRASH ->
+          over
+              && history.crashes().stream()
+                  .noneMatch(
+                      c -> c.evidence() != null && c.evidence().name().equals(object.name()));
+      // A client's copy is in no snapshot until its request lands, which it may at any time.
+      case STATE ->
+          object.attempt() == 0 ? history.ended() && pinned.isEmpty() : over && orphan(object);
+    };
+  }
+
+  /**
+   * Whether no pinned snapshot uses a run of an attempt that is over. Rather than read every one of
+   * that attempt's snapshots, it keeps the run while any from the run's own epoch on is pinned.
+   */
+  private boolean orphan(Layout.Data run) throws IOException {
+    Map.Entry<Long, Epoch> before = lastPinned.floorEntry(run.attempt());
+    long last = before == null ? 0 : before.getValue().number();
+    if (before != null && before.getKey() == run.attempt() && last >= run.epoch()) {
+      return false;
+    }
+    return !pinnedRuns(before).contains(run.name())
+        && !pinnedRuns(pinned.higherEntry(last)).contains(run.name());
+  }
+
+  private Set<String> pinnedRuns(Map.@Nullable Entry<Long, Epoch> entry) throws IOException {
+    if (entry == null) {
+      return Set.of();
+    }
+    Set<String> runs = pinnedRuns.get(entry.getValue().number());
+    if (runs == null) {
+      runs = runs(entry.getValue());
+      pinnedRuns.put(entry.getValue().number(), runs);
+    }
+    return runs;
+  }
+
+  private Set<String> runs(Epoch epoch) throws IOException {
+    Set<String> names = new HashSet<>();
+    for (StoredObject run :
+        TaskSnapshot.runs(
+            epoch.number() == history.lastEpoch()
+                ? history.snapshots()
+                : manifest.snapshots(epoch))) {
+      names.add(run.name());
+    }
+    return names;
+  }
+}

@@ -1,0 +1,126 @@
+package dev.reprise.cluster.leader;
+
+import dev.reprise.cluster.protocol.Context;
+import dev.reprise.cluster.protocol.Job;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoreFull;
+import dev.reprise.store.manifest.Entry;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.Retention;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a pipeline's storage bounded. It expires captures by age, by the byte budget and when the
+ * store is full, and has the {@link Sweeper} delete what that frees.
+ */
+final class Housekeeper {
+  /** How long news that the store is full goes on arriving after it has room again. */
+  private static final long FULL_ECHO_MILLIS = 4_000;
+
+  /** Space set aside so that a full store can't refuse the change that would free some. */
+  private static final int RESERVE_BYTES = 256 << 10;
+
+  private final Context context;
+  private final Store store;
+  private final String reserve;
+  private final Sweeper sweeper;
+  private final Job reserver;
+  private boolean reserved;
+  private boolean writeRefused;
+  private long consideredAt;
+
+  Housekeeper(Context context, String pipeline, Manifest manifest, Runnable wake) {
+    this.context = context;
+    store = context.env.store();
+    reserve = Layout.reserve(pipeline);
+    sweeper = new Sweeper(context, manifest, wake);
+    reserver = new Job(context, "set space aside", wake);
+  }
+
+  @Nullable String problem() {
+    return sweeper.problem();
+  }
+
+  /** Whether the objects of all that was purged or evicted have been deleted. */
+  boolean evictionsSwept(History history) {
+    return sweeper.evictionsSwept(history);
+  }
+
+  /** Adds what has expired or been collected. It seldom causes a write unless {@code writing}. */
+  void propose(Draft draft, boolean writing, long wroteAt) {
+    long now = draft.nowMillis();
+    History base = draft.history();
+    Retention retention = base.version().submission().retention();
+    // One round of eviction must be swept, and have had time to help, before the next.
+    boolean makeRoom =
+        full() && evictionsSwept(base) && sweeper.millisSinceEviction() >= FULL_ECHO_MILLIS;
+    long patience = base.ended() ? Math.clamp(retention.millis() / 100, 1_000, 60_000) : 60_000;
+    if (!writing && !makeRoom && context.now() - Math.max(wroteAt, consideredAt) < patience) {
+      return;
+    }
+    consideredAt = context.now();
+    Expiry.byAge(base, now).forEach(draft::add);
+    long bytes = Expiry.captureBytes(draft.history());
+    if (makeRoom || bytes > retention.budgetBytes()) {
+      long target = makeRoom ? bytes / 4 * 3 : retention.budgetBytes() / 10 * 9;
+      Expiry.downTo(draft.history(), now, target).forEach(draft::add);
+    }
+    List<Long> collected = sweeper.unrecorded(base);
+    boolean oldCrash =
+        base.ended() && base.crashes().stream().anyMatch(crash -> !base.retains(crash, now));
+    if (!collected.isEmpty() || oldCrash) {
+      draft.add(new Entry.Collected(collected));
+    }
+  }
+
+  /** Notes how the manifest's last write or read ended. */
+  void manifestFailure(@Nullable Exception failure) {
+    writeRefused = failure instanceof StoreFull;
+  }
+
+  /** Whether the write of this change must be preceded by {@link #deleteReserve}. */
+  boolean spendsReserve(Draft draft) {
+    boolean spends =
+        writeRefused
+            && draft.entries().stream()
+                .anyMatch(e -> e instanceof Entry.Expired || e instanceof Entry.Purged);
+    reserved &= !spends;
+    return spends;
+  }
+
+  /** Blocks. */
+  void deleteReserve() throws IOException {
+    store.delete(reserve);
+  }
+
+  void step(History history, @Nullable Attempt attempt) {
+    sweeper.step(history, full(), () -> forfeit(history, attempt));
+    if (!reserved && reserver.idle() && !full() && !history.epochs().isEmpty()) {
+      reserver.run(
+          () -> {
+            store.put(reserve, ByteBuffer.allocate(RESERVE_BYTES));
+            return true;
+          },
+          _ -> reserved = true);
+    }
+  }
+
+  /** Once no capture can be expired, the logs being uploaded are all that can make room. */
+  private Set<Long> forfeit(History history, @Nullable Attempt attempt) {
+    boolean desperate =
+        full() && (writeRefused || Expiry.downTo(history, context.env.wallMillis(), 0).isEmpty());
+    return desperate && attempt != null && attempt.number() == history.attempt()
+        ? attempt.recordings().forfeit("the store is full")
+        : Set.of();
+  }
+
+  private boolean full() {
+    return writeRefused || context.storeFull();
+  }
+}

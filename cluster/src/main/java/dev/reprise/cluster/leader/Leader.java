@@ -1,0 +1,468 @@
+package dev.reprise.cluster.leader;
+
+import dev.reprise.cluster.leader.Attempt.Outcome;
+import dev.reprise.cluster.leader.Attempt.Phase;
+import dev.reprise.cluster.protocol.Context;
+import dev.reprise.cluster.protocol.Job;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.cluster.protocol.Message;
+import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.cluster.protocol.Question;
+import dev.reprise.cluster.protocol.Term;
+import dev.reprise.runtime.Gauge;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Crash;
+import dev.reprise.store.manifest.Entry;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Fence;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.Position;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The one writer of a pipeline's manifest, for as long as no later {@link Fence} appears in it.
+ *
+ * <p>It keeps no queue of things to write. Each step compares the manifest's {@link History} with
+ * what its attempt, publisher, housekeeper and clients want, and appends the difference as one
+ * change. So a write that failed, landed late or lost to a rival needs no special handling: the
+ * next step starts from whatever the manifest then holds. Nothing acts on an entry before it is
+ * durable.
+ */
+public final class Leader {
+  private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+
+  /**
+   * {@link Entry.Published} waits this long for another entry to share a write with, and in a
+   * crowded cluster an epoch longer.
+   */
+  private static final long PUBLISHED_LINGER_MILLIS = 1_000;
+
+  private final Context context;
+  private final String pipeline;
+  private final Fence fence;
+  private final Manifest manifest;
+  private final Job writer;
+  private final Publisher publisher;
+  private final Housekeeper housekeeper;
+  private final Clients clients;
+  private final Spread spread;
+  private @Nullable History history;
+  private List<Epoch> pending = List.of();
+  private long wroteAt;
+
+  /** The history was the newest at this time or later. */
+  private long verifiedAt = -1;
+
+  private long verifiedTerm;
+  private @Nullable Attempt attempt;
+
+  /** How the last attempt ended, until another commits an epoch. */
+  private @Nullable Outcome outcome;
+
+  private @Nullable Crash unrecorded;
+  private long mourned;
+  private int failuresInARow;
+  private long restartAt;
+  private boolean stopped;
+
+  public Leader(Context context, String pipeline, Fence fence) {
+    this.context = context;
+    this.pipeline = pipeline;
+    this.fence = fence;
+    manifest = new Manifest(context.env.store(), pipeline, context.env.threads());
+    writer = new Job(context, "reach its manifest", this::step);
+    publisher = new Publisher(context, manifest, this::step);
+    housekeeper = new Housekeeper(context, pipeline, manifest, this::step);
+    clients = new Clients(context, publisher, housekeeper);
+    spread = new Spread(context, pipeline);
+    restartAt = context.env.monotonicMillis();
+  }
+
+  public Fence fence() {
+    return fence;
+  }
+
+  public boolean stopped() {
+    return stopped;
+  }
+
+  /** Whether it has read the manifest, and found no reason to stop. */
+  public boolean inOffice() {
+    return history != null;
+  }
+
+  /** Null unless the pipeline is running, or about to. */
+  public Message.@Nullable Demand demand() {
+    return history == null || history.state() != History.State.ACTIVE || history.stopped()
+        ? null
+        : spread.demand();
+  }
+
+  public void stop() {
+    if (!stopped) {
+      stopped = true;
+      if (attempt != null) {
+        attempt.abort(new Outcome("its leader changed", false, null));
+      }
+      attempt = null;
+      history = null;
+      clients.dismiss();
+      publisher.close();
+    }
+  }
+
+  public void tick() {
+    if (attempt != null) {
+      attempt.tick();
+      if (history != null && attempt.phase() != Phase.OVER) {
+        spread.tick(attempt, history);
+      }
+    }
+    step();
+  }
+
+  public void ask(Question question) {
+    clients.add(question);
+    step();
+  }
+
+  public void disconnected(Member peer) {
+    if (attempt != null) {
+      attempt.disconnected(peer);
+      step();
+    }
+  }
+
+  public void receive(Member from, Message.ToLeader news) {
+    if (news instanceof Message.Abandoned abandoned && abandoned.unreachable() != null) {
+      context.placement.suspect(abandoned.unreachable(), context.now());
+    }
+    if (attempt != null && attempt.number() == news.attempt()) {
+      attempt.receive(from, news);
+      step();
+    }
+  }
+
+  private void step() {
+    if (stopped) {
+      publisher.close();
+      return;
+    }
+    History now = history;
+    if (now == null) {
+      if (writer.idle()) {
+        load();
+      }
+      clients.postpone(writer.failure());
+      return;
+    }
+    housekeeper.manifestFailure(writer.failure());
+    publisher.step(now);
+    if (attempt != null) {
+      stepAttempt(attempt, now);
+    }
+    if (now.state() != History.State.ABSENT) {
+      housekeeper.step(now, attempt);
+    }
+    clients.answer(now, now.fence().equals(fence) ? verifiedAt : -1, tasksRun(), () -> status(now));
+    if (writer.idle()) {
+      write(now);
+    }
+    if (writer.idle() && spread.leaderLeaves() && settled(now)) {
+      LOG.info("Handing {} over to another leader", pipeline);
+      stop();
+      context.resigned.run();
+    }
+  }
+
+  private boolean tasksRun() {
+    return attempt != null && attempt.phase() != Phase.OVER;
+  }
+
+  /** Whether a new leader would find nothing half done. */
+  private boolean settled(History now) {
+    return !tasksRun()
+        && pending.isEmpty()
+        && (now.published() == now.lastEpoch()
+            || publisher.problem() != null
+            || publisher.delay() != null);
+  }
+
+  /** A controller that has been replaced, and does not know it yet, appoints nobody. */
+  private void load() {
+    long begunAt = context.now();
+    Store store = context.env.store();
+    writer.run(
+        () ->
+            Term.current(store).orElseThrow().number() > fence.term()
+                ? Optional.<History>empty()
+                : Optional.of(manifest.read()),
+        read -> read.ifPresentOrElse(found -> adopt(found, begunAt), this::stop));
+  }
+
+  private void refresh(History known) {
+    long begunAt = context.now();
+    writer.run(() -> manifest.refresh(known), read -> adopt(read, begunAt));
+  }
+
+  /** A leader with nothing to write would never find out that it had been fenced. */
+  private boolean refreshDue(History known) {
+    boolean running = attempt != null && attempt.phase() == Phase.RUNNING;
+    return clients.askedSince(known, verifiedAt)
+        || (!running
+            && (verifiedTerm != context.roster().term()
+                || context.now() - verifiedAt >= Context.recheckMillis(verifiedAt - wroteAt)));
+  }
+
+  private void adopt(History read, long readAt) {
+    verifiedAt = readAt;
+    verifiedTerm = context.roster().term();
+    if (read.fence().outranks(fence)) {
+      LOG.info("{} has a later leader than {}", pipeline, fence);
+      stop();
+    } else if (!stopped) {
+      if (history != null && read.lastEpoch() > history.lastEpoch() && outcome(attempt) == null) {
+        outcome = null;
+        failuresInARow = 0;
+      }
+      if (history != null && isFreshStart(history, read)) {
+        outcome =
+            new Outcome(
+                read.switches() > history.switches() ? "it was stopped" : "it was upgraded",
+                false,
+                null);
+        failuresInARow = 0;
+        restartAt = context.env.monotonicMillis();
+      }
+      history = read;
+      pending = read.pending();
+      context.env.sampling().offer(pipeline, read);
+      if (attempt != null) {
+        attempt
+            .recordings()
+            .settledBefore(pending.isEmpty() ? read.lastEpoch() + 1 : pending.getFirst().number());
+      }
+    }
+  }
+
+  /** Whether the failures so far say nothing of the next attempt. */
+  private static boolean isFreshStart(History before, History after) {
+    return before.state() == History.State.ACTIVE
+        && (after.switches() > before.switches()
+            || !after.version().request().equals(before.version().request()));
+  }
+
+  private static @Nullable Outcome outcome(@Nullable Attempt of) {
+    return of == null ? null : of.outcome();
+  }
+
+  private void stepAttempt(Attempt current, History now) {
+    if (publisher.stalled(now)) {
+      current.abort(new Outcome("its output could not be published", false, null));
+    }
+    current.step(now, !publisher.backlogFull(now));
+    Outcome ended = current.outcome();
+    if (ended == null || mourned == current.number()) {
+      return;
+    }
+    mourned = current.number();
+    outcome = ended;
+    unrecorded = ended.crash();
+    if (ended.failed()) {
+      LOG.warn("Attempt {} of {} failed: {}", current.number(), pipeline, ended.why());
+      // A lost node costs no wait. A task that keeps throwing would only burn CPU.
+      long pause =
+          ended.crash() != null
+              ? Context.backOff(500, failuresInARow, 30_000)
+              : failuresInARow < 2 ? 0 : Context.backOff(25, failuresInARow, 10_000);
+      failuresInARow++;
+      restartAt = context.env.monotonicMillis() + pause;
+      context.env.schedule(pause, this::step);
+    }
+  }
+
+  private void write(History base) {
+    var draft = new Draft(base, context.env.wallMillis());
+    clients.propose(draft);
+    List<Member> nodes = List.of();
+    if (draft.history().state() != History.State.ABSENT) {
+      proposeEpochs(draft);
+      nodes = proposeAttempt(draft);
+      // The first change is written even if empty, because it fences earlier leaders.
+      boolean writing = !draft.entries().isEmpty() || !base.fence().equals(fence);
+      proposePublished(draft, writing);
+      housekeeper.propose(draft, writing || !draft.entries().isEmpty(), wroteAt);
+    }
+    if (draft.entries().isEmpty() && base.fence().equals(fence)) {
+      if (refreshDue(base)) {
+        refresh(base);
+      }
+      return;
+    }
+    long begunAt = context.now();
+    List<Member> toDeploy = nodes;
+    boolean makeRoom = housekeeper.spendsReserve(draft);
+    writer.run(
+        () -> {
+          if (makeRoom) {
+            housekeeper.deleteReserve();
+          }
+          return manifest.append(base, fence, draft.nowMillis(), draft.entries());
+        },
+        appended -> {
+          wroteAt = context.now();
+
+          adopt(appended.history(), begunAt);
+          if (appended.written() && !toDeploy.isEmpty() && !stopped) {
+            LOG.info(
+                "Attempt {} of {} starts on {}", appended.history().attempt(), pipeline, toDeploy);
+            attempt = new Attempt(context, appended.history(), toDeploy, this::step);
+          }
+        });
+  }
+
+  private void proposeEpochs(Draft draft) {
+    Attempt current = attempt;
+    boolean open = !pending.isEmpty();
+    Entry commit = current == null ? null : current.commit(draft.history());
+    if (commit != null) {
+      draft.add(commit);
+      open = true;
+    }
+    for (Epoch epoch : open ? draft.history().pending() : List.<Epoch>of()) {
+      Entry verdict =
+          current != null && current.number() == epoch.attempt()
+              ? current.recordings().verdict(epoch.number())
+              : Recordings.gap(
+                  draft.history().version(epoch.attempt()),
+                  epoch.number(),
+                  "its leader was lost before it was listed");
+      if (verdict != null) {
+        draft.add(verdict);
+      }
+    }
+    if (unrecorded != null && history != null) {
+      // Once another attempt has begun, the collector may have taken the evidence.
+      if (history.crashes().contains(unrecorded)
+          || history.attempt() != unrecorded.attempt()
+          || draft.history().ended()) {
+        unrecorded = null;
+      } else {
+        draft.add(new Entry.Crashed(unrecorded));
+      }
+    }
+  }
+
+  /** Returns the nodes of the attempt that it proposed, or none. */
+  private List<Member> proposeAttempt(Draft draft) {
+    History next = draft.history();
+    if (next.ended()
+        || next.drained()
+        || next.stopped()
+        || tasksRun()
+        || context.env.monotonicMillis() < restartAt
+        || spread.leaderLeaves()
+        || publisher.backlogFull(next)) {
+      return List.of();
+    }
+    List<Member> nodes = spread.choose(next);
+    String reason =
+        outcome != null ? outcome.why() : next.attempt() == 0 ? "submitted" : "its leader changed";
+    draft.add(
+        new Entry.AttemptStarted(
+            next.attempt() + 1, nodes.stream().map(Member::address).toList(), reason));
+    return nodes;
+  }
+
+  private void proposePublished(Draft draft, boolean writing) {
+    History next = draft.history();
+    boolean finishing =
+        next.state() == History.State.ACTIVE
+            && next.drained()
+            && publisher.published() == next.lastEpoch()
+            && next.pending().isEmpty();
+    long linger =
+        PUBLISHED_LINGER_MILLIS
+            + (context.placement.crowded() ? next.version().submission().epochMillis() : 0);
+    if (publisher.published() > next.published()
+        && (writing
+            || finishing
+            || next.ended()
+            || next.stopped()
+            || spread.leaderLeaves()
+            || context.now() - wroteAt >= linger)) {
+      draft.add(new Entry.Published(publisher.published()));
+    }
+    if (finishing) {
+      draft.add(new Entry.Finished());
+    }
+  }
+
+  private PipelineStatus status(History now) {
+    boolean closing = !pending.isEmpty() || publisher.published() < now.lastEpoch();
+    Phase phase = attempt == null ? Phase.DEPLOYING : attempt.phase();
+    PipelineStatus.State state;
+    if (now.ended() && !closing) {
+      state =
+          now.state() == History.State.FINISHED
+              ? PipelineStatus.State.FINISHED
+              : PipelineStatus.State.CANCELLED;
+    } else if (now.ended() || now.drained()) {
+      state = PipelineStatus.State.ENDING;
+    } else if (now.stopped()) {
+      state = closing || tasksRun() ? PipelineStatus.State.ENDING : PipelineStatus.State.STOPPED;
+    } else if (phase == Phase.RUNNING) {
+      state = PipelineStatus.State.RUNNING;
+    } else if (outcome != null && outcome.failed()) {
+      state = PipelineStatus.State.RESTARTING;
+    } else {
+      state = PipelineStatus.State.STARTING;
+    }
+    String problem =
+        Stream.of(
+                writer.problem(),
+                publisher.problem(),
+                writer.delay(),
+                publisher.delay(),
+                now.ended() || !context.storeFull() ? null : "the store is full",
+                now.ended() || outcome == null || !outcome.failed() ? null : outcome.why(),
+                attempt == null ? null : attempt.delay(),
+                housekeeper.problem())
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+    List<Gauge> gauges = attempt == null ? List.of() : attempt.gauges();
+    return new PipelineStatus(
+        pipeline,
+        state,
+        context.self.address(),
+        now.nodes(),
+        now.version().width(),
+        now.attempt(),
+        now.lastEpoch(),
+        publisher.published(),
+        gauges.stream().mapToLong(Gauge::events).sum(),
+        state == PipelineStatus.State.RUNNING ? gauges : List.of(),
+        now.snapshots().stream()
+            .flatMap(task -> task.positions().stream())
+            .mapToLong(Position::lines)
+            .sum(),
+        now.lateRecords(),
+        now.epochs().stream().filter(epoch -> epoch.status() == Epoch.Status.LISTED).count(),
+        now.epochs().stream().filter(epoch -> epoch.status() == Epoch.Status.GAP).count(),
+        attempt == null || now.ended() ? List.of() : attempt.recordings().shed(),
+        Expiry.captureBytes(now),
+        PipelineStatus.Pace.of(now),
+        now.holds(),
+        context.env.sampling().results(pipeline),
+        problem,
+        now.crashes().isEmpty() ? null : now.crashes().getLast());
+  }
+}

@@ -1,0 +1,199 @@
+package dev.reprise.cluster.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.reprise.api.connect.Sink;
+import dev.reprise.cluster.protocol.Context;
+import dev.reprise.cluster.protocol.Environment;
+import dev.reprise.cluster.protocol.Job;
+import dev.reprise.runtime.connect.Connectors;
+import dev.reprise.runtime.connect.OutputUrl;
+import dev.reprise.runtime.sink.FolderSink;
+import dev.reprise.runtime.sink.StagedOutput;
+import dev.reprise.store.Identity;
+import dev.reprise.store.Parallel;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.Version;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives committed epochs' staged output to its sinks, an epoch at a time and in order. Any leader
+ * may try an epoch any number of times: see {@link Sink#publish}.
+ */
+final class Publisher {
+  /** With this many epochs unpublished, no further one ends. */
+  private static final int BACKLOG_EPOCHS = 8;
+
+  /** A full backlog that does not move for this long stops the tasks, which go on staging. */
+  private static final long STALL_MILLIS = 30_000;
+
+  private static final int IDENTITY_CHARS = 13;
+
+  /** A sink may come from the pipeline's jar, so an upgrade opens it again. */
+  private record Target(String output, String url, StoredObject code) {}
+
+  private final Context context;
+  private final Manifest manifest;
+  private final Job job;
+
+  /** Only the job's work touches these. */
+  private final Map<Target, Sink> sinks = new ConcurrentHashMap<>();
+
+  private @Nullable String identity;
+
+  private boolean opened;
+  private long published;
+  private long movedAt;
+
+  Publisher(Context context, Manifest manifest, Runnable wake) {
+    this.context = context;
+    this.manifest = manifest;
+    job = new Job(context, "publish its output", wake);
+  }
+
+  /** The last epoch whose output is out. */
+  long published() {
+    return published;
+  }
+
+  boolean backlogFull(History history) {
+    return history.lastEpoch() - published >= BACKLOG_EPOCHS;
+  }
+
+  boolean stalled(History history) {
+    return backlogFull(history) && context.now() - movedAt > STALL_MILLIS;
+  }
+
+  @Nullable String problem() {
+    return job.problem();
+  }
+
+  @Nullable String delay() {
+    return job.delay();
+  }
+
+  void step(History history) {
+    published = Math.max(published, history.published());
+    if (published == history.lastEpoch()) {
+      movedAt = context.now();
+      if (history.ended()) {
+        close();
+      }
+    } else if (job.idle()) {
+      Epoch epoch = history.epoch(published + 1).orElseThrow();
+      opened = true;
+      job.run(
+          () -> publish(history, epoch),
+          number -> {
+            published = Math.max(published, number);
+            movedAt = context.now();
+          });
+    }
+  }
+
+  /** Closes the sinks, unless they are in use. The job wakes its owner to call this again. */
+  void close() {
+    if (opened && !job.running()) {
+      opened = false;
+      job.run(
+          () -> {
+            closeAllBut(Set.of());
+            return true;
+          },
+          _ -> {});
+    }
+  }
+
+  private void closeAllBut(Collection<Target> kept) throws IOException {
+    for (var sink : Map.copyOf(sinks).entrySet()) {
+      if (!kept.contains(sink.getKey())) {
+        sinks.remove(sink.getKey());
+        sink.getValue().close();
+      }
+    }
+  }
+
+  private long publish(History history, Epoch epoch) throws IOException {
+    Submission submission = history.version(epoch.attempt()).submission();
+    Store store = context.env.store();
+    if (identity == null) {
+      identity = Identity.of(store).substring(0, IDENTITY_CHARS);
+    }
+    String publisher = submission.name() + "-" + identity;
+    Map<String, List<Sink.Part>> parts =
+        StagedOutput.of(
+            store,
+            submission.name(),
+            history.version(epoch.attempt()).plan(),
+            epoch,
+            epoch.number() == history.lastEpoch()
+                ? history.snapshots()
+                : manifest.snapshots(epoch));
+    List<Target> targets = new ArrayList<>();
+    for (var output : new TreeMap<>(submission.outputs()).entrySet()) {
+      String name = output.getKey();
+      Version to = history.destination(epoch, name);
+      targets.add(
+          new Target(
+              name, requireNonNull(to.submission().outputs().get(name)), to.submission().code()));
+      if (OutputUrl.parse(output.getValue()).atOnce()) {
+        parts.remove(name);
+      } else if (parts.containsKey(name) && to.firstAttempt() > epoch.attempt()) {
+        parts.put(name, StagedOutput.registeredAsIn(to.plan(), name, parts.get(name)));
+      }
+    }
+    closeAllBut(targets);
+    targets.removeIf(target -> !parts.containsKey(target.output));
+    Parallel.forEach(
+        context.env.threads(),
+        targets,
+        target ->
+            publish(
+                history.destination(epoch, target.output).submission(),
+                target,
+                new Sink.Output(
+                    publisher,
+                    epoch.number(),
+                    Instant.ofEpochMilli(epoch.commitMillis()),
+                    requireNonNull(parts.get(target.output)))));
+    return epoch.number();
+  }
+
+  /** A sink that fails is opened again, with its secrets as they then are. */
+  private void publish(Submission submission, Target target, Sink.Output output)
+      throws IOException {
+    Sink kept = sinks.remove(target);
+    Sink sink = kept != null ? kept : open(submission, target);
+    try {
+      sink.publish(output);
+    } catch (IOException | RuntimeException e) {
+      try (sink) {
+        throw e;
+      }
+    }
+    sinks.put(target, sink);
+  }
+
+  private Sink open(Submission submission, Target target) throws IOException {
+    Environment env = context.env;
+    if (!Connectors.isFolder(target.url)) {
+      return env.sink(submission, target.output, target.url);
+    }
+    return new FolderSink(
+        env.store(), env.open(target.url), submission.name(), target.output, env.threads());
+  }
+}

@@ -1,0 +1,205 @@
+package dev.reprise.cluster.leader;
+
+import dev.reprise.cluster.protocol.Context;
+import dev.reprise.cluster.protocol.Job;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.Submission;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when to run the {@link Collector}, and when to summarise and trim the manifest.
+ *
+ * <p>A sweep lists all of the pipeline's objects, and a summary holds all of its epochs, so both
+ * are spaced in proportion to what is retained. An eviction or a full store brings a sweep on at
+ * once, and so does a large compaction whose inputs no capture keeps.
+ */
+final class Sweeper {
+  private static final long SHORTEST_GAP_MILLIS = 2_000;
+  private static final long LONGEST_GAP_MILLIS = 3_600_000;
+  private static final int SWEEPS_A_RETENTION = 32;
+  private static final int LEAST_EPOCHS_IN_A_CROWD = 16;
+  private static final long MUCH_GARBAGE_BYTES = 256 << 20;
+  private static final int SUMMARIES_A_RETENTION = 128;
+  private static final int LEAST_CHANGES_A_SUMMARY = 16;
+
+  /** A summary is trimmed to only at this age, so that readers of the one before it can finish. */
+  private static final long TRIM_LAG_MILLIS = 10_000;
+
+  private final Context context;
+  private final Manifest manifest;
+  private final Job sweeps;
+  private final Job summaries;
+
+  /**
+   * Those of the versions seen. Each upgrade names its jar anew, so one that has left never
+   * returns.
+   */
+  private final Set<String> jars = new HashSet<>();
+
+  private List<Long> collected = List.of();
+  private long sweptChange;
+  private long sweptAt;
+  private long lookedAt;
+  private long evictionSweptAt = -LONGEST_GAP_MILLIS;
+
+  /** When the last sweep ended that had a new history to go by. */
+  private long newsSweptAt;
+
+  private long summarised = -1;
+  private long trimTo;
+  private long trimToAt;
+  private long trimmed;
+
+  Sweeper(Context context, Manifest manifest, Runnable wake) {
+    this.context = context;
+    this.manifest = manifest;
+    sweeps = new Job(context, "collect its garbage", wake);
+    summaries = new Job(context, "summarise its manifest", wake);
+    sweptAt = context.now();
+    newsSweptAt = sweptAt;
+    lookedAt = sweptAt;
+  }
+
+  @Nullable String problem() {
+    return sweeps.problem() != null ? sweeps.problem() : summaries.problem();
+  }
+
+  boolean evictionsSwept(History history) {
+    return sweptChange >= history.lastEviction();
+  }
+
+  long millisSinceEviction() {
+    return context.now() - evictionSweptAt;
+  }
+
+  /** The epochs whose snapshots have been collected, though {@code history} does not say so. */
+  List<Long> unrecorded(History history) {
+    return collected.stream()
+        .filter(number -> history.epoch(number).filter(e -> e.commitChange() != 0).isPresent())
+        .toList();
+  }
+
+  /** {@code forfeit} is asked, as a sweep begins, for open epochs whose logs may go. */
+  void step(History history, boolean storeFull, Supplier<Set<Long>> forfeit) {
+    history.versions().forEach(version -> jars.add(version.submission().code().name()));
+    if (trimTo <= trimmed && summarised > trimmed && summarised <= history.change()) {
+      trimTo = summarised;
+      trimToAt = context.now();
+    }
+    if (summaries.idle() && !storeFull) {
+      summarise(history);
+    }
+    if (!sweeps.idle()) {
+      return;
+    }
+    boolean look = context.now() - lookedAt >= SHORTEST_GAP_MILLIS;
+    lookedAt = look ? context.now() : lookedAt;
+    if (!evictionsSwept(history) || (look && (storeFull || due(history)))) {
+      sweep(history, forfeit.get());
+    }
+  }
+
+  private boolean due(History history) {
+    long since = context.now() - sweptAt;
+    // A write that timed out may land long after its attempt or its leader has gone.
+    if ((sweptChange == 0 || history.ended())
+        && since >= Context.recheckMillis(sweptAt - newsSweptAt)) {
+      return true;
+    }
+    if (history.change() != sweptChange && muchToFree(history)) {
+      return true;
+    }
+    long epochMillis = history.version().submission().epochMillis();
+    long kept = history.epochs().stream().filter(epoch -> epoch.commitChange() != 0).count();
+    long gap = kept / SWEEPS_A_RETENTION * epochMillis;
+    if (context.placement.crowded() && !history.ended()) {
+      long retention = history.version().submission().retention().millis();
+      gap = Math.max(gap, Math.min(retention / 2, LEAST_EPOCHS_IN_A_CROWD * epochMillis));
+    }
+    return since >= Math.min(LONGEST_GAP_MILLIS, gap)
+        && (history.change() != sweptChange
+            || trimDue()
+            || Collector.released(history, context.env.wallMillis()).size()
+                > unrecorded(history).size());
+  }
+
+  private boolean muchToFree(History history) {
+    long bytes = supersededBytes(history);
+    return bytes >= MUCH_GARBAGE_BYTES
+        && bytes >= Expiry.captureBytes(history) / SWEEPS_A_RETENTION;
+  }
+
+  /** About what a sweep would free of runs. */
+  private long supersededBytes(History history) {
+    return Collector.released(history, context.env.wallMillis()).stream()
+        .filter(epoch -> !collected.contains(epoch.number()))
+        .flatMap(epoch -> history.epoch(epoch.number() + 1).stream())
+        .mapToLong(next -> next.sizes().supersededBytes())
+        .sum();
+  }
+
+  private boolean trimDue() {
+    return trimTo > trimmed && context.now() - trimToAt >= TRIM_LAG_MILLIS;
+  }
+
+  private void sweep(History history, Set<Long> forfeited) {
+    Store store = context.env.store();
+    var collector =
+        new Collector(store, manifest, context.env.threads(), history, context.env.wallMillis());
+    long boundary = trimDue() ? trimTo : history.ended() ? trimmed : 0;
+    boolean spent = history.ended() && history.epochs().isEmpty() && history.crashes().isEmpty();
+    Set<String> unusedJars = new TreeSet<>(jars);
+    history.versions().forEach(version -> unusedJars.remove(version.submission().code().name()));
+    sweeps.run(
+        () -> {
+          for (String jar : unusedJars) {
+            store.delete(jar);
+          }
+          List<Long> epochs = collector.sweep(forfeited);
+          if (boundary > 0) {
+            manifest.trim(boundary, history);
+          }
+          if (spent) {
+            Submission submission = history.version().submission();
+            for (Store.Listed jar : store.list(Layout.pipeline(submission.name()) + "code/", "")) {
+              store.delete(jar.name());
+            }
+            store.delete(Layout.reserve(submission.name()));
+          }
+          return epochs;
+        },
+        epochs -> {
+          sweptAt = context.now();
+          evictionSweptAt = evictionsSwept(history) ? evictionSweptAt : sweptAt;
+          newsSweptAt = sweptChange == history.change() ? newsSweptAt : sweptAt;
+          sweptChange = history.change();
+          collected = epochs;
+          jars.removeAll(unusedJars);
+          trimmed = Math.max(trimmed, boundary);
+        });
+  }
+
+  private void summarise(History history) {
+    boolean atRest = history.ended() && sweptChange == history.change();
+    long changes =
+        Math.max(LEAST_CHANGES_A_SUMMARY, history.epochs().size() / SUMMARIES_A_RETENTION);
+    if (summarised < 0) {
+      summaries.run(manifest::summarised, number -> summarised = number);
+    } else if (history.change() - summarised >= (atRest ? 1 : changes)) {
+      summaries.run(
+          () -> {
+            manifest.summarise(history);
+            return history.change();
+          },
+          number -> summarised = number);
+    }
+  }
+}

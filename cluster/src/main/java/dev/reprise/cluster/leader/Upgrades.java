@@ -1,0 +1,71 @@
+package dev.reprise.cluster.leader;
+
+import dev.reprise.cluster.protocol.Request;
+import dev.reprise.runtime.Succession;
+import dev.reprise.store.manifest.Entry;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.Version;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Judges an upgrade against a history, and writes the entries that start a version. */
+final class Upgrades {
+  private Upgrades() {}
+
+  static boolean made(String request, History history) {
+    return history.versions().stream().anyMatch(version -> version.request().equals(request));
+  }
+
+  /** The client has checked too, but another epoch may since have committed, under other code. */
+  static @Nullable String refusal(Request.Upgrade upgrade, History history) {
+    if (made(upgrade.id(), history)) {
+      return null;
+    }
+    boolean redirects =
+        upgrade.submission().redirected() != null
+            && upgrade.origin() == null
+            && history.published() < history.lastEpoch();
+    if ((history.ended() || history.drained()) && !redirects) {
+      return upgrade.pipeline() + " has ended; `reprise fork` starts another from its epochs";
+    }
+    if (!history.version().request().equals(upgrade.replaces())) {
+      return upgrade.pipeline() + " was upgraded by someone else meanwhile; look, and try again";
+    }
+    return upgrade.origin() != null || history.lastEpoch() == 0
+        ? null
+        : Succession.refusal(
+            history.committed(),
+            history.snapshots(),
+            upgrade.submission(),
+            upgrade.plan(),
+            upgrade.dropped());
+  }
+
+  /**
+   * A version that starts from other snapshots than the last commits them first, as an epoch with
+   * no events. It is then like any other upgrade, to replay and to the collector.
+   */
+  static List<Entry> from(
+      Request.Origin origin,
+      String request,
+      Submission submission,
+      Plan plan,
+      History history,
+      long nowMillis) {
+    long attempt = history.attempt() + 1;
+    long epoch = history.lastEpoch() + 1;
+    Plan written = origin.plan();
+    String reason = "it was restored from " + origin.name();
+    return List.of(
+        new Entry.Submitted(request, submission, written),
+        new Entry.AttemptStarted(attempt, history.nodes(), reason),
+        new Entry.EpochCommitted(attempt, epoch, nowMillis, origin.snapshots()),
+        Recordings.gap(
+            new Version(attempt, request, submission, written),
+            epoch,
+            reason + ", and has no events"),
+        new Entry.Upgraded(request, submission, plan));
+  }
+}

@@ -1,0 +1,86 @@
+package dev.reprise.cluster.protocol;
+
+import dev.reprise.api.connect.Sink;
+import dev.reprise.runtime.Assignment;
+import dev.reprise.runtime.Deployment;
+import dev.reprise.runtime.Report;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Submission;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * All that the control plane knows of the world, so that a simulation can stand in for it.
+ *
+ * <p>The control plane runs on one thread. No method here blocks, and each callback runs later on
+ * that thread, never inside the call that asked for it.
+ */
+public interface Environment {
+  /** Blocking work on a store, which touches none of the control plane's mutable state. */
+  interface Work<T> {
+    T run() throws Exception;
+  }
+
+  /** How this node's writes to the store have fared in the last second or so. */
+  enum Pressure {
+    NONE,
+    /** Captures are queueing behind a store that can't keep up. */
+    SLOW,
+    /** The store refused a write for lack of space. */
+    FULL
+  }
+
+  /** The time of day. It dates entries and expires captures; safety never rests on it. */
+  long wallMillis();
+
+  /** Time from any fixed origin, which never falls. */
+  long monotonicMillis();
+
+  void schedule(long delayMillis, Runnable action);
+
+  /**
+   * Sends at most once and in order, also to this node itself. If the connection fails or can't be
+   * made, {@code ControlPlane.disconnected} follows, and the next message tries a new one.
+   */
+  void send(Member to, Message message);
+
+  /** The shared store. Call it only from {@link Work}. */
+  Store store();
+
+  /**
+   * Opens an output folder, which the caller closes. It may block: call it only from {@link Work}.
+   */
+  Store open(String url) throws IOException;
+
+  /** Likewise, opens an output that is not a folder. */
+  Sink sink(Submission submission, String output, String url) throws IOException;
+
+  /** Runs {@code work} on a thread of its own, then one of the callbacks. */
+  <T> void io(Work<T> work, Consumer<T> done, Consumer<Exception> failed);
+
+  /** Threads for blocking calls that {@link Work} wants to overlap. */
+  Executor threads();
+
+  Pressure pressure();
+
+  default Sampling sampling() {
+    return Sampling.NONE;
+  }
+
+  /**
+   * Loads the code and prepares this node's share of an attempt. Once {@code ready} runs, batches
+   * for it are accepted. The control plane starts it and closes it, and may have several attempts
+   * of one pipeline being prepared at once. {@code failed} may also follow {@code ready}.
+   *
+   * @param nodeOfTask where each task runs, by id
+   * @param failed also runs after {@code ready}, if batches to or from another node may be lost
+   */
+  void deploy(
+      Assignment assignment,
+      List<Member> nodeOfTask,
+      Consumer<Report> reports,
+      Consumer<Deployment> ready,
+      Consumer<Exception> failed);
+}

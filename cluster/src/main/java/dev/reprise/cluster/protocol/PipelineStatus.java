@@ -1,0 +1,93 @@
+package dev.reprise.cluster.protocol;
+
+import dev.reprise.runtime.Gauge;
+import dev.reprise.store.manifest.Crash;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Hold;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A pipeline as its leader sees it.
+ *
+ * @param nodes task {@code i} of each operator runs on the node at {@code i % nodes.size()}
+ * @param epoch the last committed epoch
+ * @param published the last epoch whose output is published
+ * @param events the records and timers that this attempt has handled, at most a second ago
+ * @param operators how each is doing, while the pipeline runs
+ * @param sourceRecords the lines of input in committed epochs
+ * @param lateRecords those that missed a window in committed epochs
+ * @param listed the retained epochs that have a capture
+ * @param gaps the retained epochs that have none
+ * @param shed the operators that are not being recorded because of storage pressure
+ * @param captureBytes what captures alone keep in the store
+ * @param pace null while no epoch is retained
+ * @param samples how each operator has fared in the background audit
+ * @param problem what is holding the pipeline up
+ * @param crash the last failure of a task
+ */
+public record PipelineStatus(
+    String name,
+    State state,
+    String leader,
+    List<String> nodes,
+    int parallelism,
+    long attempt,
+    long epoch,
+    long published,
+    long events,
+    List<Gauge> operators,
+    long sourceRecords,
+    long lateRecords,
+    long listed,
+    long gaps,
+    List<String> shed,
+    long captureBytes,
+    @Nullable Pace pace,
+    List<Hold> holds,
+    List<Sampling.Result> samples,
+    @Nullable String problem,
+    @Nullable Crash crash) {
+
+  /**
+   * The last committed epoch.
+   *
+   * @param intervalMillis how long it was meant to last
+   * @param durationMillis from its start to its commit
+   * @param logBytes of the last one whose capture is settled
+   */
+  public record Pace(
+      long intervalMillis, long durationMillis, long commitMillis, long stateBytes, long logBytes) {
+    public static @Nullable Pace of(History history) {
+      if (history.epochs().isEmpty()) {
+        return null;
+      }
+      Epoch last = history.epochs().getLast();
+      Epoch settled =
+          history.epochs().reversed().stream()
+              .filter(epoch -> epoch.status() != Epoch.Status.PENDING)
+              .findFirst()
+              .orElse(last);
+      return new Pace(
+          history.version().submission().epochMillis(),
+          last.commitMillis() - last.startMillis(),
+          last.commitMillis(),
+          last.sizes().stateBytes(),
+          settled.sizes().logBytes());
+    }
+  }
+
+  public enum State {
+    STARTING,
+    RUNNING,
+    /** Waiting to run again after a task failed. */
+    RESTARTING,
+    /** Settling captures and publishing, after the end of input, a stop or a cancellation. */
+    ENDING,
+    /** Keeping its state until it is resumed. */
+    STOPPED,
+    FINISHED,
+    CANCELLED
+  }
+}

@@ -1,0 +1,97 @@
+package dev.reprise.cluster.protocol;
+
+import dev.reprise.store.manifest.Hold;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a client asks, in a {@link Message.Ask} to the controller. Repeating one is always safe: do
+ * so from the controller on if the connection closes or no {@link Reply} comes in a few seconds.
+ */
+public sealed interface Request {
+  /** Answered with {@link Reply.Cluster}. */
+  record Overview() implements Request {}
+
+  /** Redirected to the node, which answers with {@link Reply.Drained} once it has no work left. */
+  record Drain(String address, boolean undo) implements Request {}
+
+  /** Redirected to the pipeline's leader, which answers with {@link Reply.Done} once it holds. */
+  sealed interface OfPipeline extends Request {
+    String pipeline();
+  }
+
+  /**
+   * Starts a pipeline whose jar is in the store.
+   *
+   * @param id random, and the same each time that this request is repeated
+   * @param origin null to start with no state
+   */
+  record Submit(String id, Submission submission, Plan plan, @Nullable Origin origin)
+      implements OfPipeline {
+    public Submit(String id, Submission submission, Plan plan) {
+      this(id, submission, plan, null);
+    }
+
+    @Override
+    public String pipeline() {
+      return submission.name();
+    }
+  }
+
+  /**
+   * Snapshots to start from, whose runs have been copied among the pipeline's own objects.
+   *
+   * @param name for people, as in "epoch 7 of eta"
+   * @param plan the one that took them
+   */
+  record Origin(String name, Plan plan, List<TaskSnapshot> snapshots) {}
+
+  /**
+   * Replaces the code, which commits nothing more. Done once an attempt has started with the new,
+   * or at once if the pipeline is stopped.
+   *
+   * @param replaces the id of the request that made the version which the client saw
+   * @param dropped the operators whose state may be lost
+   * @param origin null to carry on from the last committed epoch
+   */
+  record Upgrade(
+      String id,
+      String replaces,
+      Submission submission,
+      Plan plan,
+      List<String> dropped,
+      @Nullable Origin origin)
+      implements OfPipeline {
+    @Override
+    public String pipeline() {
+      return submission.name();
+    }
+  }
+
+  /**
+   * Stops or resumes it. A stop is done once the last epoch is settled and published.
+   *
+   * @param switches the count that the client saw in the manifest, so that a late repeat does
+   *     nothing
+   */
+  record Switch(String pipeline, boolean stop, long switches) implements OfPipeline {}
+
+  record Status(String pipeline) implements OfPipeline {}
+
+  /** Done as soon as the pipeline has finished or been cancelled, with all its output published. */
+  record Await(String pipeline) implements OfPipeline {}
+
+  record Cancel(String pipeline) implements OfPipeline {}
+
+  /** Done once an attempt has started at the new parallelism. */
+  record Rescale(String pipeline, int parallelism) implements OfPipeline {}
+
+  /** Replaces any hold on the same range, so one that has already ended releases it. */
+  record Keep(String pipeline, Hold hold) implements OfPipeline {}
+
+  /** Expires the epochs that overlap the range; done once their objects are deleted. */
+  record Purge(String pipeline, long fromMillis, long toMillis) implements OfPipeline {}
+}

@@ -1,0 +1,73 @@
+package dev.reprise.cluster.protocol;
+
+import dev.reprise.store.Store;
+import dev.reprise.store.StoreFull;
+import dev.reprise.store.manifest.Envelope;
+import dev.reprise.store.manifest.Layout;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One node's time as controller, stored as {@code cluster/terms/NUMBER}. Whoever creates the
+ * highest number is the controller, and rewrites the object every second to show that it lives.
+ *
+ * @param pulseMillis the controller's time of day at the last write
+ */
+public record Term(long number, Member controller, long pulseMillis) {
+  private static final String FOLDER = "cluster/terms/";
+  private static final int KEPT = 8;
+
+  /** The newest term, if any node has ever started. Its controller may have died since. */
+  public static Optional<Term> current(Store store) throws IOException {
+    while (true) {
+      List<Store.Listed> terms = store.list(FOLDER, "");
+      if (terms.isEmpty()) {
+        return Optional.empty();
+      }
+      String name = terms.getLast().name();
+      try {
+        return Optional.of(Envelope.open(name, store.read(name), Term.class));
+      } catch (NoSuchFileException _) {
+        // Later terms have come since the listing.
+      }
+    }
+  }
+
+  /** Tries to create this term, and returns the newest, which may be a rival's or a later one. */
+  public Term claim(Store store) throws IOException {
+    store.create(name(), Envelope.seal(this));
+    return current(store).orElseThrow();
+  }
+
+  /** Writes this term's pulse and returns the newest term. */
+  public Term pulse(Store store, long nowMillis) throws IOException {
+    var pulsed = new Term(number, controller, nowMillis);
+    try {
+      store.put(name(), ByteBuffer.wrap(Envelope.seal(pulsed)));
+    } catch (StoreFull _) {
+      // No rival can claim a term either.
+      return current(store).orElseThrow();
+    }
+    List<Store.Listed> terms = store.list(FOLDER, "");
+    if (terms.size() > KEPT) {
+      store.delete(terms.getFirst().name());
+    }
+    return terms.getLast().name().equals(name()) ? pulsed : current(store).orElseThrow();
+  }
+
+  /** This term's latest pulse, for the price of one read. It does not look for later terms. */
+  public Term reread(Store store) throws IOException {
+    try {
+      return Envelope.open(name(), store.read(name()), Term.class);
+    } catch (NoSuchFileException _) {
+      return current(store).orElseThrow();
+    }
+  }
+
+  public String name() {
+    return FOLDER + Layout.number(number);
+  }
+}

@@ -1,0 +1,2 @@
+/** The web console and metrics. */
+package dev.reprise.console;

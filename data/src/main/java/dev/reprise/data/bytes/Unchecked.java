@@ -1,0 +1,100 @@
+package dev.reprise.data.bytes;
+
+import java.nio.ByteOrder;
+import sun.misc.Unsafe;
+
+/**
+ * {@link LittleEndian} without bounds checks, for code that has checked its whole range once. A
+ * check at each access was a third of a record's instructions. Offsets are longs, since a constant
+ * that is added to one costs nothing, and to an int two instructions.
+ *
+ * <p>That takes {@code --sun-misc-unsafe-memory-access=allow}, as nodes run. Elsewhere every access
+ * is checked after all, so that tests find a range that was wrong.
+ */
+@SuppressWarnings("removal")
+public final class Unchecked {
+  /** Whether the JVM lets checks be left out. */
+  public static final boolean ALLOWED =
+      "allow".equals(System.getProperty("sun.misc.unsafe.memory.access"))
+          && ByteOrder.nativeOrder().equals(ByteOrder.LITTLE_ENDIAN);
+
+  public static final int FEW_BYTES = 128;
+  private static final Unsafe UNSAFE = find();
+  private static final long BASE = Unsafe.ARRAY_BYTE_BASE_OFFSET;
+
+  private Unchecked() {}
+
+  private static Unsafe find() {
+    try {
+      var field = Unsafe.class.getDeclaredField("theUnsafe");
+      field.setAccessible(true);
+      return (Unsafe) field.get(null);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError(e.getMessage(), e);
+    }
+  }
+
+  public static byte getByte(byte[] array, long at) {
+    return ALLOWED ? UNSAFE.getByte(array, BASE + at) : array[Math.toIntExact(at)];
+  }
+
+  public static int getInt(byte[] array, long at) {
+    return ALLOWED
+        ? UNSAFE.getInt(array, BASE + at)
+        : LittleEndian.getInt(array, Math.toIntExact(at));
+  }
+
+  public static long getLong(byte[] array, long at) {
+    return ALLOWED
+        ? UNSAFE.getLong(array, BASE + at)
+        : LittleEndian.getLong(array, Math.toIntExact(at));
+  }
+
+  public static void putByte(byte[] array, long at, int value) {
+    if (ALLOWED) {
+      UNSAFE.putByte(array, BASE + at, (byte) value);
+    } else {
+      array[Math.toIntExact(at)] = (byte) value;
+    }
+  }
+
+  public static void putInt(byte[] array, long at, int value) {
+    if (ALLOWED) {
+      UNSAFE.putInt(array, BASE + at, value);
+    } else {
+      LittleEndian.putInt(array, Math.toIntExact(at), value);
+    }
+  }
+
+  public static void putLong(byte[] array, long at, long value) {
+    if (ALLOWED) {
+      UNSAFE.putLong(array, BASE + at, value);
+    } else {
+      LittleEndian.putLong(array, Math.toIntExact(at), value);
+    }
+  }
+
+  /** Whether a range is short but not empty, and the array goes on to the end of its last word. */
+  public static boolean hasFewWords(byte[] array, int offset, int length) {
+    return (offset | (length - 1) | (FEW_BYTES - length) | (array.length - 7 - length - offset))
+        >= 0;
+  }
+
+  /**
+   * Where the last word of so many bytes starts. A loop should run until it equals this: the JIT
+   * would unroll one that counted up to it, which takes longer to enter than a few words take.
+   */
+  public static long lastWord(int length) {
+    return (length - 1L) & -8;
+  }
+
+  /** The word at an address outside the heap. Only if {@link #ALLOWED}. */
+  public static long load(long address) {
+    return UNSAFE.getLong(address);
+  }
+
+  /** Sets the word at an address outside the heap. Only if {@link #ALLOWED}. */
+  public static void store(long address, long value) {
+    UNSAFE.putLong(address, value);
+  }
+}

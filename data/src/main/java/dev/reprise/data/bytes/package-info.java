@@ -1,0 +1,2 @@
+/** Reads and writes numbers and text in byte arrays. */
+package dev.reprise.data.bytes;

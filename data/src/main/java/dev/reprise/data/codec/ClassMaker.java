@@ -1,0 +1,215 @@
+package dev.reprise.data.codec;
+
+import static java.lang.classfile.ClassFile.ACC_FINAL;
+import static java.lang.classfile.ClassFile.ACC_PUBLIC;
+import static java.lang.classfile.ClassFile.ACC_STATIC;
+import static java.lang.constant.ConstantDescs.CD_MethodHandle;
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+import static java.lang.constant.ConstantDescs.MTD_void;
+import static java.lang.invoke.MethodType.methodType;
+
+import java.lang.classfile.ClassBuilder;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeBuilder;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.DynamicConstantDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles.Lookup;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * Makes a hidden class that is specialised to one record type. The class lives in the engine's
+ * package and reaches the record through constant method handles, which the JIT inlines. So the
+ * record may be private or in any class loader, and is unloaded together with the class.
+ */
+public final class ClassMaker {
+  private record Constant(Object value, ClassDesc type) {}
+
+  private static final List<Class<?>> DIRECT =
+      List.of(boolean.class, int.class, long.class, float.class, double.class, String.class);
+
+  private final Lookup lookup;
+  private final Class<?> record;
+  private final ClassDesc self;
+  private final List<Consumer<ClassBuilder>> methods = new ArrayList<>();
+  private final List<Constant> constants = new ArrayList<>();
+
+  public ClassMaker(Lookup lookup, Class<?> record) {
+    this.lookup = lookup;
+    this.record = record;
+    self = ClassDesc.of(lookup.lookupClass().getName() + "$" + record.getSimpleName());
+  }
+
+  /** Whether a component has read and write methods of its own type, such as readLong. */
+  public static boolean isDirect(RecordComponent component, Shape shape) {
+    return shape.kind() != Kind.NULLABLE && DIRECT.contains(component.getType());
+  }
+
+  /** The name of such a method. */
+  public static String directName(String verb, RecordComponent component) {
+    String name = component.getType().getSimpleName();
+    return verb + Character.toUpperCase(name.charAt(0)) + name.substring(1);
+  }
+
+  /** A component's type in generated code: its own if it is direct, otherwise Object. */
+  public static Class<?> carrier(RecordComponent component, Shape shape) {
+    return isDirect(component, shape) ? component.getType() : Object.class;
+  }
+
+  /** Implements the one method of that name in {@code owner}. */
+  public void implement(Class<?> owner, String name, Consumer<CodeBuilder> body) {
+    MethodTypeDesc type = describe(find(owner, name));
+    methods.add(builder -> builder.withMethodBody(name, type, ACC_PUBLIC, body));
+  }
+
+  /** Calls the one method of that name in {@code owner}. */
+  public static void call(CodeBuilder code, Class<?> owner, String name) {
+    Method method = find(owner, name);
+    if (Modifier.isStatic(method.getModifiers())) {
+      code.invokestatic(describe(owner), name, describe(method), owner.isInterface());
+    } else if (owner.isInterface()) {
+      code.invokeinterface(describe(owner), name, describe(method));
+    } else {
+      code.invokevirtual(describe(owner), name, describe(method));
+    }
+  }
+
+  /** Pushes an object that the JIT treats as a constant. */
+  public void push(CodeBuilder code, Object value, Class<?> type) {
+    code.getstatic(self, "c" + constants.size(), describe(type));
+    constants.add(new Constant(value, describe(type)));
+  }
+
+  /** Pushes a direct component of the record in a local, refusing null. */
+  public void getDirect(CodeBuilder code, RecordComponent component, int recordSlot) {
+    get(code, component, component.getType(), recordSlot);
+    if (component.getType() == String.class) {
+      call(code.dup().loadConstant(Schemas.where(component)), Coder.class, "present");
+      code.pop();
+    }
+  }
+
+  /** Pushes any component of the record in a local, as an Object. */
+  public void getBoxed(CodeBuilder code, RecordComponent component, int recordSlot) {
+    get(code, component, Object.class, recordSlot);
+  }
+
+  private void get(CodeBuilder code, RecordComponent component, Class<?> as, int recordSlot) {
+    Method accessor = component.getAccessor();
+    accessor.setAccessible(true);
+    try {
+      MethodHandle getter = lookup.unreflect(accessor).asType(methodType(as, Object.class));
+      invoke(code, getter, () -> code.aload(recordSlot));
+    } catch (IllegalAccessException e) {
+      throw new LinkageError(e.getMessage(), e);
+    }
+  }
+
+  /** Pushes a new record. {@code argument} pushes the component of an index, as its carrier. */
+  public void construct(CodeBuilder code, Shape shape, IntConsumer argument) {
+    RecordComponent[] components = record.getRecordComponents();
+    var declared = new Class<?>[components.length];
+    var carriers = new Class<?>[components.length];
+    for (int i = 0; i < components.length; i++) {
+      declared[i] = components[i].getType();
+      carriers[i] = carrier(components[i], shape.member(i).shape());
+    }
+    try {
+      var constructor = record.getDeclaredConstructor(declared);
+      constructor.setAccessible(true);
+      invoke(
+          code,
+          lookup.unreflectConstructor(constructor).asType(methodType(Object.class, carriers)),
+          () -> IntStream.range(0, components.length).forEach(argument));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError(e.getMessage(), e);
+    }
+  }
+
+  private void invoke(CodeBuilder code, MethodHandle handle, Runnable arguments) {
+    push(code, handle, MethodHandle.class);
+    arguments.run();
+    code.invokevirtual(
+        CD_MethodHandle, "invokeExact", handle.type().describeConstable().orElseThrow());
+  }
+
+  /** Defines the class, and returns its only instance. */
+  public Object make(Class<?>... interfaces) {
+    byte[] bytes =
+        ClassFile.of()
+            .build(
+                self,
+                builder -> {
+                  builder.withInterfaceSymbols(
+                      Arrays.stream(interfaces).map(ClassMaker::describe).toList());
+                  methods.forEach(method -> method.accept(builder));
+                  initialisers(builder);
+                });
+    try {
+      List<Object> data = constants.stream().map(Constant::value).toList();
+      return lookup
+          .defineHiddenClassWithClassData(bytes, data, true)
+          .lookupClass()
+          .getConstructor()
+          .newInstance();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError(e.getMessage(), e);
+    }
+  }
+
+  private void initialisers(ClassBuilder builder) {
+    for (int i = 0; i < constants.size(); i++) {
+      builder.withField("c" + i, constants.get(i).type, ACC_STATIC | ACC_FINAL);
+    }
+    var data =
+        DynamicConstantDesc.ofNamed(
+            ConstantDescs.BSM_CLASS_DATA, ConstantDescs.DEFAULT_NAME, ConstantDescs.CD_List);
+    builder.withMethodBody(
+        CLASS_INIT_NAME,
+        MTD_void,
+        ACC_STATIC,
+        code -> {
+          for (int i = 0; i < constants.size(); i++) {
+            call(code.loadConstant(data).loadConstant(i), List.class, "get");
+            code.checkcast(constants.get(i).type).putstatic(self, "c" + i, constants.get(i).type);
+          }
+          code.return_();
+        });
+    builder.withMethodBody(
+        INIT_NAME,
+        MTD_void,
+        ACC_PUBLIC,
+        code -> code.aload(0).invokespecial(CD_Object, INIT_NAME, MTD_void).return_());
+  }
+
+  private static Method find(Class<?> owner, String name) {
+    List<Method> found =
+        Arrays.stream(owner.getDeclaredMethods()).filter(m -> m.getName().equals(name)).toList();
+    if (found.size() != 1) {
+      throw new LinkageError(owner.getName() + " must have exactly one method called " + name);
+    }
+    return found.getFirst();
+  }
+
+  private static MethodTypeDesc describe(Method method) {
+    return methodType(method.getReturnType(), method.getParameterTypes())
+        .describeConstable()
+        .orElseThrow();
+  }
+
+  public static ClassDesc describe(Class<?> type) {
+    return type.describeConstable().orElseThrow();
+  }
+}

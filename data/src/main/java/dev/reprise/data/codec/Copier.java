@@ -1,0 +1,44 @@
+package dev.reprise.data.codec;
+
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import java.util.function.Supplier;
+
+/** Rewrites one Avro value of some schema as the bytes of a shape. */
+@FunctionalInterface
+public interface Copier {
+  Copier NOTHING = (_, _, _) -> {};
+
+  void copy(ByteReader in, ByteWriter out, int depth);
+
+  /** Writes the value as a branch of a union. */
+  default Copier asBranch(int index) {
+    return (in, out, depth) -> {
+      Scalars.writeIndex(index, out);
+      copy(in, out, depth);
+    };
+  }
+
+  /** Reads a union, with a copier for each of its branches. */
+  static Copier union(Copier... branches) {
+    return (in, out, depth) ->
+        branches[Scalars.readIndex(in, branches.length)].copy(in, out, depth);
+  }
+
+  /** A map, or with {@link #NOTHING} for its values, a list or a set. */
+  static Copier items(
+      Shape wanted, Copier key, Copier value, Supplier<RuntimeException> repeatedKey) {
+    return (in, out, depth) -> {
+      var items = new Items(wanted, out);
+      for (int left = Items.readCount(in); left > 0; left = Items.next(left, in)) {
+        items.beginKey();
+        key.copy(in, out, depth);
+        items.endKey(out.size());
+        value.copy(in, out, depth);
+      }
+      if (!items.finish()) {
+        throw repeatedKey.get();
+      }
+    };
+  }
+}

@@ -1,0 +1,196 @@
+package dev.reprise.data.codec;
+
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Malformed;
+import dev.reprise.data.codec.Shape.Member;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Rewrites bytes from one version of a type to another, by Avro's rules of resolution. Unlike Avro
+ * it ignores a record's name, and refuses at once any change that some stored value would not
+ * survive, instead of failing when that value is read.
+ */
+final class Resolver {
+  private static final List<Kind> WIDENING =
+      List.of(Kind.BYTE, Kind.SHORT, Kind.INT, Kind.LONG, Kind.FLOAT, Kind.DOUBLE);
+
+  private final Map<List<Shape>, Copier> records = new HashMap<>();
+
+  private Resolver() {}
+
+  static Copier resolve(Shape was, Shape now, String where) {
+    return new Resolver().step(was, now, where);
+  }
+
+  private Copier step(Shape was, Shape now, String where) {
+    if (now.kind() == Kind.NULLABLE) {
+      return toNullable(was, now, where);
+    }
+    if (now.kind() == Kind.SEALED && (was.kind() == Kind.SEALED || was.kind() == Kind.RECORD)) {
+      return toSealed(was, now, where);
+    }
+    if (was.kind() == now.kind() || (was.kind() == Kind.SET && now.kind() == Kind.LIST)) {
+      return switch (now.kind()) {
+        case RECORD -> record(was, now);
+        case ENUM -> constants(was, now, where);
+        case LIST, SET, MAP -> collection(was, now, where);
+        default -> scalar(was.kind());
+      };
+    }
+    if (was.kind() == Kind.STRING && now.kind() == Kind.BYTES) {
+      return scalar(Kind.BYTES);
+    }
+    int rank = WIDENING.indexOf(was.kind());
+    if (rank < 0 || rank > WIDENING.indexOf(now.kind())) {
+      throw refusal(where, "it was " + was + ", and is now " + now);
+    }
+    return (in, out, _) -> {
+      var number = (Number) Scalars.read(was.kind(), in);
+      switch (now.kind()) {
+        case FLOAT -> Scalars.write(Kind.FLOAT, number.floatValue(), out);
+        case DOUBLE -> Scalars.write(Kind.DOUBLE, number.doubleValue(), out);
+        default -> out.writeZigzag(number.longValue());
+      }
+    };
+  }
+
+  private static Copier scalar(Kind kind) {
+    return (in, out, _) -> Scalars.write(kind, Scalars.read(kind, in), out);
+  }
+
+  private Copier toNullable(Shape was, Shape now, String where) {
+    boolean wasNullable = was.kind() == Kind.NULLABLE;
+    Copier held = step(wasNullable ? was.element() : was, now.element(), where);
+    return (in, out, depth) -> {
+      if (wasNullable && Scalars.readNull(in, was.nullBranch(), was.branches())) {
+        Scalars.writeIndex(now.nullBranch(), out);
+        return;
+      }
+      if (now.nullBranch() == 0) {
+        Scalars.writeIndex(1, out);
+      }
+      held.copy(in, out, depth);
+    };
+  }
+
+  private Copier toSealed(Shape was, Shape now, String where) {
+    if (was.kind() == Kind.RECORD) {
+      return toCase(new Member(was.toString(), was.toString(), false, was), now, where);
+    }
+    return Copier.union(
+        was.members().stream().map(option -> toCase(option, now, where)).toArray(Copier[]::new));
+  }
+
+  private Copier toCase(Member was, Shape now, String where) {
+    int branch = surviving(was, now, where);
+    return step(was.shape(), now.member(branch).shape(), where).asBranch(branch);
+  }
+
+  private static Copier constants(Shape was, Shape now, String where) {
+    int[] indexes = was.members().stream().mapToInt(old -> surviving(old, now, where)).toArray();
+    return (in, out, _) -> Scalars.writeIndex(indexes[Scalars.readIndex(in, indexes.length)], out);
+  }
+
+  private Copier collection(Shape was, Shape now, String where) {
+    Copier key = step(was.key(), now.key(), where);
+    Copier value =
+        now.kind() == Kind.MAP ? step(was.element(), now.element(), where) : Copier.NOTHING;
+    return Copier.items(
+        now,
+        key,
+        value,
+        () -> new Malformed("two stored keys of " + where + " are the same in the new version"));
+  }
+
+  private Copier record(Shape was, Shape now) {
+    Copier known = records.get(List.of(was, now));
+    if (known != null) {
+      return known;
+    }
+    int[] sources = new int[now.memberCount()];
+    var steps = new ArrayList<Copier>();
+    Copier step = (in, out, depth) -> copyFields(steps, sources, now, in, out, Shape.deeper(depth));
+    records.put(List.of(was, now), step);
+
+    Arrays.fill(sources, -1);
+    var lost = new ArrayList<Member>();
+    for (Member old : was.members()) {
+      int index = now.indexOf(old.name(), old.jsonName());
+      String where = now + "." + (index < 0 ? old : now.member(index)).name();
+      if (index < 0) {
+        lost.add(old);
+      } else if (sources[index] >= 0) {
+        throw refusal(where, "it has the name of one stored field and the JSON name of another");
+      } else {
+        sources[index] = steps.size();
+      }
+      steps.add(step(old.shape(), index < 0 ? old.shape() : now.member(index).shape(), where));
+    }
+    for (int i = 0; i < sources.length; i++) {
+      if (sources[i] < 0) {
+        checkGained(now.member(i), lost, now + "." + now.member(i).name());
+      }
+    }
+    return step;
+  }
+
+  private static void copyFields(
+      List<Copier> steps, int[] sources, Shape now, ByteReader in, ByteWriter out, int depth) {
+    var fields = new ByteWriter();
+    int[] bounds = new int[steps.size() + 1];
+    for (int i = 0; i < steps.size(); i++) {
+      steps.get(i).copy(in, fields, depth);
+      bounds[i + 1] = fields.size();
+    }
+    for (int i = 0; i < sources.length; i++) {
+      int source = sources[i];
+      if (source >= 0) {
+        out.write(fields.array(), bounds[source], bounds[source + 1] - bounds[source]);
+      } else {
+        Shape gained = now.member(i).shape();
+        switch (gained.kind()) {
+          case NULLABLE -> Scalars.writeIndex(gained.nullBranch(), out);
+          case FLOAT -> out.writeFixedInt(0);
+          case DOUBLE -> out.writeFixedLong(0);
+          default -> out.writeByte(0); // Zero, false, and everything empty.
+        }
+      }
+    }
+  }
+
+  private static void checkGained(Member gained, List<Member> lost, String where) {
+    for (Member old : lost) {
+      if (old.shape().toString().equals(gained.shape().toString())) {
+        throw refusal(
+            where,
+            "it is new, and "
+                + old.name()
+                + " of the same type is gone. If you renamed it, keep its values with @JsonName(\""
+                + old.jsonName()
+                + "\"); if not, add and remove the fields in separate versions");
+      }
+    }
+    switch (gained.shape().kind()) {
+      case INSTANT, DURATION, UUID, DECIMAL, ENUM, RECORD, SEALED ->
+          throw refusal(where, "it is new, and has no empty value. Make it @Nullable or Optional");
+      default -> {}
+    }
+  }
+
+  private static int surviving(Member old, Shape now, String where) {
+    int index = now.indexOf(old.name(), old.jsonName());
+    if (index < 0) {
+      throw refusal(where, "it may hold " + old.name() + ", which no longer exists");
+    }
+    return index;
+  }
+
+  private static IllegalArgumentException refusal(String where, String reason) {
+    return new IllegalArgumentException("Can't read stored data as " + where + ": " + reason + ".");
+  }
+}

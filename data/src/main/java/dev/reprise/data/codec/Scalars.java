@@ -1,0 +1,252 @@
+package dev.reprise.data.codec;
+
+import dev.reprise.data.bytes.Ascii;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Malformed;
+import dev.reprise.data.bytes.Unchecked;
+import dev.reprise.data.bytes.Utf8;
+import dev.reprise.data.bytes.Varints;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.UUID;
+
+/**
+ * Avro's encoding of each scalar {@link Kind}. Generated codecs call the put and read methods by
+ * name. A put method takes an array with room enough and an offset, and returns the offset after
+ * what it put.
+ */
+public final class Scalars {
+  private static final int MAX_NANOS = 999_999_999;
+
+  private Scalars() {}
+
+  public static void write(Kind kind, Object value, ByteWriter out) {
+    switch (kind) {
+      case BOOLEAN -> out.writeByte((Boolean) value ? 1 : 0);
+      case BYTE, SHORT, INT, LONG -> out.writeZigzag(((Number) value).longValue());
+      case CHAR -> out.writeZigzag((Character) value);
+      case FLOAT -> out.size(putFloat((Float) value, out.reserve(4), out.size()));
+      case DOUBLE -> out.size(putDouble((Double) value, out.reserve(8), out.size()));
+      case STRING -> writeString((String) value, out);
+      case BYTES -> writeBytes((byte[]) value, out);
+      case INSTANT -> writeInstant((Instant) value, out);
+      case DURATION -> writeDuration((Duration) value, out);
+      case UUID -> writeUuid((UUID) value, out);
+      case DECIMAL -> writeDecimal((BigDecimal) value, out);
+      default -> throw new IllegalArgumentException(kind + " is not scalar");
+    }
+  }
+
+  public static Object read(Kind kind, ByteReader in) {
+    return switch (kind) {
+      case BOOLEAN -> readBoolean(in);
+      case BYTE -> (byte) readBetween(in, Byte.MIN_VALUE, Byte.MAX_VALUE);
+      case SHORT -> (short) readBetween(in, Short.MIN_VALUE, Short.MAX_VALUE);
+      case CHAR -> (char) readBetween(in, Character.MIN_VALUE, Character.MAX_VALUE);
+      case INT -> readInt(in);
+      case LONG -> readLong(in);
+      case FLOAT -> readFloat(in);
+      case DOUBLE -> readDouble(in);
+      case STRING -> readString(in);
+      case BYTES -> readBytes(in);
+      case INSTANT ->
+          Instant.ofEpochSecond(
+              readBetween(in, Instant.MIN.getEpochSecond(), Instant.MAX.getEpochSecond()),
+              readBetween(in, 0, MAX_NANOS));
+      case DURATION -> Duration.ofSeconds(readLong(in), readBetween(in, 0, MAX_NANOS));
+      case UUID ->
+          new UUID(Long.reverseBytes(in.readFixedLong()), Long.reverseBytes(in.readFixedLong()));
+      case DECIMAL -> readDecimal(in);
+      default -> throw new IllegalArgumentException(kind + " is not scalar");
+    };
+  }
+
+  static int putBoolean(boolean value, byte[] to, int at) {
+    Unchecked.putByte(to, at, value ? 1 : 0);
+    return at + 1;
+  }
+
+  static boolean readBoolean(ByteReader in) {
+    int value = in.readByte();
+    if (value > 1) {
+      throw outOfRange(value, 0, 1);
+    }
+    return value != 0;
+  }
+
+  /** Unlike a long, an int is often a small count, so it takes the path that favours one byte. */
+  static int putInt(int value, byte[] to, int at) {
+    return Varints.put(Integer.toUnsignedLong((value << 1) ^ (value >> 31)), to, at);
+  }
+
+  static int readInt(ByteReader in) {
+    long bits = in.readVarint();
+    if (bits >>> 32 != 0) {
+      throw new Malformed("an int is longer than 32 bits");
+    }
+    return (int) (bits >>> 1) ^ -((int) bits & 1);
+  }
+
+  static int putLong(long value, byte[] to, int at) {
+    return Varints.putZigzag(value, to, at);
+  }
+
+  static long readLong(ByteReader in) {
+    return in.readZigzag();
+  }
+
+  static int putFloat(float value, byte[] to, int at) {
+    Unchecked.putInt(to, at, Float.floatToIntBits(value));
+    return at + 4;
+  }
+
+  static float readFloat(ByteReader in) {
+    return Float.intBitsToFloat(in.readFixedInt());
+  }
+
+  static int putDouble(double value, byte[] to, int at) {
+    Unchecked.putLong(to, at, Double.doubleToLongBits(value));
+    return at + 8;
+  }
+
+  static double readDouble(ByteReader in) {
+    return Double.longBitsToDouble(in.readFixedLong());
+  }
+
+  /** Writes a length, or the index of an enum constant or a union's branch. */
+  public static void writeIndex(long index, ByteWriter out) {
+    out.writeVarint(index << 1);
+  }
+
+  /** Reads an index below {@code bound}. */
+  public static int readIndex(ByteReader in, int bound) {
+    long index = readLength(in);
+    if (index < 0 || index >= bound) {
+      throw outOfRange(index, 0, bound - 1L);
+    }
+    return (int) index;
+  }
+
+  /** Reads whether a nullable is null. If not, the cursor is left at the value that it holds. */
+  public static boolean readNull(ByteReader in, int nullBranch, int branches) {
+    int start = in.position();
+    boolean isNull = readIndex(in, branches) == nullBranch;
+    if (!isNull && nullBranch != 0) {
+      in.position(start); // The branch is also the case of a sealed type.
+    }
+    return isNull;
+  }
+
+  /** Reads a number that should not be negative; one that is comes back negative. */
+  static long readLength(ByteReader in) {
+    return Long.rotateRight(in.readVarint(), 1);
+  }
+
+  /** Returns -1 unless the string is short and ASCII. */
+  static int putString(String value, byte[] to, int at) {
+    int length = value.length();
+    if (length > Appender.SHORT_STRING || !Ascii.copy(value, to, at + 1, false)) {
+      return -1;
+    }
+    Unchecked.putByte(to, at, length << 1);
+    return at + 1 + length;
+  }
+
+  static void writeString(String value, ByteWriter out) {
+    int length = value.length();
+    byte[] to = out.reserve(Varints.MAX_BYTES + length);
+    int at = Varints.put(2L * length, to, out.size());
+    if (Ascii.copy(value, to, at, false)) {
+      out.size(at + length);
+    } else {
+      writeWide(value, out);
+    }
+  }
+
+  /** The length in bytes is known only afterwards, and mostly takes one. */
+  private static void writeWide(String value, ByteWriter out) {
+    int start = out.size();
+    out.writeByte(0);
+    Utf8.encode(value, out);
+    out.fillInVarint(start, 2L * (out.size() - start - 1));
+  }
+
+  static String readString(ByteReader in) {
+    byte[] array = in.array();
+    int at = in.position();
+    if (at <= array.length - ByteReader.LOOK_AHEAD) {
+      long word = Unchecked.getLong(array, at);
+      if (Words.holdsCode(word, array, at)) {
+        in.advanceTo(at + Words.widthOfCode(word));
+        return Words.takeCode(word, array, at);
+      }
+      if (Words.holdsString(word, array, at)) {
+        in.advanceTo(at + Words.widthOfString(word));
+        return Words.takeString(word, array, at);
+      }
+    }
+    return readAnyString(in);
+  }
+
+  private static String readAnyString(ByteReader in) {
+    long length = readLength(in);
+    return Utf8.decode(in.array(), in.skip(length), (int) length);
+  }
+
+  private static void writeBytes(byte[] value, ByteWriter out) {
+    writeIndex(value.length, out);
+    out.write(value);
+  }
+
+  private static byte[] readBytes(ByteReader in) {
+    int start = in.skip(readLength(in));
+    return Arrays.copyOfRange(in.array(), start, in.position());
+  }
+
+  private static void writeInstant(Instant value, ByteWriter out) {
+    out.writeZigzag(value.getEpochSecond());
+    out.writeZigzag(value.getNano());
+  }
+
+  private static void writeDuration(Duration value, ByteWriter out) {
+    out.writeZigzag(value.toSeconds());
+    out.writeZigzag(value.toNanosPart());
+  }
+
+  private static void writeUuid(UUID value, ByteWriter out) {
+    out.writeFixedLong(Long.reverseBytes(value.getMostSignificantBits()));
+    out.writeFixedLong(Long.reverseBytes(value.getLeastSignificantBits()));
+  }
+
+  private static void writeDecimal(BigDecimal value, ByteWriter out) {
+    var body = new ByteWriter();
+    writeBytes(value.unscaledValue().toByteArray(), body);
+    body.writeZigzag(value.scale());
+    writeBytes(body.toArray(), out);
+  }
+
+  private static BigDecimal readDecimal(ByteReader in) {
+    var body = new ByteReader(readBytes(in));
+    byte[] unscaled = readBytes(body);
+    if (unscaled.length == 0) {
+      throw new Malformed("a decimal has no digits");
+    }
+    return new BigDecimal(new BigInteger(unscaled), readInt(body));
+  }
+
+  private static long readBetween(ByteReader in, long min, long max) {
+    long value = in.readZigzag();
+    if (value < min || value > max) {
+      throw outOfRange(value, min, max);
+    }
+    return value;
+  }
+
+  private static Malformed outOfRange(long value, long min, long max) {
+    return new Malformed("expected a number from " + min + " to " + max + ", but found " + value);
+  }
+}

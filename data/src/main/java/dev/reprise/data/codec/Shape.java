@@ -1,0 +1,172 @@
+package dev.reprise.data.codec;
+
+import dev.reprise.data.bytes.Malformed;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a schema from {@link Schemas} says about a type, in the form that codecs, JSON and
+ * resolution all work from. It needs none of the pipeline's classes. A recursive type's shape has
+ * cycles.
+ */
+public final class Shape {
+  /** How many records deep a value may be. The limit keeps recursive types within the stack. */
+  public static final int MAX_DEPTH = 250;
+
+  /** A record's field, a sealed type's case, or an enum's constant (whose shape is the enum's). */
+  public record Member(String name, String jsonName, boolean jsonNameIsChosen, Shape shape) {}
+
+  private final Kind kind;
+  private final String name;
+  private final List<Member> members = new ArrayList<>();
+  private final List<Shape> parts = new ArrayList<>();
+
+  private Shape(Kind kind, String name) {
+    this.kind = kind;
+    this.name = name;
+  }
+
+  public static Shape of(Schema schema) {
+    return of(schema, new HashMap<>());
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+
+  public List<Member> members() {
+    return Collections.unmodifiableList(members);
+  }
+
+  public Member member(int index) {
+    return members.get(index);
+  }
+
+  public int memberCount() {
+    return members.size();
+  }
+
+  /** A list's or set's element, a map's value, or what a nullable holds. */
+  public Shape element() {
+    return parts.getLast();
+  }
+
+  /** What a set or map is sorted by. */
+  public Shape key() {
+    return parts.getFirst();
+  }
+
+  /** How many branches a nullable's union has. A sealed type's cases are merged into it. */
+  public int branches() {
+    return element().kind == Kind.SEALED ? element().memberCount() + 1 : 2;
+  }
+
+  /** Which of a nullable's branches is null: the first, or the one after a sealed type's cases. */
+  public int nullBranch() {
+    return element().kind == Kind.SEALED ? element().memberCount() : 0;
+  }
+
+  /** Whether a value of this shape can hold another. */
+  public boolean isRecursive() {
+    var inside = new HashSet<Shape>();
+    addInside(inside);
+    return inside.contains(this);
+  }
+
+  private void addInside(Set<Shape> found) {
+    for (Shape part : parts.isEmpty() ? members.stream().map(Member::shape).toList() : parts) {
+      if (found.add(part)) {
+        part.addInside(found);
+      }
+    }
+  }
+
+  /** The depth inside a record that is being read at {@code depth}. */
+  public static int deeper(int depth) {
+    if (depth >= MAX_DEPTH) {
+      throw new Malformed("records are nested more than " + MAX_DEPTH + " deep");
+    }
+    return depth + 1;
+  }
+
+  @Override
+  public String toString() {
+    return switch (kind) {
+      case NULLABLE -> "nullable " + element();
+      case LIST -> "List<" + element() + ">";
+      case SET -> "Set<" + element() + ">";
+      case MAP -> "Map<" + key() + ", " + element() + ">";
+      case SEALED -> "one of " + members.stream().map(Member::jsonName).toList();
+      default -> name;
+    };
+  }
+
+  private static Shape of(Schema schema, Map<String, Shape> records) {
+    Kind kind = Schemas.kindOf(schema);
+    if (kind == Kind.RECORD && records.containsKey(schema.getFullName())) {
+      return records.get(schema.getFullName());
+    }
+    var shape = new Shape(kind, Schemas.displayName(schema));
+    switch (kind) {
+      case RECORD -> {
+        records.put(schema.getFullName(), shape);
+        for (Schema.Field field : schema.getFields()) {
+          String chosen = field.getProp(Schemas.JSON_NAME);
+          String jsonName = chosen == null ? Schemas.snakeCase(field.name()) : chosen;
+          shape.members.add(
+              new Member(field.name(), jsonName, chosen != null, of(field.schema(), records)));
+        }
+      }
+      case ENUM -> {
+        var chosen = (Map<?, ?>) schema.getObjectProp(Schemas.JSON_NAMES, Map.of());
+        for (String symbol : schema.getEnumSymbols()) {
+          shape.add(symbol, (String) chosen.get(symbol), shape);
+        }
+      }
+      case SEALED -> {
+        for (Schema branch : schema.getTypes()) {
+          shape.add(branch.getName(), branch.getProp(Schemas.JSON_NAME), of(branch, records));
+        }
+      }
+      case NULLABLE -> {
+        List<Schema> branches = schema.getTypes();
+        Schema held =
+            branches.getFirst().isNullable()
+                ? branches.getLast()
+                : Schema.createUnion(branches.subList(0, branches.size() - 1));
+        shape.parts.add(of(held, records));
+      }
+      case LIST, SET -> shape.parts.add(of(schema.getElementType(), records));
+      case MAP -> {
+        if (schema.getType() == Schema.Type.MAP) {
+          shape.parts.add(of(Schema.create(Schema.Type.STRING), records));
+          shape.parts.add(of(schema.getValueType(), records));
+        } else {
+          for (Schema.Field field : schema.getElementType().getFields()) {
+            shape.parts.add(of(field.schema(), records));
+          }
+        }
+      }
+      default -> {}
+    }
+    return shape;
+  }
+
+  private void add(String memberName, @Nullable String chosen, Shape shape) {
+    members.add(
+        new Member(memberName, chosen == null ? memberName : chosen, chosen != null, shape));
+  }
+
+  /** Finds a member by its Java name, or else by its JSON name. It is -1 if there is none. */
+  public int indexOf(String name, String jsonName) {
+    int index = members().stream().map(Member::name).toList().indexOf(name);
+    return index >= 0 ? index : members().stream().map(Member::jsonName).toList().indexOf(jsonName);
+  }
+}

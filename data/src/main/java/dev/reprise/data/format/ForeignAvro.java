@@ -1,0 +1,207 @@
+package dev.reprise.data.format;
+
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.codec.AvroSkip;
+import dev.reprise.data.codec.Copier;
+import dev.reprise.data.codec.Kind;
+import dev.reprise.data.codec.Scalars;
+import dev.reprise.data.codec.Shape;
+import dev.reprise.data.json.BadLine;
+import dev.reprise.data.record.Records;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.avro.Schema;
+
+/**
+ * Rewrites Avro that anyone wrote as a shape's own bytes. Names match as they do in JSON. What does
+ * not fit fails the value that has it, so a union or an enum may have cases that never come.
+ */
+final class ForeignAvro {
+  private final Map<Shape, Map<Schema, Copier>> records = new HashMap<>();
+
+  /** The items of the value in hand that took no bytes, of which it can claim any number. */
+  private int weightless;
+
+  private ForeignAvro() {}
+
+  static Copier of(Schema written, Shape wanted) {
+    var copier = new ForeignAvro();
+    Copier whole = copier.step(written, wanted);
+    return (in, out, depth) -> {
+      copier.weightless = 0;
+      whole.copy(in, out, depth);
+    };
+  }
+
+  static Copier refusal(String why) {
+    return (_, _, _) -> {
+      throw new BadLine(why);
+    };
+  }
+
+  static Copier mismatch(Schema written, Shape wanted) {
+    String logical = written.getProp("logicalType");
+    return refusal(
+        "expected %s, but found Avro's %s"
+            .formatted(wanted, logical == null ? written.getName() : logical));
+  }
+
+  private Copier step(Schema written, Shape wanted) {
+    if (written.isUnion()) {
+      return Copier.union(
+          written.getTypes().stream().map(it -> step(it, wanted)).toArray(Copier[]::new));
+    }
+    Schema.Type type = written.getType();
+    return switch (wanted.kind()) {
+      case NULLABLE -> {
+        if (type == Schema.Type.NULL) {
+          yield (_, out, _) -> Scalars.writeIndex(wanted.nullBranch(), out);
+        }
+        Copier held = step(written, wanted.element());
+        yield wanted.nullBranch() == 0 ? held.asBranch(1) : held;
+      }
+      case SEALED -> {
+        int index = indexOf(written.getName(), wanted);
+        yield index < 0
+            ? mismatch(written, wanted)
+            : step(written, wanted.member(index).shape()).asBranch(index);
+      }
+      case RECORD ->
+          type == Schema.Type.RECORD ? record(written, wanted) : mismatch(written, wanted);
+      case LIST, SET ->
+          type == Schema.Type.ARRAY
+              ? items(wanted, step(written.getElementType(), wanted.element()), Copier.NOTHING)
+              : mismatch(written, wanted);
+      case MAP -> map(written, wanted);
+      default -> ForeignScalars.of(written, wanted);
+    };
+  }
+
+  /** Other programs' schemas have one name for a member, which may be either of Java's. */
+  static int indexOf(String name, Shape of) {
+    return of.indexOf(name, name);
+  }
+
+  private Copier map(Schema written, Shape wanted) {
+    if (written.getType() == Schema.Type.MAP) {
+      Copier key = step(Schema.create(Schema.Type.STRING), wanted.key());
+      return items(wanted, key, step(written.getValueType(), wanted.element()));
+    }
+    Schema entry = written.getType() == Schema.Type.ARRAY ? written.getElementType() : written;
+    if (entry.equals(written)
+        || entry.getType() != Schema.Type.RECORD
+        || !entry.getFields().stream()
+            .map(Schema.Field::name)
+            .toList()
+            .equals(List.of("key", "value"))) {
+      return mismatch(written, wanted);
+    }
+    return items(
+        wanted,
+        step(entry.getField("key").schema(), wanted.key()),
+        step(entry.getField("value").schema(), wanted.element()));
+  }
+
+  private Copier items(Shape wanted, Copier key, Copier value) {
+    Copier limited =
+        (in, out, depth) -> {
+          int start = in.position();
+          key.copy(in, out, depth);
+          if (in.position() == start && ++weightless > AvroSkip.MAX_WEIGHTLESS) {
+            throw new BadLine(
+                "it has over " + AvroSkip.MAX_WEIGHTLESS + " items that take no bytes");
+          }
+          if (out.size() > Records.MAX_BYTES) {
+            throw new BadLine("once decoded, " + Unreadable.TOO_LONG);
+          }
+        };
+    return Copier.items(wanted, limited, value, () -> new BadLine("it has the same key twice"));
+  }
+
+  private Copier record(Schema written, Shape wanted) {
+    Map<Schema, Copier> known = records.computeIfAbsent(wanted, _ -> new IdentityHashMap<>());
+    if (!known.containsKey(written)) {
+      var fields = new Fields(written, wanted);
+      known.put(written, fields); // Before its fields, which may hold another.
+      for (Schema.Field field : written.getFields()) {
+        int index = indexOf(field.name(), wanted);
+        fields.steps.add(
+            index < 0
+                ? (in, _, depth) -> AvroSkip.skip(field.schema(), in, depth)
+                : step(field.schema(), wanted.member(index).shape()));
+      }
+    }
+    return Objects.requireNonNull(known.get(written));
+  }
+
+  private static final class Fields implements Copier {
+    private static final int ABSENT = -1;
+
+    final List<Copier> steps = new ArrayList<>();
+    private final Schema written;
+    private final Shape wanted;
+
+    /** For each wanted field, the written one. */
+    private final int[] sources;
+
+    private final boolean inOrder;
+
+    Fields(Schema written, Shape wanted) {
+      this.written = written;
+      this.wanted = wanted;
+      sources = new int[wanted.memberCount()];
+      Arrays.fill(sources, ABSENT);
+      int next = 0;
+      boolean sorted = true;
+      for (Schema.Field field : written.getFields()) {
+        int index = indexOf(field.name(), wanted);
+        if (index >= 0) {
+          sources[index] = field.pos();
+          sorted &= index == next++;
+        }
+      }
+      inOrder = sorted && next == sources.length;
+    }
+
+    @Override
+    public void copy(ByteReader in, ByteWriter out, int depth) {
+      int inside = Shape.deeper(depth);
+      int start = out.size();
+      int[] bounds = new int[inOrder ? 0 : steps.size() + 1];
+      for (int i = 0; i < steps.size(); i++) {
+        try {
+          steps.get(i).copy(in, out, inside);
+        } catch (BadLine e) {
+          throw e.inField(written.getFields().get(i).name());
+        }
+        if (!inOrder) {
+          bounds[i + 1] = out.size() - start;
+        }
+      }
+      if (!inOrder) {
+        reorder(bounds, start, out);
+      }
+    }
+
+    private void reorder(int[] bounds, int start, ByteWriter out) {
+      byte[] values = Arrays.copyOfRange(out.array(), start, out.size());
+      out.size(start);
+      for (int i = 0; i < sources.length; i++) {
+        Shape.Member field = wanted.member(i);
+        if (sources[i] != ABSENT) {
+          out.write(values, bounds[sources[i]], bounds[sources[i] + 1] - bounds[sources[i]]);
+        } else if (field.shape().kind() == Kind.NULLABLE) {
+          Scalars.writeIndex(field.shape().nullBranch(), out);
+        } else {
+          throw BadLine.missing().inField(field.name());
+        }
+      }
+    }
+  }
+}

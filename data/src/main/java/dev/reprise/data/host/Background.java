@@ -1,0 +1,50 @@
+package dev.reprise.data.host;
+
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Lets long computations that no record waits for, such as writing a snapshot, give their core to
+ * tasks. Left to the kernel, each would take half of it, milliseconds at a time.
+ *
+ * <p>A lower thread priority would not do: on Linux, every thread that such a thread happens to
+ * start inherits it, tasks' carriers included, and only root can raise it again.
+ */
+public final class Background {
+  private static final long SHORTEST_TURN_NANOS = 200_000;
+
+  private static final ThreadLocal<long[]> TURN_ENDS =
+      ThreadLocal.withInitial(() -> new long[] {System.nanoTime()});
+
+  private static final int WAITS_A_TURN = 4;
+  private static final long LONGEST_WAIT_NANOS = 20_000_000;
+  private static volatile BooleanSupplier tasksWaiting = () -> false;
+
+  private Background() {}
+
+  /** Says how to tell that a burst of tasks is queueing for the cores. */
+  public static void yieldTo(BooleanSupplier waiting) {
+    tasksWaiting = waiting;
+  }
+
+  /**
+   * Offers the core to others if this thread's turn is over. While tasks are in a burst, it stays
+   * away for four times as long as it ran, so it keeps a fifth of a core at least. Call it every
+   * few hundred microseconds.
+   */
+  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
+  public static void giveWay() {
+    long[] turnEnds = TURN_ENDS.get();
+    long before = System.nanoTime();
+    if (before - turnEnds[0] >= 0) {
+      Thread.yield();
+      long turn = before - turnEnds[0] + SHORTEST_TURN_NANOS;
+      long until = before + Math.min(LONGEST_WAIT_NANOS, WAITS_A_TURN * turn);
+      while (tasksWaiting.getAsBoolean() && System.nanoTime() - until < 0) {
+        LockSupport.parkNanos(WAITS_A_TURN * SHORTEST_TURN_NANOS);
+      }
+      long now = System.nanoTime();
+      turnEnds[0] = now + Math.max(SHORTEST_TURN_NANOS, (now - until) / WAITS_A_TURN);
+    }
+  }
+}

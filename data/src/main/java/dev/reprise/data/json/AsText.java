@@ -1,0 +1,55 @@
+package dev.reprise.data.json;
+
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.bytes.Utf8;
+import dev.reprise.data.codec.Appender;
+import dev.reprise.data.codec.Kind;
+import dev.reprise.data.codec.Scalars;
+import dev.reprise.data.codec.Shape;
+import java.util.Base64;
+
+/**
+ * Converts one shape's encoded values to and from text, which is their JSON without the quotes
+ * around a string. One thread owns each instance.
+ */
+public final class AsText {
+  private final Shape shape;
+  private final JsonToAvro.Step step;
+  private final JsonInput input = new JsonInput();
+
+  public AsText(Shape shape) {
+    this.shape = shape;
+    this.step = JsonToAvro.of(shape);
+  }
+
+  /** Throws {@link BadLine} if the text does not fit the shape. */
+  public void parse(String text, ByteWriter out) {
+    JsonToAvro.copyText(shape, step, text.replace('\n', '\r'), out);
+  }
+
+  /** Encodes a line of JSON that Reprise wrote. */
+  public void parseJson(Bytes line, ByteWriter out) {
+    input.resetToCopy(line.array(), line.from(), line.to());
+    step.copy(input, out, 0);
+  }
+
+  /** Writes the text of the value at the cursor, in UTF-8. */
+  public void print(ByteReader in, ByteWriter out) {
+    switch (shape.kind()) {
+      case STRING -> {
+        int length = (int) in.readZigzag();
+        out.write(in.array(), in.skip(length), length);
+      }
+      case INT, LONG ->
+          out.size(
+              JsonOutput.putLong(in.readZigzag(), out.reserve(Appender.NUMBER_BYTES), out.size()));
+      case ENUM ->
+          Utf8.encode(shape.member(Scalars.readIndex(in, shape.memberCount())).jsonName(), out);
+      case BYTES -> out.write(Base64.getEncoder().encode((byte[]) Scalars.read(Kind.BYTES, in)));
+      case RECORD, SEALED, NULLABLE, LIST, SET, MAP -> AvroToJson.print(shape, in, out, 0);
+      default -> Utf8.encode(Scalars.read(shape.kind(), in).toString(), out);
+    }
+  }
+}

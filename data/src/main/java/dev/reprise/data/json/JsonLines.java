@@ -1,0 +1,136 @@
+package dev.reprise.data.json;
+
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.codec.Codecs;
+import dev.reprise.data.codec.Coders;
+import dev.reprise.data.codec.Kind;
+import dev.reprise.data.codec.Shape;
+import org.jspecify.annotations.Nullable;
+
+/** Derives JSON Lines readers and writers for any type that has a codec. */
+public final class JsonLines {
+  static final ClassValue<RecordReader.Parser> PARSERS =
+      new ClassValue<>() {
+        @Override
+        protected RecordReader.Parser computeValue(Class<?> type) {
+          Shape shape = Shape.of(Codecs.of(type).schema());
+          if (shape.kind() == Kind.SEALED) {
+            return SealedLines.parser(type, shape, viaAvro(type, shape));
+          }
+          return RecordReader.suits(shape)
+              ? RecordReader.generate(type, shape)
+              : viaAvro(type, shape)::read;
+        }
+      };
+
+  private static final ClassValue<RecordWriter.Printer> PRINTERS =
+      new ClassValue<>() {
+        @Override
+        protected RecordWriter.Printer computeValue(Class<?> type) {
+          Shape shape = Shape.of(Codecs.of(type).schema());
+          if (shape.kind() == Kind.SEALED) {
+            return SealedLines.printer(type, shape, viaAvro(type, shape));
+          }
+          return RecordWriter.suits(shape)
+              ? RecordWriter.generate(type, shape, new byte[] {'{'})
+              : viaAvro(type, shape)::write;
+        }
+      };
+
+  private JsonLines() {}
+
+  /** Returns a new reader, or refuses the type as {@link Codecs#of} does. */
+  public static <T> LineReader<T> reader(Class<T> type) {
+    return new Reader<>(PARSERS.get(type));
+  }
+
+  /** Returns a new writer, or refuses the type as {@link Codecs#of} does. */
+  public static <T> LineWriter<T> writer(Class<T> type) {
+    RecordWriter.Printer printer = PRINTERS.get(type);
+    var scratch = new ByteWriter();
+    return (value, out) -> {
+      int start = out.size();
+      try {
+        printer.print(value, out, scratch);
+      } catch (RuntimeException e) {
+        out.size(start);
+        throw e;
+      }
+      out.writeByte('\n');
+    };
+  }
+
+  private static ViaAvro viaAvro(Class<?> type, Shape shape) {
+    return new ViaAvro(shape, Coders.of(type, shape, "A " + type.getSimpleName()), 0);
+  }
+
+  private static final class Reader<T> implements LineReader<T> {
+    private final RecordReader.Parser parser;
+    private final JsonInput json = new JsonInput();
+    private final ByteWriter scratch = new ByteWriter();
+
+    /** Where the input's last line feed with padding after it was. Checked before each use. */
+    private int lastFeed = -1;
+
+    Reader(RecordReader.Parser parser) {
+      this.parser = parser;
+    }
+
+    @Override
+    public @Nullable T read(ByteReader in) {
+      byte[] array = in.array();
+      int start = in.position();
+      int bound = Math.min(in.limit(), array.length - JsonInput.PADDING);
+      if (lastFeed < start || lastFeed >= bound || array[lastFeed] != '\n') {
+        lastFeed = bound - 1;
+        while (lastFeed >= start && array[lastFeed] != '\n') {
+          lastFeed--;
+        }
+        if (lastFeed < start) {
+          json.resetToCopy(array, start, skipLine(in));
+          return parse();
+        }
+      }
+      json.reset(array, start);
+      try {
+        T value = parse();
+        in.position(json.position());
+        return value;
+      } catch (BadLine e) {
+        skipLine(in);
+        throw e;
+      }
+    }
+
+    /** Moves past the line, and returns where its text ends. */
+    private static int skipLine(ByteReader in) {
+      int end = in.position();
+      while (end < in.limit() && in.array()[end] != '\n') {
+        end++;
+      }
+      in.position(Math.min(end + 1, in.limit()));
+      return end;
+    }
+
+    @SuppressWarnings("unchecked")
+    private @Nullable T parse() {
+      if (json.peek() != '{') {
+        json.skipByteOrderMark();
+        if (json.take('\n')) {
+          return null;
+        }
+      }
+      Object value;
+      try {
+        value = parser.parse(json, scratch);
+      } catch (BadLine e) {
+        throw e;
+      } catch (RuntimeException e) {
+        throw new BadLine("a record's constructor refused it: " + e, e);
+      }
+      json.expect('\n', "the end of the line (each value needs its own, ended by a line feed)");
+      return (T) value;
+    }
+  }
+}

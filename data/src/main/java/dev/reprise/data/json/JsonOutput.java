@@ -1,0 +1,139 @@
+package dev.reprise.data.json;
+
+import dev.reprise.data.bytes.Ascii;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.LittleEndian;
+import dev.reprise.data.bytes.Unchecked;
+import dev.reprise.data.bytes.Utf8;
+import dev.reprise.data.codec.Appender;
+import java.util.HexFormat;
+
+/**
+ * Writes JSON's scalar values. Generated writers call the put methods by name; each takes an array
+ * with room enough and an offset, and returns the offset after what it put.
+ */
+final class JsonOutput {
+  private static final long ZEROS = '0' * LittleEndian.ONES;
+  private static final long EIGHT_DIGITS = 100_000_000;
+
+  /** The four digits of each number below 10,000, as values and not yet as characters. */
+  private static final byte[] FOURS = new byte[4 * 10_000];
+
+  static {
+    for (int i = 0; i < 10_000; i++) {
+      LittleEndian.putInt(
+          FOURS, 4 * i, (i / 1000) | (i / 100 % 10) << 8 | (i / 10 % 10) << 16 | (i % 10) << 24);
+    }
+  }
+
+  private JsonOutput() {}
+
+  /** Puts the lowest {@code count} bytes of a word. */
+  static int putText(long word, int count, byte[] to, int at) {
+    Unchecked.putLong(to, at, word);
+    return at + count;
+  }
+
+  private static int putAscii(String text, byte[] to, int at) {
+    for (int i = 0; i < text.length(); i++) {
+      to[at + i] = (byte) text.charAt(i);
+    }
+    return at + text.length();
+  }
+
+  static void writeAscii(String text, ByteWriter out) {
+    out.size(putAscii(text, out.reserve(text.length()), out.size()));
+  }
+
+  static int putBoolean(boolean value, byte[] to, int at) {
+    return value ? putText(0x65757274L, 4, to, at) : putText(0x65736C6166L, 5, to, at);
+  }
+
+  /** Unlike a long, an int is often a small count. */
+  static int putInt(int value, byte[] to, int at) {
+    if (value >= 0 && value < 10) {
+      Unchecked.putByte(to, at, '0' + value);
+      return at + 1;
+    }
+    return putLong(value, to, at);
+  }
+
+  static int putLong(long value, byte[] to, int at) {
+    if (value < 0 || value >= EIGHT_DIGITS * EIGHT_DIGITS) {
+      return putRareLong(value, to, at);
+    }
+    if (value < EIGHT_DIGITS) {
+      return putWithoutZeros(value, to, at);
+    }
+    long high = value / EIGHT_DIGITS;
+    return putText(
+        digits(value - high * EIGHT_DIGITS) | ZEROS, 8, to, putWithoutZeros(high, to, at));
+  }
+
+  private static int putRareLong(long value, byte[] to, int at) {
+    if (value < 0 && value > -EIGHT_DIGITS) {
+      to[at] = '-';
+      return putWithoutZeros(-value, to, at + 1);
+    }
+    long low = Math.abs(value % EIGHT_DIGITS);
+    return putText(digits(low) | ZEROS, 8, to, putLong(value / EIGHT_DIGITS, to, at));
+  }
+
+  private static int putWithoutZeros(long value, byte[] to, int at) {
+    long digits = digits(value);
+    int zeroBits = Long.numberOfTrailingZeros(digits | 1L << 56) & ~7;
+    return putText((digits | ZEROS) >>> zeroBits, 8 - (zeroBits >>> 3), to, at);
+  }
+
+  /** Splits a number below 10^8 into a digit a byte. */
+  private static long digits(long value) {
+    int high = (int) ((value * 109_951_163) >>> 40); // value / 10,000
+    int low = (int) value - high * 10_000;
+    return Unchecked.getInt(FOURS, 4L * high) | (long) Unchecked.getInt(FOURS, 4L * low) << 32;
+  }
+
+  static int putFloat(float value, byte[] to, int at) {
+    return putAscii(Float.isFinite(value) ? Float.toString(value) : "\"" + value + "\"", to, at);
+  }
+
+  static int putDouble(double value, byte[] to, int at) {
+    return putAscii(Double.isFinite(value) ? Double.toString(value) : "\"" + value + "\"", to, at);
+  }
+
+  /** Returns -1 unless the string is short and plain. */
+  static int putString(String value, byte[] to, int at) {
+    return value.length() <= Appender.SHORT_STRING ? putPlainString(value, to, at) : -1;
+  }
+
+  private static int putPlainString(String value, byte[] to, int at) {
+    if (!Ascii.copy(value, to, at + 1, true)) {
+      return -1;
+    }
+    Unchecked.putByte(to, at, '"');
+    Unchecked.putByte(to, at + 1 + value.length(), '"');
+    return at + value.length() + 2;
+  }
+
+  static void writeString(String value, ByteWriter out) {
+    int end = putPlainString(value, out.reserve(value.length() + 2), out.size());
+    if (end >= 0) {
+      out.size(end);
+      return;
+    }
+    out.writeByte('"');
+    for (int i = 0; (i = Utf8.encode(value, i, out, true)) < value.length(); i++) {
+      writeEscape(value.charAt(i), out);
+    }
+    out.writeByte('"');
+  }
+
+  private static void writeEscape(char unit, ByteWriter out) {
+    out.writeByte('\\');
+    int simple = "\"\\\b\f\n\r\t".indexOf(unit);
+    if (simple >= 0) {
+      out.writeByte("\"\\bfnrt".charAt(simple));
+    } else {
+      writeAscii("u" + HexFormat.of().withUpperCase().toHexDigits(unit), out);
+    }
+  }
+}

@@ -1,0 +1,334 @@
+package dev.reprise.data.json;
+
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Utf8;
+import dev.reprise.data.codec.Items;
+import dev.reprise.data.codec.Kind;
+import dev.reprise.data.codec.Scalars;
+import dev.reprise.data.codec.Shape;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Function;
+
+/** Turns JSON into a shape's canonical bytes: the reverse of {@link AvroToJson}. */
+final class JsonToAvro {
+  /** Converts one value. {@code depth} counts the records around it. */
+  interface Step {
+    void copy(JsonInput in, ByteWriter out, int depth);
+  }
+
+  private static final Names CASE = new Names(List.of(AvroToJson.CASE_FIELD));
+
+  private final Map<Shape, Step> records = new HashMap<>();
+
+  private JsonToAvro() {}
+
+  static Step of(Shape shape) {
+    return new JsonToAvro().step(shape);
+  }
+
+  static BadLine repeated() {
+    return new BadLine("it appears twice");
+  }
+
+  private Step step(Shape shape) {
+    return switch (shape.kind()) {
+      case RECORD -> record(shape);
+      case SEALED -> sealed(shape);
+      case NULLABLE -> nullable(shape);
+      case LIST, SET -> array(shape, step(shape.element()));
+      case MAP -> AvroToJson.isObject(shape) ? object(shape) : entries(shape);
+      case ENUM -> {
+        var names = new Names(shape);
+        yield (in, out, _) -> Scalars.writeIndex(JsonStrings.readMember(in, names), out);
+      }
+      default -> (in, out, _) -> Scalars.write(shape.kind(), readScalar(shape.kind(), in), out);
+    };
+  }
+
+  private static Object readScalar(Kind kind, JsonInput in) {
+    return switch (kind) {
+      case BOOLEAN -> in.readBoolean();
+      case BYTE -> readBetween(in, Byte.MIN_VALUE, Byte.MAX_VALUE, "byte");
+      case SHORT -> readBetween(in, Short.MIN_VALUE, Short.MAX_VALUE, "short");
+      case INT -> JsonNumbers.readInt(in);
+      case LONG -> JsonNumbers.readLong(in);
+      case FLOAT -> JsonNumbers.readFloat(in);
+      case DOUBLE -> JsonNumbers.readDouble(in);
+      case DECIMAL -> JsonNumbers.readDecimal(in);
+      case STRING -> JsonStrings.readString(in);
+      case CHAR -> parse(in, "a string of one character", JsonToAvro::parseChar);
+      case BYTES -> parse(in, "a Base64 string", Base64.getDecoder()::decode);
+      case INSTANT ->
+          parse(
+              in,
+              "a time such as \"2027-01-31T03:00:00Z\"",
+              text -> Instant.parse(text.replace(' ', 'T')));
+      case DURATION -> parse(in, "a duration such as \"PT1M30S\"", Duration::parse);
+      case UUID -> parse(in, "a UUID", JsonToAvro::parseUuid);
+      default -> throw new IllegalArgumentException(kind + " is not scalar");
+    };
+  }
+
+  private static long readBetween(JsonInput in, long min, long max, String type) {
+    long value = JsonNumbers.readLong(in);
+    if (value < min || value > max) {
+      throw JsonNumbers.outOfRange(value, type);
+    }
+    return value;
+  }
+
+  private static Object parse(JsonInput in, String description, Function<String, Object> parser) {
+    if (in.peek() != '"') {
+      throw in.expected(description);
+    }
+    int start = in.position();
+    String text = JsonStrings.readString(in);
+    try {
+      return parser.apply(text);
+    } catch (IllegalArgumentException | DateTimeException e) {
+      in.position(start);
+      throw in.expected(description);
+    }
+  }
+
+  private static char parseChar(String text) {
+    if (text.length() != 1) {
+      throw new IllegalArgumentException();
+    }
+    return text.charAt(0);
+  }
+
+  private static UUID parseUuid(String text) {
+    UUID id = UUID.fromString(text);
+    if (!id.toString().equalsIgnoreCase(text)) { // The JDK pads short groups and cuts long ones.
+      throw new IllegalArgumentException();
+    }
+    return id;
+  }
+
+  private Step nullable(Shape shape) {
+    Step held = step(shape.element());
+    return (in, out, depth) -> {
+      if (in.takeNull()) {
+        Scalars.writeIndex(shape.nullBranch(), out);
+        return;
+      }
+      if (shape.nullBranch() == 0) {
+        Scalars.writeIndex(1, out);
+      }
+      held.copy(in, out, depth);
+    };
+  }
+
+  private Step record(Shape shape) {
+    Step known = records.get(shape);
+    if (known != null) {
+      return known;
+    }
+    var fields = new Fields(new Names(shape), new ArrayList<>(), new ArrayList<>());
+    Step step =
+        (in, out, depth) -> {
+          if (depth >= Shape.MAX_DEPTH) {
+            throw new BadLine("records are nested more than " + Shape.MAX_DEPTH + " deep");
+          }
+          fields.copy(in, out, depth + 1);
+        };
+    records.put(shape, step);
+    for (Shape.Member field : shape.members()) {
+      fields.shapes.add(field.shape());
+      fields.steps.add(step(field.shape()));
+    }
+    return step;
+  }
+
+  private Fields fields(List<String> names, List<Shape> shapes) {
+    return new Fields(new Names(names), shapes, shapes.stream().map(this::step).toList());
+  }
+
+  /** An object's fields, which may come in any order but are encoded in one. */
+  private record Fields(Names names, List<Shape> shapes, List<Step> steps) implements Step {
+    @Override
+    public void copy(JsonInput in, ByteWriter out, int depth) {
+      copyAndFindSecond(in, out, depth);
+    }
+
+    /** Returns where the first field ends in {@code out}. */
+    int copyAndFindSecond(JsonInput in, ByteWriter out, int depth) {
+      int start = out.size();
+      int[] from = new int[steps.size()];
+      int[] to = new int[steps.size()];
+      Arrays.fill(from, -1);
+      int inOrder = 0;
+      for (int i = in.firstField(names); i != JsonInput.END; i = in.nextField(names)) {
+        try {
+          if (from[i] >= 0) {
+            throw repeated();
+          }
+          from[i] = out.size() - start;
+          steps.get(i).copy(in, out, depth);
+          to[i] = out.size() - start;
+        } catch (BadLine e) {
+          throw e.inField(names.get(i));
+        }
+        inOrder += i == inOrder ? 1 : 0;
+      }
+      if (inOrder == steps.size()) {
+        return inOrder == 0 ? start : start + to[0];
+      }
+      byte[] values = Arrays.copyOfRange(out.array(), start, out.size());
+      out.size(start);
+      int second = start;
+      for (int i = 0; i < from.length; i++) {
+        if (from[i] >= 0) {
+          out.write(values, from[i], to[i] - from[i]);
+        } else if (shapes.get(i).kind() == Kind.NULLABLE) {
+          Scalars.writeIndex(shapes.get(i).nullBranch(), out);
+        } else {
+          throw BadLine.missing().inField(names.get(i));
+        }
+        second = i == 0 ? out.size() : second;
+      }
+      return second;
+    }
+  }
+
+  private Step sealed(Shape shape) {
+    var names = new Names(shape);
+    List<Step> cases =
+        shape.members().stream()
+            .map(Shape.Member::shape)
+            .map(body ->
+                body.kind() == Kind.RECORD ? step(body) : fields(List.of("value"), List.of(body)))
+            .toList();
+    return (in, out, depth) -> {
+      int branch = findCase(in, names);
+      Scalars.writeIndex(branch, out);
+      cases.get(branch).copy(in, out, depth);
+    };
+  }
+
+  /** Looks through the whole object for the name of its case, and goes back to its start. */
+  private static int findCase(JsonInput in, Names cases) {
+    int start = in.position();
+    int branch = -1;
+    for (int i = in.firstField(CASE); i != JsonInput.END; i = in.nextField(CASE)) {
+      try {
+        if (branch >= 0) {
+          throw repeated();
+        }
+        branch = JsonStrings.readMember(in, cases);
+      } catch (BadLine e) {
+        throw e.inField(AvroToJson.CASE_FIELD);
+      }
+    }
+    if (branch < 0) {
+      throw new BadLine("it is missing, and must be one of " + cases)
+          .inField(AvroToJson.CASE_FIELD);
+    }
+    in.position(start);
+    return branch;
+  }
+
+  private static Step array(Shape shape, Step element) {
+    return (in, out, depth) -> {
+      var items = new Items(shape, out);
+      int index = 0;
+      for (boolean more = in.openArray(); more; more = in.moreInArray(), index++) {
+        try {
+          items.beginKey();
+          element.copy(in, out, depth);
+          items.endKey(out.size());
+        } catch (BadLine e) {
+          throw e.inElement(index);
+        }
+      }
+      finish(items);
+    };
+  }
+
+  private Step entries(Shape map) {
+    Fields entry = fields(List.of("key", "value"), List.of(map.key(), map.element()));
+    return (in, out, depth) -> {
+      var items = new Items(map, out);
+      int index = 0;
+      for (boolean more = in.openArray(); more; more = in.moreInArray(), index++) {
+        try {
+          items.beginKey();
+          items.endKey(entry.copyAndFindSecond(in, out, depth));
+        } catch (BadLine e) {
+          throw e.inElement(index);
+        }
+      }
+      finish(items);
+    };
+  }
+
+  private Step object(Shape map) {
+    Step key = step(map.key());
+    Step value = step(map.element());
+    return (in, out, depth) -> {
+      var items = new Items(map, out);
+      for (boolean more = in.openObject(); more; more = in.moreInObject()) {
+        String name = JsonStrings.readString(in);
+        try {
+          items.beginKey();
+          copyText(map.key(), key, name, out);
+          items.endKey(out.size());
+          in.expect(':', "':'");
+          value.copy(in, out, depth);
+        } catch (BadLine e) {
+          throw e.inField(JsonInput.abbreviated(name));
+        }
+      }
+      finish(items);
+    };
+  }
+
+  /** Whether a shape's JSON is always a string. */
+  static boolean isText(Shape shape) {
+    return switch (shape.kind()) {
+      case STRING, CHAR, BYTES, INSTANT, DURATION, UUID, ENUM -> true;
+      default -> false;
+    };
+  }
+
+  /** Converts a value that is given as text: a string without its quotes, or any other JSON. */
+  static void copyText(Shape shape, Step step, String text, ByteWriter out) {
+    if (shape.kind() == Kind.STRING) {
+      Scalars.write(Kind.STRING, text, out);
+      return;
+    }
+    var json = new ByteWriter();
+    if (isText(shape) || JsonNumbers.isNotFinite(text)) {
+      JsonOutput.writeString(text, json);
+    } else {
+      Utf8.encode(text, json);
+    }
+    copyAll(step, json, out);
+  }
+
+  /** Converts a JSON text that must hold one value and nothing else. */
+  static void copyAll(Step step, ByteWriter json, ByteWriter out) {
+    var in = new JsonInput();
+    in.resetToCopy(json.array(), 0, json.size());
+    step.copy(in, out, 0);
+    if (in.peek() != '\n' || in.position() != json.size()) {
+      throw in.expected("nothing after the value");
+    }
+  }
+
+  private static void finish(Items items) {
+    if (!items.finish()) {
+      throw new BadLine("it has the same key twice");
+    }
+  }
+}

@@ -1,0 +1,239 @@
+package dev.reprise.data.record;
+
+import static dev.reprise.data.bytes.LittleEndian.HIGH_BITS;
+import static dev.reprise.data.bytes.LittleEndian.ONES;
+import static dev.reprise.data.bytes.LittleEndian.getLong;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.api.Message;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.bytes.Utf8;
+import dev.reprise.data.json.BadLine;
+import dev.reprise.data.json.Decimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Message} as one line of text, so that whatever counts, cuts, searches and shows lines in
+ * logs and staged output does the same for messages. No byte is lost.
+ *
+ * <pre>
+ * line  = RS offset TAB timestamp TAB key TAB (header's name TAB header's value TAB)... value LF
+ * bytes = nothing, for null | '=' UTF-8 without control characters | '#' Base64
+ * </pre>
+ *
+ * RS is 0x1E, with which no line of JSON starts. A number is decimal, or nothing if it is unknown.
+ */
+public final class MessageLines {
+  public static final long NO_OFFSET = -1;
+
+  private static final byte MARK = 0x1E;
+  private static final byte[] ONLY_A_VALUE = {MARK, '\t', '\t', '\t'};
+
+  private MessageLines() {}
+
+  /** Whether the line that starts here is a message, rather than a plain value. */
+  public static boolean isMessage(byte[] array, int at) {
+    return array[at] == MARK;
+  }
+
+  public static void write(long offset, Message message, ByteWriter out) {
+    writeUpToValue(offset, message, out);
+    writeBytes(message.value(), out);
+    out.writeByte('\n');
+  }
+
+  /** Writes a message that is only a value. */
+  public static void writeValue(byte[] array, int from, int to, ByteWriter out) {
+    out.write(ONLY_A_VALUE);
+    writeBytes(array, from, to, out);
+    out.writeByte('\n');
+  }
+
+  private static void writeUpToValue(long offset, Message message, ByteWriter out) {
+    out.writeByte(MARK);
+    writeNumber(offset, out);
+    writeNumber(message.timestamp(), out);
+    writeField(message.key(), out);
+    for (Message.Header header : message.headers()) {
+      writeField(header.name().getBytes(UTF_8), out);
+      writeField(header.value(), out);
+    }
+  }
+
+  private static void writeNumber(long number, ByteWriter out) {
+    if (number >= 0) {
+      Decimal.write(number, out);
+    }
+    out.writeByte('\t');
+  }
+
+  private static void writeField(byte @Nullable [] bytes, ByteWriter out) {
+    writeBytes(bytes, out);
+    out.writeByte('\t');
+  }
+
+  private static void writeBytes(byte @Nullable [] bytes, ByteWriter out) {
+    if (bytes != null) {
+      writeBytes(bytes, 0, bytes.length, out);
+    }
+  }
+
+  private static void writeBytes(byte[] array, int from, int to, ByteWriter out) {
+    if (isText(array, from, to)) {
+      out.writeByte('=');
+      out.write(array, from, to - from);
+    } else {
+      out.writeByte('#');
+      out.write(Base64.getEncoder().encode(Arrays.copyOfRange(array, from, to)));
+    }
+  }
+
+  /** Whether the bytes are UTF-8 with no control character. */
+  public static boolean isText(byte[] array, int from, int to) {
+    int at = from;
+    while (at <= to - 8) {
+      long word = getLong(array, at);
+      if (((word - ' ' * ONES | word) & HIGH_BITS) != 0) {
+        break;
+      }
+      at += 8;
+    }
+    while (at < to) {
+      int point = array[at] >= 0 ? array[at] : Utf8.codePointAt(array, at, to);
+      if (point < ' ' || Utf8.isSurrogate(point)) {
+        return false;
+      }
+      at += Utf8.width(point);
+    }
+    return true;
+  }
+
+  /** Where the next control character is, or the limit. Only those end fields and lines. */
+  private static int nextControl(byte[] array, int from, int to) {
+    int at = from;
+    for (; at <= to - 8; at += 8) {
+      long word = getLong(array, at);
+      long found = (word - ' ' * ONES) & ~word & HIGH_BITS;
+      if (found != 0) {
+        return at + (Long.numberOfTrailingZeros(found) >>> 3);
+      }
+    }
+    while (at < to && (array[at] & 0xFF) >= ' ') {
+      at++;
+    }
+    return at;
+  }
+
+  /** Takes lines apart, decoding only what is asked for. A plain line is a message's value. */
+  public static final class Reader {
+    private static final int KEY = 2;
+
+    private byte[] array = new byte[0];
+
+    /** Field {@code i} lies between {@code bounds[i]} and {@code bounds[i + 1]}, both excluded. */
+    private int[] bounds = new int[8];
+
+    private int fields;
+    private boolean plain;
+
+    /**
+     * Moves past the line at the cursor, even if it is bad. Its parts are valid while its array is.
+     *
+     * @throws BadLine if it starts as a message and is none
+     */
+    public Reader read(ByteReader in) {
+      array = in.array();
+      int limit = in.limit();
+      plain = !isMessage(array, in.position());
+      int at = plain ? in.position() - 1 : in.position();
+      bounds[0] = at;
+      fields = 0;
+      do {
+        at = nextControl(array, at + 1, limit);
+        if (at == limit || array[at] == '\n' || (array[at] == '\t' && !plain)) {
+          if (++fields == bounds.length) {
+            bounds = Arrays.copyOf(bounds, fields * 2);
+          }
+          bounds[fields] = at;
+        }
+      } while (at < limit && array[at] != '\n');
+      in.position(Math.min(at + 1, limit));
+      if (!plain && (fields < KEY + 2 || fields % 2 != 0)) {
+        throw damaged();
+      }
+      return this;
+    }
+
+    /** Null for a tombstone. */
+    public @Nullable Bytes value() {
+      return plain ? new Bytes(array, bounds[0] + 1, bounds[1]) : bytes(fields - 1);
+    }
+
+    /** Where the message stood in its partition, or {@link #NO_OFFSET}. */
+    public long offset() {
+      return plain ? NO_OFFSET : number(0);
+    }
+
+    public Message message() {
+      if (plain) {
+        return new Message(null, copy(value()), List.of(), Message.NO_TIMESTAMP);
+      }
+      List<Message.Header> headers = fields == KEY + 2 ? List.of() : new ArrayList<>();
+      for (int field = KEY + 1; field < fields - 1; field += 2) {
+        Bytes name = bytes(field);
+        if (name == null) {
+          throw damaged();
+        }
+        headers.add(
+            new Message.Header(
+                new String(name.array(), name.from(), name.length(), UTF_8),
+                copy(bytes(field + 1))));
+      }
+      return new Message(copy(bytes(KEY)), copy(value()), headers, number(1));
+    }
+
+    private static byte @Nullable [] copy(@Nullable Bytes bytes) {
+      return bytes == null ? null : bytes.toArray();
+    }
+
+    private long number(int field) {
+      long number = 0;
+      for (int at = bounds[field] + 1; at < bounds[field + 1]; at++) {
+        if (array[at] < '0' || array[at] > '9') {
+          throw damaged();
+        }
+        number = number * 10 + (array[at] - '0');
+      }
+      return bounds[field] + 1 == bounds[field + 1] ? -1 : number;
+    }
+
+    private @Nullable Bytes bytes(int field) {
+      int from = bounds[field] + 1;
+      int to = bounds[field + 1];
+      if (from == to) {
+        return null;
+      }
+      if (array[from] == '=') {
+        return new Bytes(array, from + 1, to);
+      }
+      if (array[from] != '#') {
+        throw damaged();
+      }
+      try {
+        return Bytes.of(Base64.getDecoder().decode(Arrays.copyOfRange(array, from + 1, to)));
+      } catch (IllegalArgumentException e) {
+        throw damaged();
+      }
+    }
+
+    private static BadLine damaged() {
+      return new BadLine("the line starts with 0x1E, as a message does, but is not one");
+    }
+  }
+}

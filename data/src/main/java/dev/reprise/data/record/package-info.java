@@ -1,0 +1,2 @@
+/** The layouts of a batch's records, of keys and of messages. */
+package dev.reprise.data.record;

@@ -1,8 +1,0 @@
-package dev.reprise.engine.format;
-
-import dev.reprise.engine.bytes.ByteWriter;
-
-/** Turns a value into one record's bytes, with nothing after them. One task owns each instance. */
-public interface Encoder<T> {
-  void encode(T value, ByteWriter out);
-}

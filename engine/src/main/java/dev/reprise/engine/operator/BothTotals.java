@@ -1,0 +1,28 @@
+package dev.reprise.engine.operator;
+
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** One total and then the others. Unlike a loop, this has a call for each that sees one type. */
+final class BothTotals<T> implements TotalBytes<T> {
+  private final TotalBytes<T> first;
+  private final TotalBytes<T> others;
+
+  BothTotals(TotalBytes<T> first, TotalBytes<T> others) {
+    this.first = first;
+    this.others = others;
+  }
+
+  @Override
+  public void add(T record, @Nullable ByteReader before, ByteWriter to) {
+    first.add(record, before, to);
+    others.add(record, before, to);
+  }
+
+  @Override
+  public void skip(ByteReader total) {
+    first.skip(total);
+    others.skip(total);
+  }
+}

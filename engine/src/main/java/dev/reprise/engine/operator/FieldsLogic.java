@@ -1,0 +1,325 @@
+package dev.reprise.engine.operator;
+
+import static dev.reprise.state.KeyedState.NO_WAKE;
+
+import dev.reprise.api.Emitter;
+import dev.reprise.api.KeyState;
+import dev.reprise.api.StateField;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.codec.Codec;
+import dev.reprise.data.codec.Codecs;
+import dev.reprise.engine.graph.Logic;
+import dev.reprise.engine.output.Chain;
+import dev.reprise.engine.output.Outbox;
+import dev.reprise.state.collection.PartTree;
+import dev.reprise.state.collection.Timeline;
+import dev.reprise.state.collection.TimerSet;
+import dev.reprise.state.collection.Views;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls the functions of a process operator that keeps fields or expires its state. {@link
+ * dev.reprise.state.collection.TreeSchemas#withFields} has the form of a key's value.
+ *
+ * <p>What has expired is removed as an event begins, so what the functions see never depends on
+ * timers being prompt. The engine keeps one timer for a key, at the earliest of: its own timers, a
+ * record that waits for its time, the removal of expired state from a key that gets no more events,
+ * and the end of input.
+ */
+public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
+  /** How many times in one lifetime a quiet key is swept, at most. */
+  private static final int SWEEPS = 16;
+
+  /** The time of the last timer that can fire. */
+  private static final long END = NO_WAKE - 1;
+
+  private static final int ABSENT = 0;
+  private static final int PRESENT = 1;
+
+  private final Logic.Processed<K, T, S, R> process;
+  private final Codec<K> keyCodec;
+  private final Codec<T> inputCodec;
+  private final Codec<S> stateCodec;
+  private final Slot slot;
+  private final SlotParts parts;
+  private final Outbox outbox;
+  private final Emitter<R> out;
+  private final List<PartTree> trees = new ArrayList<>();
+  private final List<PartTree> expiring = new ArrayList<>();
+  private final List<TimerSet<?>> timerSets = new ArrayList<>();
+  private final List<Object> views = new ArrayList<>();
+  private final @Nullable Waiting<T> waiting;
+  private final @Nullable ClockTimers clockTimers;
+  private final Runnable callOnTimer = this::callOnTimer;
+
+  private @Nullable S value;
+  private long valueTime;
+  private long wake;
+  private boolean changed;
+  private long treeChanges;
+
+  @SuppressWarnings("unchecked")
+  public // The dataflow's builder has matched the types.
+  static <K, T, S, R> KeyedLogic of(
+      Logic.Processed<K, T, S, R> process, Codec<?> input, Slot slot, Chain chain, Emitter<?> out) {
+    return new FieldsLogic<>(process, (Codec<T>) input, slot, chain, (Emitter<R>) out);
+  }
+
+  private FieldsLogic(
+      Logic.Processed<K, T, S, R> process,
+      Codec<T> inputCodec,
+      Slot slot,
+      Chain chain,
+      Emitter<R> out) {
+    this.process = process;
+    this.keyCodec = Codecs.of(process.keyType());
+    this.inputCodec = inputCodec;
+    this.stateCodec = Codecs.of(process.stateType());
+    this.slot = slot;
+    this.parts = slot.parts();
+    this.outbox = chain.outbox;
+    this.out = out;
+    List<TimerSet<?>> onClock = new ArrayList<>();
+    for (StateField<?> field : process.fields()) {
+      trees.add(new PartTree(parts));
+      views.add(Views.of(field, trees.getLast(), outbox::time));
+      if (views.getLast() instanceof TimerSet<?> timers) {
+        (field instanceof StateField.OfTimers<?> it && it.onClock() ? onClock : timerSets)
+            .add(timers);
+      } else if (process.lifetimeMillis() > 0) {
+        expiring.add(trees.getLast());
+      }
+    }
+    clockTimers = onClock.isEmpty() ? null : new ClockTimers(onClock, slot, outbox, callOnTimer);
+    if (process.outOfOrder() == null) {
+      waiting = null;
+    } else {
+      waiting =
+          new Waiting<>(
+              new Timeline(parts), process.input().codec(), chain.link(process.outOfOrder()));
+      trees.add(waiting.records().tree);
+    }
+  }
+
+  @Override
+  public void onRecord(ByteReader record) {
+    load(false);
+    if (waiting == null) {
+      process.onRecord().handle(inputCodec.read(record), this, out);
+    } else {
+      waiting.add(inputCodec.read(record), slot, outbox);
+    }
+    save();
+  }
+
+  @Override
+  public void onTimer() {
+    load(false);
+    long now = outbox.time();
+    if (waiting != null) {
+      waiting.release(now, record -> process.onRecord().handle(record, this, out));
+    }
+    if (wake == now) {
+      cancelWake();
+      callOnTimer();
+    }
+    // A timer that a function sets for an earlier time comes first, as an event of its own.
+    for (TimerSet<?> timers : timerSets) {
+      while (timers.first() == now && firstDue() == now) {
+        timers.fireFirst(callOnTimer);
+      }
+    }
+    if (now == END && clockTimers != null && firstDue() == NO_WAKE) {
+      clockTimers.end();
+    }
+    if (now == END && process.onEnd() != null && firstDue() == NO_WAKE && holdsState()) {
+      process.onEnd().handle(keyCodec.read(slot.key()), this, out);
+      remove();
+      cancelWake();
+      trees.forEach(PartTree::clear);
+    }
+    save();
+  }
+
+  @Override
+  public void onAlarm() {
+    load(true);
+    save();
+  }
+
+  @Override
+  public @Nullable ClockTimers clockTimers() {
+    return clockTimers;
+  }
+
+  private void callOnTimer() {
+    process.onTimer().handle(keyCodec.read(slot.key()), this, out);
+  }
+
+  /** When one of the key's functions must next be called. */
+  private long firstDue() {
+    long first = waiting == null ? wake : Math.min(wake, waiting.first());
+    for (TimerSet<?> timers : timerSets) {
+      first = Math.min(first, timers.first());
+    }
+    return first;
+  }
+
+  private boolean holdsState() {
+    boolean holds = value != null;
+    for (PartTree tree : trees) {
+      holds |= tree.size() > 0;
+    }
+    return holds;
+  }
+
+  private void load(boolean alarm) {
+    ByteReader in = slot.hadValue() ? slot.stored() : null;
+    parts.nextId = in == null ? 0 : in.readZigzag();
+    wake = in != null && in.readZigzag() == PRESENT ? in.readZigzag() : NO_WAKE;
+    value = null;
+    if (in != null && in.readZigzag() == PRESENT) {
+      valueTime = in.readZigzag();
+      value = stateCodec.read(in);
+    }
+    for (PartTree tree : trees) {
+      tree.loadOptional(in);
+    }
+    changed = false;
+    treeChanges = treeChanges();
+    expire();
+    if (clockTimers != null) {
+      clockTimers.begin(alarm);
+    }
+  }
+
+  private long treeChanges() {
+    long sum = 0;
+    for (PartTree tree : trees) {
+      sum += tree.changes();
+    }
+    return sum;
+  }
+
+  /** Time stands still at a timer that has yet to fire, so that it finds the state of its time. */
+  private void expire() {
+    long lifetime = process.lifetimeMillis();
+    if (lifetime == 0) {
+      return;
+    }
+    long now = Math.min(slot.watermark, firstDue());
+    if (now < Long.MIN_VALUE + lifetime) {
+      return;
+    }
+    long upTo = now >= END ? Long.MAX_VALUE : now - lifetime;
+    if (value != null && valueTime <= upTo) {
+      remove();
+    }
+    for (PartTree tree : expiring) {
+      tree.expire(upTo);
+    }
+  }
+
+  private void save() {
+    boolean holds = holdsState();
+    slot.wake = holds ? Math.min(firstDue(), ownWake()) : wake;
+    if (clockTimers != null) {
+      clockTimers.finish();
+    }
+    if (!holds && wake == NO_WAKE) {
+      slot.remove();
+    } else if (changed || treeChanges() != treeChanges) {
+      write(slot.replace());
+    }
+  }
+
+  /** When a key that holds state must be visited, though it has asked for nothing. */
+  private long ownWake() {
+    if (process.lifetimeMillis() == 0) {
+      return process.onEnd() != null || (clockTimers != null && clockTimers.any()) ? END : NO_WAKE;
+    }
+    long earliest = value != null ? valueTime : Long.MAX_VALUE;
+    for (PartTree tree : expiring) {
+      earliest = Math.min(earliest, tree.earliestTime());
+    }
+    long step = Math.ceilDiv(process.lifetimeMillis(), SWEEPS);
+    return earliest > Logic.MAX_TIME
+        ? END
+        : Math.ceilDiv(earliest + process.lifetimeMillis(), step) * step;
+  }
+
+  private void write(ByteWriter to) {
+    to.writeZigzag(parts.nextId);
+    to.writeZigzag(wake == NO_WAKE ? ABSENT : PRESENT);
+    if (wake != NO_WAKE) {
+      to.writeZigzag(wake);
+    }
+    S held = value;
+    to.writeZigzag(held == null ? ABSENT : PRESENT);
+    if (held != null) {
+      to.writeZigzag(valueTime);
+      stateCodec.write(held, to);
+    }
+    for (PartTree tree : trees) {
+      tree.writeOptional(to);
+    }
+  }
+
+  @Override
+  public @Nullable S get() {
+    return value;
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // Views gives each field the view that its type names.
+  public <V> V get(StateField<V> field) {
+    int index = process.fields().indexOf(field);
+    if (index < 0) {
+      throw Logic.Processed.notKept(field);
+    }
+    return (V) views.get(index);
+  }
+
+  @Override
+  public S set(S newValue) {
+    Objects.requireNonNull(newValue, "state can't be set to null; call remove");
+    valueTime = value == null ? outbox.time() : Math.max(valueTime, outbox.time());
+    value = newValue;
+    changed = true;
+    return newValue;
+  }
+
+  @Override
+  public @Nullable S remove() {
+    S removed = value;
+    value = null;
+    changed = true;
+    return removed;
+  }
+
+  @Override
+  public void wakeAt(long timeMillis) {
+    wake = Slot.wakeTime(timeMillis);
+    changed = true;
+  }
+
+  @Override
+  public void cancelWake() {
+    wake = NO_WAKE;
+    changed = true;
+  }
+
+  @Override
+  public long time() {
+    return outbox.time();
+  }
+
+  @Override
+  public long watermark() {
+    return slot.watermark;
+  }
+}

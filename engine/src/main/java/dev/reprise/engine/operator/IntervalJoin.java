@@ -1,0 +1,87 @@
+package dev.reprise.engine.operator;
+
+import static dev.reprise.state.KeyedState.NO_WAKE;
+
+import dev.reprise.api.Window;
+import dev.reprise.engine.graph.Joined;
+import dev.reprise.state.collection.Timeline;
+
+/** Pairs records whose times are within an interval of each other, at the later of the two. */
+final class IntervalJoin<A, B, R> extends JoinLogic<A, B, R> {
+  /** How many times a busy key is swept while one record is kept, unless a result depends on it. */
+  private static final int SWEEPS = 4;
+
+  private final long lower;
+  private final long upper;
+
+  // How far the watermark must be past a record for it to go.
+  private final long leftKept;
+  private final long rightKept;
+  private final long sweepStep;
+
+  IntervalJoin(Joined<?, A, B, R> join, Joined.Interval interval, Setting setting) {
+    super(join, setting);
+    this.lower = interval.lowerMillis();
+    this.upper = interval.upperMillis();
+    this.leftKept = Math.max(upper, 0) + lateness;
+    // An outer join must still have a right record when the last left one that it fits goes.
+    this.rightKept = Math.max(0, (outer ? leftKept : lateness) - lower);
+    this.sweepStep = Math.max(leftKept, rightKept) / SWEEPS + 1;
+  }
+
+  @Override
+  void arrive(boolean onLeft, long time) {
+    if (time + lateness <= slot.watermark) {
+      late(time);
+    } else if (onLeft) {
+      rights.scan(
+          time + lower,
+          time + upper,
+          (itsTime, partner) -> pair(partner, interval(time), Math.max(time, itsTime)));
+      keep(time, leftGoes(time));
+    } else {
+      lefts.scan(
+          time - upper,
+          time - lower,
+          (itsTime, partner) -> pair(partner, interval(itsTime), Math.max(time, itsTime)));
+      keep(time, sweep(time + rightKept));
+    }
+  }
+
+  @Override
+  long close(long now) {
+    if (outer) {
+      lefts.scan(
+          Long.MIN_VALUE,
+          now - leftKept,
+          (time, record) -> {
+            if (rights.ceiling(time + lower) > time + upper) {
+              alone(record, interval(time), now);
+            }
+          });
+    }
+    long firstLeft = firstAfter(now - leftKept, lefts);
+    long firstRight = firstAfter(now - rightKept, rights);
+    return Math.min(
+        firstLeft == NO_WAKE ? NO_WAKE : leftGoes(firstLeft),
+        firstRight == NO_WAKE ? NO_WAKE : sweep(firstRight + rightKept));
+  }
+
+  /** Drops a side's records up to a time, and returns the time of the first that is left. */
+  private static long firstAfter(long time, Timeline side) {
+    side.tree.expire(time);
+    return side.tree.earliestTime();
+  }
+
+  private long leftGoes(long time) {
+    return outer ? time + leftKept : sweep(time + leftKept);
+  }
+
+  private long sweep(long notBefore) {
+    return Math.ceilDiv(notBefore, sweepStep) * sweepStep;
+  }
+
+  private Window interval(long leftTime) {
+    return new Window(leftTime + lower, leftTime + upper + 1);
+  }
+}

@@ -1,0 +1,20 @@
+package dev.reprise.engine.operator;
+
+import dev.reprise.data.bytes.ByteReader;
+import org.jspecify.annotations.Nullable;
+
+/** Handles the events of a keyed operator, reading and changing its task's {@link Slot}. */
+public interface KeyedLogic {
+  void onRecord(ByteReader record);
+
+  /** The slot's timer has been cleared. */
+  void onTimer();
+
+  /** Visits a key whose processing-time timers may be due. */
+  default void onAlarm() {}
+
+  /** Null unless the operator has such timers. */
+  default @Nullable ClockTimers clockTimers() {
+    return null;
+  }
+}

@@ -1,0 +1,29 @@
+package dev.reprise.engine.operator;
+
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import java.util.function.LongBinaryOperator;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A count, sum or other total of longs, which is never boxed. */
+final class LongTotal<T> implements TotalBytes<T> {
+  private final ToLongFunction<T> ofOne;
+  private final LongBinaryOperator merge;
+
+  LongTotal(ToLongFunction<T> ofOne, LongBinaryOperator merge) {
+    this.ofOne = ofOne;
+    this.merge = merge;
+  }
+
+  @Override
+  public void add(T record, @Nullable ByteReader before, ByteWriter to) {
+    long one = ofOne.applyAsLong(record);
+    to.writeZigzag(before == null ? one : merge.applyAsLong(before.readZigzag(), one));
+  }
+
+  @Override
+  public void skip(ByteReader total) {
+    total.readZigzag();
+  }
+}

@@ -1,0 +1,40 @@
+package dev.reprise.engine.operator;
+
+import dev.reprise.api.Aggregate;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.codec.AvroSkip;
+import dev.reprise.data.codec.Codec;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A total of any type, which is decoded to be merged. */
+final class ObjectTotal<T, A> implements TotalBytes<T> {
+  private final Function<T, A> ofOne;
+  private final BinaryOperator<A> merge;
+  private final Codec<A> codec;
+  private final int varints;
+
+  ObjectTotal(Aggregate<T, A> aggregate, Codec<A> codec) {
+    this.ofOne = aggregate.ofOne();
+    this.merge = aggregate.merge();
+    this.codec = codec;
+    this.varints = AvroSkip.varints(codec.schema());
+  }
+
+  @Override
+  public void add(T record, @Nullable ByteReader before, ByteWriter to) {
+    A one = ofOne.apply(record);
+    codec.write(before == null ? one : merge.apply(codec.read(before), one), to);
+  }
+
+  @Override
+  public void skip(ByteReader total) {
+    if (varints > 0) {
+      total.skipVarints(varints);
+    } else {
+      codec.read(total);
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package dev.reprise.engine.operator;
+
+import dev.reprise.api.Aggregate;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.codec.Codecs;
+import dev.reprise.engine.output.Specialized;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Adds records to aggregates' encoded totals. */
+public interface TotalBytes<T> {
+  /** Writes the total of the record and of what {@code before} has at its cursor, if anything. */
+  void add(T record, @Nullable ByteReader before, ByteWriter to);
+
+  void skip(ByteReader total);
+
+  /** The totals of one or more aggregates, end to end. */
+  static <T> TotalBytes<T> of(List<Aggregate<T, ?>> aggregates, Specialized specialized) {
+    TotalBytes<T> first = of(aggregates.getFirst(), specialized);
+    return aggregates.size() == 1
+        ? first
+        : specialized.create(
+            BothTotals.class, first, of(aggregates.subList(1, aggregates.size()), specialized));
+  }
+
+  private static <T, A> TotalBytes<T> of(Aggregate<T, A> aggregate, Specialized specialized) {
+    return aggregate.ofOne() instanceof Aggregate.LongOf<?> ofOne
+            && aggregate.merge() instanceof Aggregate.LongMerge merge
+        ? specialized.create(LongTotal.class, ofOne.unboxed(), merge.unboxed())
+        : specialized.create(ObjectTotal.class, aggregate, Codecs.of(aggregate.type()));
+  }
+}

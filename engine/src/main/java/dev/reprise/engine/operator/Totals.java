@@ -1,0 +1,51 @@
+package dev.reprise.engine.operator;
+
+import dev.reprise.api.Aggregate;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.codec.Codec;
+import dev.reprise.data.codec.Codecs;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Works on the decoded totals of a window's aggregates, one for each. */
+final class Totals<T> {
+  private final List<Aggregate<T, Object>> aggregates;
+  private final List<Codec<Object>> codecs;
+
+  @SuppressWarnings("unchecked")
+  Totals(List<Aggregate<T, ?>> aggregates) {
+    this.aggregates = aggregates.stream().map(it -> (Aggregate<T, Object>) it).toList();
+    this.codecs = this.aggregates.stream().map(it -> Codecs.of(it.type())).toList();
+  }
+
+  Object[] of(T record) {
+    var totals = new Object[codecs.size()];
+    for (int i = 0; i < totals.length; i++) {
+      totals[i] = aggregates.get(i).ofOne().apply(record);
+    }
+    return totals;
+  }
+
+  /** Merges into {@code later}, and returns it. */
+  Object[] merge(Object @Nullable [] earlier, Object[] later) {
+    for (int i = 0; earlier != null && i < later.length; i++) {
+      later[i] = aggregates.get(i).merge().apply(earlier[i], later[i]);
+    }
+    return later;
+  }
+
+  Object[] read(ByteReader in) {
+    var totals = new Object[codecs.size()];
+    for (int i = 0; i < totals.length; i++) {
+      totals[i] = codecs.get(i).read(in);
+    }
+    return totals;
+  }
+
+  void write(Object[] totals, ByteWriter to) {
+    for (int i = 0; i < totals.length; i++) {
+      codecs.get(i).write(totals[i], to);
+    }
+  }
+}

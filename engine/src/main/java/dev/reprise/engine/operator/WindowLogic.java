@@ -1,0 +1,284 @@
+package dev.reprise.engine.operator;
+
+import static dev.reprise.engine.operator.PaneTree.NO_PANE;
+
+import dev.reprise.api.Aggregate;
+import dev.reprise.api.Emitter;
+import dev.reprise.api.Window;
+import dev.reprise.api.WindowedFlow;
+import dev.reprise.api.Windows;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.codec.Codec;
+import dev.reprise.data.codec.Codecs;
+import dev.reprise.engine.graph.Logic;
+import dev.reprise.engine.output.Outbox;
+import dev.reprise.state.KeyedState;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Aggregates by pane, the longest span that no window's edge divides, so that a record updates one
+ * total however many windows hold it. A key's value is its panes, newest first, as an Avro array,
+ * until it has so many that they move to a {@link PaneTree}; its timer is the last instant of its
+ * first window that has yet to fire. With an allowed lateness, panes linger for some slides more.
+ */
+public final class WindowLogic<K, T, R> implements KeyedLogic {
+  private static final int MOST_INLINE_PANES = 24;
+
+  private final Windows windows;
+  private final long lateness;
+  private final long linger;
+  private final long size;
+  private final long slide;
+  private final long paneSize;
+  private final TotalBytes<T> totalBytes;
+  private final BinaryOperator<Object>[] merge;
+  private final Codec<Object>[] totalCodecs;
+  private final WindowedFlow.Result<K, List<Object>, R> result;
+  private final Codec<K> keyCodec;
+  private final Codec<T> inputCodec;
+  private final Slot slot;
+  private final Outbox outbox;
+  private final Emitter<R> out;
+  private final Emitter<T> late;
+  private final List<Aggregate<T, ?>> aggregates;
+  private @Nullable PaneTree<T> many;
+
+  // The last record's pane and the end of its first window, which spares most records a division.
+  private long paneStart = Long.MAX_VALUE;
+  private long paneFirstEnd;
+
+  @SuppressWarnings({"unchecked", "rawtypes"})
+  WindowLogic(
+      Logic.Windowed<K, T, R> windowed,
+      TotalBytes<T> totalBytes,
+      Codec<T> inputCodec,
+      Slot slot,
+      Outbox outbox,
+      Emitter<R> out,
+      Emitter<T> late) {
+    this.size = windowed.windows().sizeMillis();
+    this.slide = windowed.windows().slideMillis();
+    this.windows = windowed.windows();
+    this.lateness = windowed.latenessMillis();
+    this.linger = Math.ceilDiv(lateness, slide) * slide;
+    this.paneSize = BigInteger.valueOf(size).gcd(BigInteger.valueOf(slide)).longValue();
+    int count = windowed.aggregates().size();
+    this.totalBytes = totalBytes;
+    this.merge = new BinaryOperator[count];
+    this.totalCodecs = new Codec[count];
+    for (int i = 0; i < count; i++) {
+      merge[i] = (BinaryOperator) windowed.aggregates().get(i).merge();
+      totalCodecs[i] = (Codec) Codecs.of(windowed.aggregates().get(i).type());
+    }
+    this.result = windowed.result();
+    this.keyCodec = Codecs.of(windowed.keyType());
+    this.inputCodec = inputCodec;
+    this.slot = slot;
+    this.outbox = outbox;
+    this.out = out;
+    this.late = late;
+    this.aggregates = windowed.aggregates();
+  }
+
+  @Override
+  public void onRecord(ByteReader bytes) {
+    T record = inputCodec.read(bytes);
+    long time = outbox.time();
+    if (time < paneStart || time >= paneStart + paneSize) {
+      paneStart = Math.floorDiv(EventTimes.checked(time), paneSize) * paneSize;
+      paneFirstEnd = firstEndAfter(time);
+    }
+    ByteReader panes = slot.hadValue() ? slot.stored() : null;
+    if (paneFirstEnd - 1 <= slot.watermark) {
+      onLate(record, time, panes);
+      return;
+    }
+    if (panes == null || !addToNewest(record, panes)) {
+      add(record, panes == null ? null : slot.stored());
+    }
+    slot.wake = Math.min(slot.wake, paneFirstEnd - 1);
+  }
+
+  /** Most records belong in their key's newest pane, which needs no search. */
+  private boolean addToNewest(T record, ByteReader panes) {
+    int start = panes.position();
+    long count = panes.readVarint() >>> 1;
+    if (count == 0 || count > MOST_INLINE_PANES || panes.readZigzag() != paneStart) {
+      return false;
+    }
+    ByteWriter to = slot.replace();
+    to.writeFew(panes.array(), start, panes.position() - start);
+    totalBytes.add(record, panes, to);
+    to.writeFew(panes.array(), panes.position(), panes.remaining());
+    return true;
+  }
+
+  /**
+   * Closed windows that have yet to fire do so first, so that their first result lacks the record.
+   */
+  private void onLate(T record, long time, @Nullable ByteReader panes) {
+    while (panes != null && slot.wake <= slot.watermark) {
+      ByteWriter left = fire(slot.wake + 1, panes);
+      panes = left == null ? null : new ByteReader(left.toArray());
+    }
+    outbox.time(time);
+    if (paneFirstEnd - 1 + lateness <= slot.watermark) {
+      outbox.countLate();
+      late.emit(record);
+    }
+    long lastEnd = EventTimes.lastEnd(windows, time);
+    if (lastEnd - 1 + lateness <= slot.watermark) {
+      return;
+    }
+    ByteWriter added = add(record, panes);
+    long unfiredEnd = firstEndAfter(slot.watermark + 1);
+    long wake = Math.min(slot.wake, unfiredEnd - 1);
+    for (long end = Math.max(paneFirstEnd, firstEndAfter(slot.watermark + 1 - lateness));
+        added != null && end <= lastEnd && end < unfiredEnd;
+        end += slide) {
+      added = fire(end, new ByteReader(added.toArray()));
+    }
+    slot.wake = wake;
+  }
+
+  /** Rewrites the panes with the record in its own, copying the others' bytes. */
+  private ByteWriter add(T record, @Nullable ByteReader panes) {
+    ByteWriter to = slot.replace();
+    if (panes == null) {
+      to.writeZigzag(1);
+      writePane(record, null, to);
+      endInline(to);
+      return to;
+    }
+    long count = panes.readZigzag();
+    if (count == 0 || count > MOST_INLINE_PANES) {
+      PaneTree<T> tree = tree(count, panes);
+      tree.add(record, paneStart, slot.watermark);
+      tree.write(to);
+      return to;
+    }
+    int first = panes.position();
+    int own = first;
+    boolean exists = false;
+    for (long i = 0; i < count; i++) {
+      long start = panes.readZigzag();
+      if (start <= paneStart) {
+        exists = start == paneStart;
+        break;
+      }
+      totalBytes.skip(panes);
+      own = panes.position();
+    }
+    to.writeZigzag(exists ? count : count + 1);
+    to.writeFew(panes.array(), first, own - first);
+    writePane(record, exists ? panes : null, to);
+    int rest = exists ? panes.position() : own;
+    to.writeFew(panes.array(), rest, panes.limit() - rest);
+    return to;
+  }
+
+  /** Ends the array of panes, and says that there is no tree. */
+  private static void endInline(ByteWriter to) {
+    to.writeByte(0);
+    to.writeByte(0);
+  }
+
+  private PaneTree<T> tree(long count, ByteReader panes) {
+    if (many == null) {
+      many = new PaneTree<>(aggregates, size, paneSize, slot.parts());
+    }
+    many.load(count, panes);
+    return many;
+  }
+
+  private void writePane(T record, @Nullable ByteReader totals, ByteWriter to) {
+    to.writeZigzag(paneStart);
+    totalBytes.add(record, totals, to);
+  }
+
+  @Override
+  public void onTimer() {
+    fire(outbox.time() + 1, slot.stored());
+  }
+
+  /** Emits the window that ends at {@code end}, and returns the panes that later windows need. */
+  private @Nullable ByteWriter fire(long end, ByteReader panes) {
+    long count = panes.readZigzag();
+    if (count == 0) {
+      return fire(end, tree(count, panes));
+    }
+    int first = panes.position();
+    Object[] totals = new Object[merge.length];
+    int keptEnd = first;
+    long kept = 0;
+    long oldestToCome = NO_PANE;
+    for (long i = 0; i < count; i++) {
+      long start = panes.readZigzag();
+      for (int t = 0; t < totals.length; t++) {
+        Object earlier = totalCodecs[t].read(panes);
+        if (start < end && start >= end - size) {
+          totals[t] = totals[t] == null ? earlier : merge[t].apply(earlier, totals[t]);
+        }
+      }
+      if (start >= end - size + slide - linger) {
+        kept++;
+        keptEnd = panes.position();
+        oldestToCome = start >= end - size + slide ? start : oldestToCome;
+      }
+    }
+    emit(end, totals[0] == null ? null : totals);
+    if (kept == 0) {
+      clear();
+      return null;
+    }
+    ByteWriter to = keep(end, oldestToCome);
+    to.writeZigzag(kept);
+    to.writeFew(panes.array(), first, keptEnd - first);
+    endInline(to);
+    return to;
+  }
+
+  private @Nullable ByteWriter fire(long end, PaneTree<T> tree) {
+    emit(end, tree.totals(end - size, end));
+    if (!tree.keepFrom(end - size + slide - linger)) {
+      clear();
+      return null;
+    }
+    ByteWriter to = keep(end, tree.firstFrom(end - size + slide));
+    tree.write(to);
+    return to;
+  }
+
+  private void emit(long end, Object @Nullable [] totals) {
+    if (totals == null) {
+      return; // The timer was only for panes that lingered.
+    }
+    outbox.time(end - 1);
+    K key = keyCodec.read(slot.key());
+    out.emit(result.of(key, new Window(end - size, end), Arrays.asList(totals)));
+  }
+
+  private void clear() {
+    slot.remove();
+    slot.wake = KeyedState.NO_WAKE;
+  }
+
+  /** Sets the timer for the next window that has a pane, and returns a writer for the panes. */
+  private ByteWriter keep(long firedEnd, long oldestToCome) {
+    slot.wake =
+        oldestToCome == NO_PANE
+            ? firedEnd + linger - 1
+            : Math.max(firedEnd + slide, firstEndAfter(oldestToCome)) - 1;
+    return slot.replace();
+  }
+
+  /** The end of the first window that holds {@code time}. */
+  private long firstEndAfter(long time) {
+    return EventTimes.firstEnd(windows, time);
+  }
+}

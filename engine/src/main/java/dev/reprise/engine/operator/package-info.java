@@ -1,0 +1,2 @@
+/** What each kind of keyed operator does with one event. */
+package dev.reprise.engine.operator;

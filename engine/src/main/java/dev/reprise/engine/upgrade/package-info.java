@@ -1,0 +1,2 @@
+/** Carries stored state over to changed code. */
+package dev.reprise.engine.upgrade;

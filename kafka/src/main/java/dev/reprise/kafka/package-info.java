@@ -1,0 +1,2 @@
+/** Kafka's source and its exactly-once sink. */
+package dev.reprise.kafka;

@@ -1,0 +1,147 @@
+package dev.reprise.replay.audit;
+
+import dev.reprise.engine.code.CodeCheck;
+import dev.reprise.engine.code.Hazard;
+import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.Code;
+import dev.reprise.replay.Scratch;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.describe.Divergence;
+import dev.reprise.replay.stored.Archive;
+import dev.reprise.replay.stored.Capture;
+import dev.reprise.replay.stored.StoredTape;
+import dev.reprise.replay.verify.Comparison;
+import dev.reprise.replay.verify.Player;
+import dev.reprise.state.KeyedState;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Plan;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays the start of one task of each operator in a capture. That is cheap however large the
+ * epoch, and finds code that does not replay; it is too little for a verdict of identical.
+ */
+public final class Sampler {
+  private static final long EVENTS_A_TASK = 20_000;
+
+  /**
+   * What a sample of one task showed.
+   *
+   * @param events how many matched production
+   * @param divergence what differed at the next, without any of production's data
+   * @param skipped why it could not be sampled
+   */
+  public record Sampled(
+      String operator,
+      int task,
+      long epoch,
+      long events,
+      @Nullable String divergence,
+      @Nullable String skipped) {}
+
+  private final Capture capture;
+  private final PipelineCode code;
+  private final Scratch scratch;
+
+  private Sampler(Capture capture, PipelineCode code, Scratch scratch) {
+    this.capture = capture;
+    this.code = code;
+    this.scratch = scratch;
+  }
+
+  /**
+   * Leaves out operators that had no events. Code that does I/O is not run, or it would do it
+   * again.
+   */
+  public static void sample(Store store, String pipeline, long epoch, Consumer<Sampled> each)
+      throws IOException {
+    Archive archive = Archive.open(store, pipeline);
+    Epoch listed = archive.history().epoch(epoch).orElse(null);
+    if (listed == null || listed.operators().isEmpty()) {
+      return;
+    }
+    Capture capture = Capture.read(archive, listed);
+    try (var scratch = new Scratch(store);
+        PipelineCode code = Code.of(capture.code(), scratch)) {
+      boolean doesIo =
+          CodeCheck.of(code.get().getClass(), List.of()).stream()
+              .anyMatch(finding -> finding.hazard() == Hazard.IO);
+      for (String operator : listed.operators()) {
+        Plan.Task task = anyWithEvents(capture, operator);
+        if (task != null) {
+          var sampler = new Sampler(capture, code, scratch);
+          each.accept(
+              doesIo
+                  ? sampler.result(task, 0, null, "its code does I/O, as `reprise check` shows")
+                  : sampler.sample(task));
+        }
+      }
+    }
+  }
+
+  private static Plan.@Nullable Task anyWithEvents(Capture capture, String operator)
+      throws IOException {
+    List<Plan.Task> tasks = new ArrayList<>(capture.plan().tasks(operator));
+    Collections.shuffle(tasks);
+    for (Plan.Task task : tasks) {
+      if (capture.closing(task).events() > 0) {
+        return task;
+      }
+    }
+    return null;
+  }
+
+  private Sampled sample(Plan.Task task) {
+    int groups = capture.plan().keyGroups();
+    int first = capture.firstGroup(task);
+    int last = capture.lastGroup(task);
+    try (KeyedState state =
+        capture
+            .startingState(task)
+            .open(capture.store(), runs -> scratch.state(groups, first, last, runs))) {
+      return replay(task, state);
+    } catch (CannotVerify e) {
+      return result(task, 0, null, e.getMessage());
+    } catch (IOException | RuntimeException e) {
+      return result(task, 0, null, new CannotVerify(e).getMessage());
+    }
+  }
+
+  private Sampled replay(Plan.Task task, KeyedState state) throws IOException, CannotVerify {
+    var tape = new StoredTape(capture, task, true);
+    if (!(tape.next() instanceof Frame.Opening opening)) {
+      throw new CannotVerify("its log has no header");
+    }
+    var player = new Player(code, opening, state, null);
+    capture.startingTables(task.operator().name()).forEach(player::load);
+    var comparison = new Comparison(player, true);
+    long events = 0;
+    while (events < EVENTS_A_TASK && tape.next() instanceof Step step) {
+      Divergence divergence = comparison.step(step, player.play(step));
+      events += comparison.matched();
+      if (divergence != null) {
+        return result(task, events, divergence.kind().sentence, null);
+      }
+    }
+    return result(task, events, null, null);
+  }
+
+  private Sampled result(
+      Plan.Task task, long events, @Nullable String divergence, @Nullable String skipped) {
+    return new Sampled(
+        task.operator().name(),
+        task.index(),
+        capture.epoch().number(),
+        events,
+        divergence,
+        skipped);
+  }
+}

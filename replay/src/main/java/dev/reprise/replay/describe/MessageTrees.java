@@ -1,0 +1,102 @@
+package dev.reprise.replay.describe;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.reprise.api.Message;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.json.BadLine;
+import dev.reprise.data.record.MessageLines;
+import dev.reprise.store.Json;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** A broker's message, which logs and staged output hold as a line of {@link MessageLines}. */
+public final class MessageTrees {
+  private MessageTrees() {}
+
+  /** Null if the line is no message. Bytes that are not text appear as Base64. */
+  static @Nullable JsonNode of(String line) {
+    MessageLines.Reader reader = read(line);
+    if (reader == null) {
+      return null;
+    }
+    Message message = reader.message();
+    ObjectNode tree = Json.MAPPER.createObjectNode();
+    if (reader.offset() != MessageLines.NO_OFFSET) {
+      tree.put("offset", reader.offset());
+    }
+    if (message.timestamp() != Message.NO_TIMESTAMP) {
+      tree.put("timestamp", message.timestamp());
+    }
+    if (message.key() != null) {
+      tree.set("key", of(message.key()));
+    }
+    message
+        .headers()
+        .forEach(
+            it -> tree.withArrayProperty("headers").addObject().set(it.name(), of(it.value())));
+    return tree.set("value", of(message.value()));
+  }
+
+  private static JsonNode of(byte @Nullable [] bytes) {
+    if (bytes == null) {
+      return Json.MAPPER.nullNode();
+    }
+    return isText(bytes)
+        ? Trees.of(Bytes.of(bytes))
+        : Json.MAPPER.createObjectNode().put("base64", bytes);
+  }
+
+  /** The message with its key, headers and value changed, or null if the line is no message. */
+  public static @Nullable Bytes rewrite(String line, UnaryOperator<Bytes> change) {
+    MessageLines.Reader reader = read(line);
+    if (reader == null) {
+      return null;
+    }
+    Message was = reader.message();
+    var headers =
+        was.headers().stream()
+            .map(it -> new Message.Header(it.name(), rewrite(it.value(), change)))
+            .toList();
+    var out = new ByteWriter();
+    MessageLines.write(
+        reader.offset(),
+        new Message(
+            rewrite(was.key(), change), rewrite(was.value(), change), headers, was.timestamp()),
+        out);
+    return Bytes.of(out);
+  }
+
+  private static byte @Nullable [] rewrite(byte @Nullable [] bytes, UnaryOperator<Bytes> change) {
+    if (bytes != null && !isText(bytes)) {
+      throw new IllegalArgumentException(
+          "the test has a source's binary input, where nothing can be replaced; keep it without"
+              + " pseudonyms, or from a bundle that starts after the source");
+    }
+    return bytes == null ? null : change.apply(Bytes.of(bytes)).toArray();
+  }
+
+  private static boolean isText(byte[] bytes) {
+    return MessageLines.isText(bytes, 0, bytes.length);
+  }
+
+  private static MessageLines.@Nullable Reader read(String line) {
+    byte[] bytes = line.getBytes(UTF_8);
+    if (bytes.length == 0 || !MessageLines.isMessage(bytes, 0)) {
+      return null;
+    }
+    try {
+      MessageLines.Reader reader = new MessageLines.Reader().read(new ByteReader(bytes));
+      // A field is checked only when it is asked for.
+      var _ = reader.message();
+      var _ = reader.offset();
+      return reader;
+    } catch (BadLine notAMessage) {
+      return null;
+    }
+  }
+}

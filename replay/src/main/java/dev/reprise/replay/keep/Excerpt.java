@@ -1,0 +1,276 @@
+package dev.reprise.replay.keep;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.engine.task.Tables;
+import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.Parts;
+import dev.reprise.replay.Scratch;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.BundleWriter;
+import dev.reprise.replay.bundle.Contents;
+import dev.reprise.replay.bundle.Event;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.bundle.Tape;
+import dev.reprise.replay.describe.Describer;
+import dev.reprise.replay.fetch.KeySlice;
+import dev.reprise.replay.verify.Pairing;
+import dev.reprise.replay.verify.Rerun;
+import dev.reprise.state.Cell;
+import dev.reprise.store.manifest.Plan;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some of a bundle's events, held in memory, from which a bundle of any subset can be written. Each
+ * key then starts from the state that it had in production before its first event in the subset.
+ */
+record Excerpt(Contents whole, Scratch scratch) {
+  /**
+   * One event, or a {@link Stop}.
+   *
+   * @param step without any watermark
+   * @param before its key's state
+   * @param tables the broadcast tables before it
+   * @param input the task's watermark before it
+   */
+  record Piece(
+      int part,
+      Frame.Opening opening,
+      Step step,
+      @Nullable Cell before,
+      TableTrail.Place tables,
+      long input,
+      long emitted) {
+    static final Comparator<Piece> ORDER =
+        Comparator.comparingInt(Piece::part)
+            .thenComparingLong(Piece::epoch)
+            .thenComparingLong(it -> it.step.firstEvent())
+            .thenComparingInt(it -> it.step.events());
+
+    long epoch() {
+      return opening.header().epoch();
+    }
+
+    /** Equal for the events of one key. */
+    List<Object> owner() {
+      return List.of(part, before == null ? Bytes.EMPTY : Bytes.of(before.key()));
+    }
+  }
+
+  /** What is wanted of one part. */
+  static final class Wanted {
+    final Set<Bytes> keys = new HashSet<>();
+    final Set<Place> events = new HashSet<>();
+
+    /** In order. */
+    final Queue<Stop> stops = new ArrayDeque<>();
+  }
+
+  record Place(long epoch, long number) {}
+
+  /**
+   * Where the fix has an event that production lacks. The bundle must reach that place, with the
+   * key's state, and with a watermark that lets a timer fire or a record be on time.
+   */
+  record Stop(Place before, Bytes key, boolean timer, long time) {
+    private boolean isDue(long epoch, Frame next) {
+      return before.epoch == epoch
+          && (next instanceof Frame.Closing
+              || (next instanceof Step step
+                  && step.events() > 0
+                  && step.number(step.events() - 1) >= before.number));
+    }
+
+    private long watermark(long current) {
+      return timer ? time : current < time ? current : Math.max(time, Long.MIN_VALUE + 1) - 1;
+    }
+  }
+
+  /** Reads a part's wanted events, in order. States come from running production's code. */
+  List<Piece> read(int index, Bundle part, Wanted wanted, Supplier<PipelineDefinition> production)
+      throws IOException, CannotVerify {
+    List<Piece> pieces = new ArrayList<>();
+    var trail = new TableTrail();
+    try (Parts slice = Parts.open(List.of(slice(part, wanted, trail)));
+        var rerun = new Rerun(slice, production, scratch, Rerun.ALL_STATES)) {
+      Map<Bytes, Cell> states = new HashMap<>();
+      slice.all().getFirst().forEachCell(cell -> states.put(Bytes.of(cell.key()), cell));
+      Frame.Opening opening = null;
+      long input = 0;
+      long emitted = 0;
+      for (Rerun.Round round; (round = rerun.next()) != null; ) {
+        Frame frame = round.frames().getFirst();
+        while (opening != null
+            && !wanted.stops.isEmpty()
+            && wanted.stops.element().isDue(opening.header().epoch(), frame)) {
+          Stop stop = wanted.stops.remove();
+          Step none = Step.watermarks(stop.before.number, Long.MIN_VALUE, Long.MIN_VALUE);
+          pieces.add(
+              new Piece(
+                  index,
+                  opening,
+                  none,
+                  states.getOrDefault(stop.key, Cell.empty(stop.key.toArray())),
+                  trail.end(),
+                  stop.watermark(input),
+                  stop.watermark(emitted)));
+        }
+        round.played().stream()
+            .filter(it -> it.after() != null)
+            .forEach(it -> states.put(it.event().key(), it.after()));
+        if (frame instanceof Frame.Opening next) {
+          opening = next;
+          input = next.header().watermark();
+          emitted = next.header().emittedWatermark();
+        } else if (frame instanceof Step step && opening != null) {
+          for (Pairing.Pair pair : Pairing.of(round.recorded(), round.played())) {
+            Event event = pair.either().event();
+            if (pair.was() != null && trail.has(event.key())) {
+              trail.changes.add(step.only(List.of(event)).stoppingAt(event));
+            } else if (pair.was() != null
+                && wanted.events.contains(new Place(opening.header().epoch(), event.number()))) {
+              Cell before = pair.is() == null ? null : pair.is().before();
+              if (before != null || event.kind() == Event.Kind.LINE) {
+                pieces.add(
+                    new Piece(
+                        index,
+                        opening,
+                        step.only(List.of(event)).stoppingAt(event),
+                        before,
+                        trail.end(),
+                        input,
+                        emitted));
+              }
+            }
+          }
+          input = Math.max(input, step.inputWatermark());
+          emitted = Math.max(emitted, step.effects().watermark());
+        }
+      }
+    }
+    pieces.sort(Piece.ORDER);
+    return pieces;
+  }
+
+  /** The wanted keys' events alone, or a source's wanted lines, which are quick to play singly. */
+  private Path slice(Bundle part, Wanted wanted, TableTrail trail) throws IOException {
+    Set<Bytes> keys = new HashSet<>(wanted.keys);
+    Set<Bytes> tables = new HashSet<>();
+    Path file = scratch.file(".bundle");
+    try (var out = new BundleWriter(file);
+        Tape tape = part.tape()) {
+      while (tape.next() instanceof Frame.Opening opening) {
+        tables.addAll(Tables.keys(opening.plan(), opening.header().operator()));
+        keys.addAll(tables);
+        var slice = new KeySlice(opening, out);
+        List<Plan.Route> routes = opening.plan().routes(opening.task());
+        while (tape.next() instanceof Step step) {
+          if (step.kind() != Event.Kind.LINE) {
+            slice.cut(step, keys);
+          } else {
+            for (Event line : step.split(routes)) {
+              if (wanted.events.contains(new Place(opening.header().epoch(), line.number()))) {
+                out.add(step.only(List.of(line)));
+              }
+            }
+          }
+        }
+        slice.close(Frame.Closing.EARLY);
+      }
+      List<Cell> cells = new ArrayList<>();
+      part.forEachCell(cell -> {
+        if (keys.contains(Bytes.of(cell.key()))) {
+          cells.add(cell);
+        }
+      });
+      out.addAll(cells);
+      cells.stream()
+          .filter(cell -> tables.contains(Bytes.of(cell.key())))
+          .forEach(trail.start::add);
+      out.commit(part.contents().part(null, Contents.Cut.SOME_EVENTS, out.events()), null);
+    }
+    return file;
+  }
+
+  /** Writes a bundle without code, which is a chain if the pieces are of several parts. */
+  Path write(List<Piece> pieces, Contents.@Nullable Focus focus) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (List<Piece> part :
+        pieces.stream()
+            .collect(groupingBy(Piece::part, TreeMap::new, Collectors.toList()))
+            .values()) {
+      files.add(writePart(part, focus));
+    }
+    return Parts.join(files, focus, scratch);
+  }
+
+  private Path writePart(List<Piece> pieces, Contents.@Nullable Focus focus) throws IOException {
+    Path file = scratch.file(".bundle");
+    Map<Bytes, Cell> cells = new LinkedHashMap<>();
+    Piece first = pieces.getFirst();
+    Piece last = null;
+    TableTrail.Place tables = first.tables;
+    long input = first.input;
+    long emitted = first.emitted;
+    try (var out = new BundleWriter(file)) {
+      for (Piece piece : pieces) {
+        if (last == null || last.epoch() != piece.epoch()) {
+          if (last != null) {
+            out.add(Frame.Closing.EARLY);
+          }
+          out.add(piece.opening.at(input, emitted));
+        }
+        for (Step change : piece.tables.since(tables)) {
+          out.add(change);
+          tables = piece.tables;
+        }
+        if (piece.step.kind() != Event.Kind.LINE
+            && (piece.input > input || piece.emitted > emitted)) {
+          input = Math.max(input, piece.input);
+          emitted = Math.max(emitted, piece.emitted);
+          out.add(Step.watermarks(piece.step.firstEvent(), input, emitted));
+        }
+        if (piece.step.events() > 0) {
+          out.add(piece.step);
+        }
+        if (piece.before != null) {
+          cells.putIfAbsent(Bytes.of(piece.before.key()), piece.before);
+        }
+        last = piece;
+      }
+      out.add(Frame.Closing.EARLY);
+      out.addAll(List.copyOf(cells.values()));
+      out.addAll(first.tables.cells());
+      Frame.Opening end = pieces.getLast().opening;
+      String key =
+          cells.size() == 1
+              ? new Describer(end.plan(), end.task()).key(cells.keySet().iterator().next())
+              : null;
+      out.commit(
+          Contents.ofTask(whole.pipeline(), end.task(), first.epoch(), end.header().epoch(), 0)
+              .part(key, Contents.Cut.SOME_EVENTS, out.events())
+              .fetchedFor(focus)
+              .edited(whole.edits()),
+          null);
+    }
+    return file;
+  }
+}

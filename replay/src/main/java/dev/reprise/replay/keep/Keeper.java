@@ -1,0 +1,285 @@
+package dev.reprise.replay.keep;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.replay.Answers;
+import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.Code;
+import dev.reprise.replay.EventId;
+import dev.reprise.replay.Parts;
+import dev.reprise.replay.Progress;
+import dev.reprise.replay.Scratch;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Contents;
+import dev.reprise.replay.bundle.Counts;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Tape;
+import dev.reprise.replay.describe.Describer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Turns an incident and its fix into a JUnit test of a project's current code. */
+public final class Keeper {
+  private static final int MAX_BYTES = 1_000_000;
+  private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_-]{0,99}");
+
+  /**
+   * A test that was written, after it was shown to fail on production's code and pass on the fix.
+   *
+   * @param test the name of its class
+   * @param bytes of all the files
+   * @param failure how it fails on production's code
+   * @param productionData what committing the files puts into the project's history
+   * @param disguised the fields whose values have pseudonyms
+   * @param todo what is left to check or to add to the project
+   */
+  public record Kept(
+      String test,
+      List<String> files,
+      long bytes,
+      String scope,
+      String failure,
+      List<String> productionData,
+      List<String> disguised,
+      List<String> todo) {
+
+    @Override
+    public String toString() {
+      List<String> lines = new ArrayList<>();
+      lines.add(String.format(Locale.ROOT, "kept %s as %s (%,d bytes):", scope, test, bytes));
+      files.forEach(file -> lines.add("  " + file));
+      lines.add("The test passes on the fix, and fails on production's code:");
+      failure.lines().forEach(line -> lines.add("  " + line));
+      lines.add("Committing it puts this production data into git:");
+      productionData.forEach(item -> lines.add("  - " + item));
+      if (!disguised.isEmpty()) {
+        lines.add("The values of %s are pseudonyms.".formatted(String.join(", ", disguised)));
+      }
+      lines.add(
+          "Read it with `reprise show`. To hide %s, delete these files and keep again with --pseudonyms."
+              .formatted(disguised.isEmpty() ? "fields" : "more fields"));
+      lines.addAll(todo);
+      return String.join("\n", lines);
+    }
+  }
+
+  private Keeper() {}
+
+  /**
+   * How to keep a test.
+   *
+   * @param name of the files and the test; null makes one from the operator and epoch
+   * @param disguised the fields whose values get pseudonyms
+   * @param answers a file of {@link Answers}, which is kept with the test
+   */
+  public record Options(@Nullable String name, List<String> disguised, @Nullable Path answers) {
+    public Options {
+      if (answers != null && !disguised.isEmpty()) {
+        throw new IllegalArgumentException(
+            "answers name production's values, so they can't go with pseudonyms");
+      }
+    }
+  }
+
+  /** As the longer form, with no pseudonyms or answers. */
+  public static Kept keep(Path file, Path fixedJar, Path project, @Nullable String name)
+      throws CannotVerify {
+    return keep(file, fixedJar, project, new Options(name, List.of(), null), Progress.NONE);
+  }
+
+  /**
+   * Writes a test, a small bundle without code, and the approved output. It replaces no file.
+   *
+   * @throws CannotVerify if the test would not fail before the fix and pass after it
+   */
+  public static Kept keep(
+      Path file, Path fixedJar, Path project, Options options, Progress progress)
+      throws CannotVerify {
+    String name = options.name;
+    if (!Files.isDirectory(project)) {
+      throw new IllegalArgumentException(project + " must be the folder of the pipeline's project");
+    }
+    if (name != null && !NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          "'" + name + "' can't name a test: use a letter, then letters, digits, '-' or '_'");
+    }
+    try (Bundle bundle = Bundle.open(file);
+        var scratch = new Scratch();
+        PipelineCode buggy = Code.of(bundle, scratch);
+        PipelineCode fixed = PipelineCode.load(fixedJar)) {
+      Answers answers = Answers.of(options.answers);
+      var shrinker =
+          new Shrinker(answers.givenTo(buggy), answers.givenTo(fixed), scratch, progress);
+      Shrinker.Shrunk shrunk = shrinker.shrink(bundle);
+      if (!options.disguised.isEmpty()) {
+        shrunk = disguise(shrinker, shrunk, options.disguised);
+      }
+      try (Bundle small = Bundle.open(shrunk.file())) {
+        var test =
+            new TestSource(
+                name == null ? defaultName(small.contents()) : name,
+                fixed.get().getClass(),
+                small.contents(),
+                shrunk.byState(),
+                options.answers);
+        return write(test, shrunk, bundle.contents(), small, options.disguised, project, scratch);
+      }
+    } catch (IllegalArgumentException e) {
+      throw e;
+    } catch (IOException | RuntimeException e) {
+      throw new CannotVerify(e);
+    }
+  }
+
+  /** A bug may depend on the very values that are replaced, so the test is confirmed again. */
+  private static Shrinker.Shrunk disguise(
+      Shrinker shrinker, Shrinker.Shrunk plain, List<String> fields)
+      throws IOException, CannotVerify {
+    Shrinker.Shrunk shrunk =
+        shrinker.tells(Disguise.apply(plain.file(), fields, shrinker.buggy(), shrinker.scratch()));
+    if (shrunk == null
+        || (shrunk.byState() && !plain.byState())
+        || !type(shrunk.before().thrown()).equals(type(plain.before().thrown()))) {
+      throw new CannotVerify(
+          "with pseudonyms for %s the test no longer tells the bug from the fix, so the bug depends on those values; name fewer fields"
+              .formatted(String.join(", ", fields)));
+    }
+    return shrunk;
+  }
+
+  private static Optional<Class<?>> type(@Nullable Throwable thrown) {
+    return Optional.ofNullable(thrown).map(Object::getClass);
+  }
+
+  private static String defaultName(Contents contents) {
+    String what = contents.crash() == null ? "-epoch-" : "-crash-";
+    return ("incident-" + contents.operator() + what + contents.lastEpoch())
+        .replaceAll("[^A-Za-z0-9_-]", "-");
+  }
+
+  private static Kept write(
+      TestSource test,
+      Shrinker.Shrunk shrunk,
+      Contents fetched,
+      Bundle small,
+      List<String> disguised,
+      Path project,
+      Scratch scratch)
+      throws IOException, CannotVerify {
+    List<String> approved = shrunk.after().lines(shrunk.byState());
+    Path resources = project.resolve(Approval.RESOURCES);
+    Map<Path, byte[]> files = new LinkedHashMap<>();
+    files.put(project.resolve(test.path()), test.text().getBytes(UTF_8));
+    files.put(resources.resolve(test.bundle()), Files.readAllBytes(shrunk.file()));
+    files.put(resources.resolve(test.approved()), Approval.file(approved));
+    if (test.answersFile() != null) {
+      files.put(resources.resolve(test.answers()), Files.readAllBytes(test.answersFile()));
+    }
+    long bytes = files.values().stream().mapToLong(content -> content.length).sum();
+    if (bytes > MAX_BYTES) {
+      throw new CannotVerify(
+          "the smallest test that tells the bug from the fix takes %s bytes, and the limit is %s"
+              .formatted(bytes, MAX_BYTES));
+    }
+    for (Path path : files.keySet()) {
+      if (Files.exists(path)) {
+        throw new IllegalArgumentException(path + " exists; give the test another --name");
+      }
+    }
+    for (var entry : files.entrySet()) {
+      Files.createDirectories(entry.getKey().getParent());
+      Files.write(entry.getKey(), entry.getValue(), StandardOpenOption.CREATE_NEW);
+    }
+    Transcript before = shrunk.before();
+    return new Kept(
+        test.className(),
+        files.keySet().stream().map(Path::toString).toList(),
+        bytes,
+        small.contents().scope(),
+        before.thrown() != null
+            ? "it throws " + before.thrown()
+            : Approval.difference(approved, before.lines(shrunk.byState())).orElseThrow(),
+        productionData(small, approved.size(), scratch),
+        disguised,
+        todo(project, fetched, small.contents()));
+  }
+
+  private static List<String> productionData(Bundle small, int approvedLines, Scratch scratch)
+      throws IOException {
+    List<String> data = new ArrayList<>();
+    Set<String> parameters = new TreeSet<>();
+    try (Parts parts = Parts.of(small, scratch)) {
+      for (Bundle part : parts.all()) {
+        try (Tape tape = part.tape()) {
+          if (tape.next() instanceof Frame.Opening opening) {
+            data.add(describe(part, new Describer(opening.plan(), opening.task())));
+            parameters.addAll(opening.header().parameters().keySet());
+          }
+        }
+      }
+    }
+    data.add(
+        "their outputs and lookups in production, and "
+            + Counts.of(approvedLines, "approved line"));
+    if (!parameters.isEmpty()) {
+      data.add("the values of the parameters " + String.join(", ", parameters));
+    }
+    data.add("the pipeline's schemas, and the names of its input files");
+    return data;
+  }
+
+  private static String describe(Bundle part, Describer task) throws IOException {
+    long events = part.contents().events();
+    String fields = Describer.shape(task.schema(task.operator().inputSchema()));
+    if (task.operator().keySchema() == null) {
+      return "%s of %s, with %s and any others"
+          .formatted(Counts.of(events, "whole line"), task.operator().name(), fields);
+    }
+    List<String> keys = new ArrayList<>();
+    part.forEachCell(cell ->
+        keys.add(
+            (task.tables().contains(Bytes.of(cell.key())) ? "all of " : "key ")
+                + task.key(Bytes.of(cell.key()))));
+    return "%s of %s in %s, with %s; and the state before, with %s"
+        .formatted(
+            Counts.of(events, "event"),
+            String.join(" and ", keys),
+            task.operator().name(),
+            fields,
+            Describer.shape(task.schema(task.operator().stateSchema())));
+  }
+
+  private static List<String> todo(Path project, Contents fetched, Contents kept)
+      throws IOException {
+    List<String> todo = new ArrayList<>();
+    if (fetched.output() != null
+        && kept.output() == null
+        && EventId.parse(fetched.output().id()) == null) {
+      todo.add(
+          "Check that this is the right fix: it changes other events, but no output of %s, which the bundle was fetched for."
+              .formatted(fetched.output().id()));
+    }
+    Path pom = project.resolve("pom.xml");
+    if (!Files.exists(pom)
+        || !new String(Files.readAllBytes(pom), UTF_8).contains("reprise-junit")) {
+      todo.add(
+          "Add dev.reprise:reprise-junit and org.junit.jupiter:junit-jupiter to the project's test"
+              + " dependencies.");
+    }
+    return todo;
+  }
+}

@@ -1,0 +1,200 @@
+package dev.reprise.replay.keep;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.reprise.replay.describe.Trees;
+import dev.reprise.store.Json;
+import java.security.SecureRandom;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Gives each value of some fields a random stand-in of the same shape: digits for digits, and
+ * letters for letters. A text is replaced wherever it stands, so that copies and keys still match.
+ * A number is replaced only in the named fields, and as a whole key.
+ */
+final class Pseudonyms {
+  /** A shorter text turns up by chance, so it is replaced, and looked for, only as a whole. */
+  private static final int TELLING_LENGTH = 5;
+
+  private static final int TRIES = 1000;
+
+  private final List<String> names;
+  private final Set<String> met = new HashSet<>();
+  private final SecureRandom random = new SecureRandom();
+  private final Map<String, String> standIns = new HashMap<>();
+
+  /** Longest first, since one may hold another. */
+  private final Set<String> texts =
+      new TreeSet<>(
+          Comparator.comparingInt(String::length)
+              .reversed()
+              .thenComparing(Comparator.naturalOrder()));
+
+  private final Set<String> numbers = new HashSet<>();
+
+  Pseudonyms(List<String> names) {
+    this.names = names;
+  }
+
+  /** Notes the named fields' values. All must be noted before any is replaced. */
+  void note(JsonNode tree) {
+    for (String name : names) {
+      for (JsonNode value : Trees.fields(tree, name)) {
+        met.add(name);
+        noteAll(value);
+      }
+    }
+  }
+
+  private void noteAll(JsonNode value) {
+    if (value.isTextual()) {
+      texts.add(value.textValue());
+    } else if (value.isNumber()) {
+      numbers.add(value.asText());
+    }
+    value.forEach(this::noteAll);
+  }
+
+  /** Refuses a name that nothing noted had: it is probably misspelt, and would hide nothing. */
+  void checkAllMet() {
+    for (String name : names) {
+      if (!met.contains(name)) {
+        throw new IllegalArgumentException(
+            "the test's events have no field called '%s'; `reprise show` prints a bundle's fields"
+                .formatted(name));
+      }
+    }
+  }
+
+  JsonNode replaceKey(JsonNode key) {
+    return replace(key, key.isNumber() && numbers.contains(key.asText()));
+  }
+
+  JsonNode replace(JsonNode tree) {
+    return replace(tree, false);
+  }
+
+  private JsonNode replace(JsonNode tree, boolean named) {
+    if (tree.isTextual()) {
+      return TextNode.valueOf(replace(tree.textValue()));
+    } else if (tree.isNumber() && named && numbers.contains(tree.asText())) {
+      return Trees.of(standIn(tree.asText()));
+    } else if (tree.isArray()) {
+      ArrayNode array = Json.MAPPER.createArrayNode();
+      tree.forEach(item -> array.add(replace(item, named)));
+      return array;
+    } else if (tree.isObject()) {
+      ObjectNode object = Json.MAPPER.createObjectNode();
+      for (var field : tree.properties()) {
+        String name = field.getKey();
+        boolean isNamed =
+            named
+                || names.stream()
+                    .anyMatch(it ->
+                        Trees.sameName(name, it)
+                            || Trees.sameName(name, it.substring(it.lastIndexOf('.') + 1)));
+        object.set(
+            name.length() >= TELLING_LENGTH && texts.contains(name) ? standIn(name) : name,
+            replace(field.getValue(), isNamed));
+      }
+      return object;
+    }
+    return tree;
+  }
+
+  String replace(String text) {
+    if (texts.contains(text)) {
+      return standIn(text);
+    }
+    String replaced = text;
+    for (String original : telling(texts)) {
+      replaced =
+          replaced.contains(original) ? replaced.replace(original, standIn(original)) : replaced;
+    }
+    return replaced;
+  }
+
+  /** Whether a value that was noted here is one that {@code originals} should have replaced. */
+  boolean sharesAValueWith(Pseudonyms originals) {
+    return Stream.concat(
+            texts.stream().filter(originals.texts::contains),
+            numbers.stream().filter(originals.numbers::contains))
+        .anyMatch(it -> !originals.standIn(it).equals(it));
+  }
+
+  /** Whether any of the texts is still in some bytes. */
+  boolean leaks(byte[] bytes) {
+    String raw = new String(bytes, ISO_8859_1);
+    return telling(texts).stream()
+        .anyMatch(it ->
+            !standIn(it).equals(it) && raw.contains(new String(it.getBytes(UTF_8), ISO_8859_1)));
+  }
+
+  private static List<String> telling(Set<String> values) {
+    return values.stream().filter(it -> it.length() >= TELLING_LENGTH).toList();
+  }
+
+  private String standIn(String value) {
+    return standIns.computeIfAbsent(
+        value,
+        _ -> {
+          if (value.codePoints().noneMatch(Character::isLetterOrDigit)) {
+            return value;
+          }
+          for (int i = 0; i < TRIES; i++) {
+            String drawn = numbers.contains(value) ? drawNumber(value) : draw(value);
+            if (!texts.contains(drawn)
+                && !numbers.contains(drawn)
+                && !standIns.containsValue(drawn)) {
+              return drawn;
+            }
+          }
+          throw new IllegalArgumentException(
+              "these fields' values are too short for each to have a pseudonym");
+        });
+  }
+
+  /** Keeps the sign, the exponent and the length, and fits any type that the value did. */
+  private String drawNumber(String value) {
+    Matcher parts = Pattern.compile("(-?)(\\d)([\\d.]*)(.*)").matcher(value);
+    if (!parts.matches()) {
+      return draw(value);
+    }
+    int digits = parts.group(3).length() + 1;
+    int first = Integer.parseInt(parts.group(2));
+    // Those of 10 or 19 digits may be near the top of an int or a long.
+    int lead =
+        digits == 10 || digits == 19 ? 1 : first == 0 && digits > 1 ? 0 : 1 + random.nextInt(9);
+    return parts.group(1) + lead + draw(parts.group(3)) + parts.group(4);
+  }
+
+  /** Hexadecimal stays hexadecimal, so that a UUID is still one. */
+  private String draw(String value) {
+    int letters = value.matches("[0-9a-fA-F-]{8,}") ? 6 : 26;
+    var drawn = new StringBuilder();
+    value
+        .codePoints()
+        .map(it ->
+            Character.isDigit(it)
+                ? '0' + random.nextInt(10)
+                : !Character.isLetter(it)
+                    ? it
+                    : (Character.isUpperCase(it) ? 'A' : 'a') + random.nextInt(letters))
+        .forEach(drawn::appendCodePoint);
+    return drawn.toString();
+  }
+}

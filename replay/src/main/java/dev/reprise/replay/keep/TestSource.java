@@ -1,0 +1,103 @@
+package dev.reprise.replay.keep;
+
+import dev.reprise.replay.bundle.Contents;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import javax.lang.model.SourceVersion;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The Java source of a kept test.
+ *
+ * @param name has only letters, digits, '-' and '_'
+ * @param definition the pipeline's class, in whose package the test goes
+ */
+record TestSource(
+    String name,
+    Class<?> definition,
+    Contents contents,
+    boolean byState,
+    @Nullable Path answersFile) {
+  private static final Pattern WORD = Pattern.compile("(?:^|[-_]+)(.?)");
+
+  TestSource {
+    String type = definition.getCanonicalName();
+    if (type == null || !SourceVersion.isName(type)) {
+      throw new IllegalArgumentException("Java can't name the class " + definition.getName());
+    }
+  }
+
+  String className() {
+    return WORD.matcher(name).replaceAll(word -> word.group(1).toUpperCase(Locale.ROOT)) + "Test";
+  }
+
+  String path() {
+    String folder = definition.getPackageName().replace('.', '/');
+    return "src/test/java/" + (folder.isEmpty() ? "" : folder + "/") + className() + ".java";
+  }
+
+  String bundle() {
+    return "incidents/" + name + ".bundle";
+  }
+
+  String approved() {
+    return "incidents/" + name + ".approved.jsonl";
+  }
+
+  String answers() {
+    return "incidents/" + name + ".answers.jsonl";
+  }
+
+  String text() {
+    String inPackage = definition.getPackageName();
+    return """
+    %simport dev.reprise.junit.Incident;
+    import org.junit.jupiter.api.DisplayName;
+    import org.junit.jupiter.api.Test;
+
+    /** Replays a production incident. Run with -D%s=true to approve a change in its output. */
+    class %s {
+      @Test
+      @DisplayName(%s)
+      void givesTheApprovedOutput() {
+        Incident.resource(%s)%s
+            .replay(new %s())
+            .%s(%s);
+      }
+    }
+    """
+        .formatted(
+            inPackage.isEmpty() ? "" : "package " + inPackage + ";\n\n",
+            Approval.FLAG,
+            className(),
+            literal(contents.scope()),
+            literal(bundle()),
+            answersFile == null ? "" : "\n        .answeringFrom(" + literal(answers()) + ")",
+            definition
+                .getCanonicalName()
+                .substring(inPackage.isEmpty() ? 0 : inPackage.length() + 1),
+            byState ? "assertMatchesApprovedWithState" : "assertMatchesApproved",
+            literal(approved()));
+  }
+
+  /**
+   * A string literal in printable ASCII. Java reads Unicode escapes before anything else, so the
+   * characters that could end the literal or its line never get one.
+   */
+  static String literal(String text) {
+    var literal = new StringBuilder("\"");
+    for (char c : text.substring(0, Math.min(text.length(), 200)).toCharArray()) {
+      if (c == '"' || c == '\\') {
+        literal.append('\\').append(c);
+      } else if (c < ' ') {
+        literal.append("\\%03o".formatted((int) c));
+      } else if (c > '~') {
+        literal.append("\\u%04x".formatted((int) c));
+      } else {
+        literal.append(c);
+      }
+    }
+    return literal.append('"').toString();
+  }
+}

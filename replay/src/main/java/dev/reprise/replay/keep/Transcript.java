@@ -1,0 +1,192 @@
+package dev.reprise.replay.keep;
+
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.LogHeader;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.task.EventFailed;
+import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.EventId;
+import dev.reprise.replay.Parts;
+import dev.reprise.replay.Scratch;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Event;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.describe.Describer;
+import dev.reprise.replay.describe.Trees;
+import dev.reprise.replay.verify.Handled;
+import dev.reprise.replay.verify.Player;
+import dev.reprise.replay.verify.Replay;
+import dev.reprise.replay.verify.Rerun;
+import dev.reprise.replay.verify.Verdict;
+import dev.reprise.replay.verify.Verifier;
+import dev.reprise.store.manifest.Plan;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that some code does with a bundle's input, whether or not production did the same. It is held
+ * in memory, so it is for small bundles.
+ *
+ * @param verdict how that compares with production
+ * @param states each touched key's final state and timer, as JSON
+ * @param thrown what the code threw, which ended the replay
+ */
+public record Transcript(
+    Verdict verdict,
+    List<Output> outputs,
+    List<String> states,
+    @Nullable Throwable thrown,
+    GainedFields gained) {
+
+  /**
+   * One output.
+   *
+   * @param to the name of an output or an operator
+   * @param json a sink's line, or else an object with the record's key, time and value
+   * @param by production's event, unless a fix upstream added the record that gave this
+   * @param from the operator, in a chain
+   */
+  public record Output(
+      long epoch,
+      long event,
+      String to,
+      boolean sink,
+      String json,
+      @Nullable EventId by,
+      @Nullable String from) {
+    @Override
+    public String toString() {
+      // An output's name has only letters, digits, '-' and '_'.
+      return "{%s\"epoch\":%s,\"event\":%s,\"to\":\"%s\",\"record\":%s}"
+          .formatted(
+              from == null ? "" : "\"from\":\"" + from + "\",",
+              epoch,
+              event,
+              to,
+              Trees.asJson(json));
+    }
+  }
+
+  public static Transcript of(Path file, Supplier<PipelineDefinition> code) throws CannotVerify {
+    try (Bundle bundle = Bundle.open(file);
+        var scratch = new Scratch()) {
+      return of(bundle, code, scratch);
+    } catch (IOException | RuntimeException e) {
+      throw new CannotVerify(e);
+    }
+  }
+
+  static Transcript of(Bundle bundle, Supplier<PipelineDefinition> code, Scratch scratch)
+      throws IOException, CannotVerify {
+    if (bundle.contents().chain() != null) {
+      return ofChain(bundle, code, scratch);
+    }
+    List<Output> outputs = new ArrayList<>();
+    Set<Bytes> keys = new LinkedHashSet<>();
+    try (var verifier = new Verifier(bundle, code, scratch)) {
+      Verdict verdict = verifier.listen((player, step) -> note(player, step, outputs, keys)).run();
+      Player player = verifier.player();
+      List<String> states = new ArrayList<>();
+      for (Bytes key : keys) {
+        states.add(
+            "{\"key\":%s,\"ends\":%s}"
+                .formatted(player.replay.key(key), player.replay.cell(player.cell(key.array()))));
+      }
+      return new Transcript(
+          verdict,
+          outputs,
+          states,
+          thrown(verifier.failure()),
+          gained(code, player.opening.header()));
+    }
+  }
+
+  private static Transcript ofChain(
+      Bundle bundle, Supplier<PipelineDefinition> code, Scratch scratch)
+      throws IOException, CannotVerify {
+    List<Output> outputs = new ArrayList<>();
+    Map<List<Object>, Handled> last = new LinkedHashMap<>();
+    LogHeader log = null;
+    try (Parts parts = Parts.of(bundle, scratch);
+        var rerun = new Rerun(parts, code, scratch, Rerun.ALL_STATES)) {
+      for (Rerun.Round round; (round = rerun.next()) != null; ) {
+        for (Handled event : round.played()) {
+          log = event.log();
+          add(event, log.operator(), outputs);
+          if (event.after() != null) {
+            last.put(List.of(round.part(), event.event().key()), event);
+          }
+        }
+      }
+      List<String> states =
+          last.values().stream()
+              .map(it ->
+                  "{\"from\":\"%s\",\"key\":%s,\"ends\":%s}"
+                      .formatted(
+                          it.log().operator(),
+                          it.key(),
+                          it.writes().cell(Objects.requireNonNull(it.after()))))
+              .toList();
+      return new Transcript(
+          Replay.run(bundle, code, scratch, null),
+          outputs,
+          states,
+          thrown(rerun.failure()),
+          gained(code, log));
+    }
+  }
+
+  private static GainedFields gained(Supplier<PipelineDefinition> code, @Nullable LogHeader log) {
+    return log == null
+        ? new GainedFields()
+        : new GainedFields(Dataflow.of(code.get(), log.parameters()));
+  }
+
+  private static @Nullable Throwable thrown(@Nullable EventFailed failure) {
+    return failure == null ? null : failure.thrown();
+  }
+
+  private static void add(Handled event, @Nullable String from, List<Output> outputs) {
+    for (LogEntry.Output output : event.event().outputs()) {
+      Plan.Route route = event.route(output);
+      outputs.add(
+          new Output(
+              event.log().epoch(),
+              event.event().number(),
+              route.target(),
+              route.consumer() == null,
+              event.writes().output(output),
+              event.added() ? null : event.id(),
+              from));
+    }
+  }
+
+  private static void note(Player player, Step step, List<Output> outputs, Set<Bytes> keys) {
+    Describer task = player.replay;
+
+    for (Event event : step.split(task.routes())) {
+      if (event.kind() != Event.Kind.LINE && !player.production.tables().contains(event.key())) {
+        keys.add(Bytes.of(event.key().toArray()));
+      }
+      add(Handled.played(player, event, false), null, outputs);
+    }
+  }
+
+  /** The lines of an approved file: the outputs in order, and then the states if asked for. */
+  public List<String> lines(boolean withStates) {
+    List<String> lines = new ArrayList<>(outputs.stream().map(Output::toString).toList());
+    lines.addAll(withStates ? states : List.of());
+    return lines;
+  }
+}

@@ -1,0 +1,271 @@
+package dev.reprise.replay.remote;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.Progress;
+import dev.reprise.replay.Selection;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.fetch.Fetcher;
+import dev.reprise.replay.search.Finder;
+import dev.reprise.replay.search.KeyHistory;
+import dev.reprise.replay.trace.Lineage;
+import dev.reprise.store.Json;
+import dev.reprise.store.Store;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has a node, which is near the store, do the reading for a search or a slice, so that only the
+ * result crosses a slow link. If no node does, the same work is done here.
+ *
+ * <p>A request is JSON. Its reply is messages, each its length as an i32 and then JSON; a bundle's
+ * bytes follow the last.
+ */
+public record Remote(Store store, String pipeline, Node node) {
+  private static final Logger LOG = LoggerFactory.getLogger(Remote.class);
+  private static final long PROGRESS_NANOS = 500_000_000;
+
+  /** A way to {@link #serve} on some node. */
+  @FunctionalInterface
+  public interface Node {
+    /** Throws, then or while the reply is read, if no node can answer. */
+    InputStream query(byte[] request) throws IOException;
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  @JsonSubTypes({
+    @JsonSubTypes.Type(Find.class),
+    @JsonSubTypes.Type(FetchOutput.class),
+    @JsonSubTypes.Type(FetchKey.class),
+    @JsonSubTypes.Type(FetchChain.class),
+    @JsonSubTypes.Type(ReadHistory.class)
+  })
+  private sealed interface Request {}
+
+  private record Find(String pipeline, Finder.Query query) implements Request {}
+
+  private record ReadHistory(String pipeline, KeyHistory.Query query) implements Request {}
+
+  private record FetchChain(String pipeline, Selection.Chain chain) implements Request {}
+
+  private record FetchOutput(String pipeline, Selection.Output output) implements Request {}
+
+  private record FetchKey(String pipeline, Selection.Key key) implements Request {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  @JsonSubTypes({
+    @JsonSubTypes.Type(Found.class),
+    @JsonSubTypes.Type(Searched.class),
+    @JsonSubTypes.Type(Advanced.class),
+    @JsonSubTypes.Type(Counted.class),
+    @JsonSubTypes.Type(HistoryRead.class),
+    @JsonSubTypes.Type(BundleFollows.class),
+    @JsonSubTypes.Type(Refused.class)
+  })
+  private sealed interface Reply {}
+
+  private record Found(Finder.Match match) implements Reply {}
+
+  private record Searched(Finder.Summary summary) implements Reply {}
+
+  private record Advanced(String what, long doneBytes, long totalBytes) implements Reply {}
+
+  private record Counted(String what, long done, long total) implements Reply {}
+
+  private record HistoryRead(KeyHistory history) implements Reply {}
+
+  private record BundleFollows() implements Reply {}
+
+  private record Refused(boolean badArgument, String message) implements Reply {}
+
+  /** As {@link Finder#find}. */
+  public Finder.Summary find(Finder.Query query, Consumer<Finder.Match> found, Progress progress)
+      throws CannotVerify {
+    Set<String> given = new HashSet<>();
+    Consumer<Finder.Match> once =
+        match -> {
+          if (given.add(match.id())) {
+            found.accept(match);
+          }
+        };
+
+    try (var replies = ask(new Find(pipeline, query))) {
+      Reply reply = next(replies, progress);
+      for (; reply instanceof Found(Finder.Match match); reply = next(replies, progress)) {
+        once.accept(match);
+      }
+      return ((Searched) reply).summary;
+    } catch (IOException e) {
+      LOG.info("Searching here, since no node did: {}", e.getMessage());
+      return Finder.find(store, pipeline, query, once, progress);
+    }
+  }
+
+  /** As {@link KeyHistory#read}. */
+  public KeyHistory history(KeyHistory.Query query, Progress progress) throws CannotVerify {
+    try (var replies = ask(new ReadHistory(pipeline, query))) {
+      return ((HistoryRead) next(replies, progress)).history;
+    } catch (IOException e) {
+      LOG.info("Reading the history here, since no node did: {}", e.getMessage());
+      return KeyHistory.read(store, pipeline, query, progress);
+    }
+  }
+
+  /** Fetches a chain, and explains it here. */
+  public Lineage trace(Selection.Chain chain, Progress progress) throws CannotVerify {
+    try (var file = new Temporary()) {
+      fetch(chain, file.path, progress);
+      return Lineage.of(file.path);
+    } catch (IOException e) {
+      throw new CannotVerify(e);
+    }
+  }
+
+  /** As {@link Fetcher#fetch}. A whole task is read here, since it would fill a node's disk. */
+  public Fetcher.Fetched fetch(Selection selection, Path file, Progress progress)
+      throws CannotVerify {
+    Request request =
+        switch (selection) {
+          case Selection.Output output -> new FetchOutput(pipeline, output);
+          case Selection.Key key -> new FetchKey(pipeline, key);
+          case Selection.Chain chain -> new FetchChain(pipeline, chain);
+          case Selection.Task _, Selection.Crash _ -> null;
+        };
+    if (request != null) {
+      try {
+        return fetch(request, file, progress);
+      } catch (IOException e) {
+        LOG.info("Fetching here, since no node did: {}", e.getMessage());
+      }
+    }
+    return Fetcher.fetch(store, pipeline, selection, file, progress);
+  }
+
+  private Fetcher.Fetched fetch(Request request, Path file, Progress progress)
+      throws IOException, CannotVerify {
+    try (var replies = ask(request);
+        var received = new Temporary()) {
+      next(replies, progress);
+      try (OutputStream out = Files.newOutputStream(received.path)) {
+        replies.transferTo(out);
+      }
+      try (Bundle bundle = Bundle.open(received.path)) {
+        bundle.copyTo(file, bundle.code());
+        return Fetcher.Fetched.of(file, bundle.contents());
+      }
+    }
+  }
+
+  private DataInputStream ask(Request request) throws IOException {
+    return new DataInputStream(node.query(Json.bytes(request)));
+  }
+
+  /** The next reply that is not about progress. */
+  private static Reply next(DataInputStream replies, Progress progress)
+      throws IOException, CannotVerify {
+    while (true) {
+      switch (Json.parse(replies.readNBytes(Math.max(0, replies.readInt())), Reply.class)) {
+        case Advanced(String what, long done, long total) -> progress.advanced(what, done, total);
+        case Counted(String what, long done, long total) -> progress.counted(what, done, total);
+        case Refused refused when refused.badArgument ->
+            throw new IllegalArgumentException(refused.message);
+        case Refused refused -> throw new CannotVerify(refused.message);
+        case Reply reply -> {
+          return reply;
+        }
+      }
+    }
+  }
+
+  /** Answers a request on a node. It only reads the store. */
+  public static void serve(Store store, byte[] request, OutputStream reply) throws IOException {
+    var replies = new Replies(new DataOutputStream(reply));
+    try {
+      switch (Json.parse(request, Request.class)) {
+        case Find(String pipeline, var query) ->
+            replies.send(
+                new Searched(
+                    Finder.find(
+                        store, pipeline, query, it -> replies.send(new Found(it)), replies)));
+        case ReadHistory(String pipeline, var query) ->
+            replies.send(new HistoryRead(KeyHistory.read(store, pipeline, query, replies)));
+        case FetchChain(String pipeline, var chain) -> serve(store, pipeline, chain, replies);
+        case FetchOutput(String pipeline, var output) -> serve(store, pipeline, output, replies);
+        case FetchKey(String pipeline, var key) -> serve(store, pipeline, key, replies);
+      }
+    } catch (CannotVerify | IllegalArgumentException e) {
+      replies.send(
+          new Refused(e instanceof IllegalArgumentException, String.valueOf(e.getMessage())));
+    }
+  }
+
+  private static void serve(Store store, String pipeline, Selection selection, Replies replies)
+      throws IOException, CannotVerify {
+    try (var file = new Temporary()) {
+      Fetcher.fetch(store, pipeline, selection, file.path, replies);
+      replies.send(new BundleFollows());
+      Files.copy(file.path, replies.out);
+    }
+  }
+
+  private static final class Replies implements Progress {
+    final DataOutputStream out;
+    private long lastProgress = System.nanoTime();
+
+    Replies(DataOutputStream out) {
+      this.out = out;
+    }
+
+    synchronized void send(Reply reply) {
+      try {
+        byte[] json = Json.bytes(reply);
+        out.writeInt(json.length);
+        out.write(json);
+        out.flush();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    @Override
+    public void advanced(String what, long doneBytes, long totalBytes) {
+      sendSeldom(new Advanced(what, doneBytes, totalBytes));
+    }
+
+    @Override
+    public void counted(String what, long done, long total) {
+      sendSeldom(new Counted(what, done, total));
+    }
+
+    private synchronized void sendSeldom(Reply progress) {
+      if (System.nanoTime() - lastProgress > PROGRESS_NANOS) {
+        lastProgress = System.nanoTime();
+        send(progress);
+      }
+    }
+  }
+
+  private static final class Temporary implements Closeable {
+    final Path path = Files.createTempFile("reprise-", ".bundle");
+
+    Temporary() throws IOException {}
+
+    @Override
+    public void close() throws IOException {
+      Files.deleteIfExists(path);
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package dev.reprise.replay.trace;
+
+import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.Code;
+import dev.reprise.replay.Parts;
+import dev.reprise.replay.Scratch;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Counts;
+import dev.reprise.replay.verify.Handled;
+import dev.reprise.replay.verify.Moment;
+import dev.reprise.replay.verify.Rerun;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * How an output or an event came about. It is read from a chain by replaying production's jar.
+ *
+ * @param causes the event itself, then what caused it, and so on back to a source's line
+ * @param consequences the events that its records became, if an event and not an output was named
+ * @param notes where the trace stops short, and why
+ */
+public record Lineage(
+    String id, List<Cause> causes, List<Moment> consequences, List<String> notes) {
+  private static final int EVENTS_A_PART = 50_000;
+
+  /**
+   * One event on the way.
+   *
+   * @param stateFrom the earlier events that last wrote each field of the state that it read
+   */
+  public record Cause(Moment event, List<Write> stateFrom) {}
+
+  /**
+   * An event that changed its key's state.
+   *
+   * @param fields those that no later event changed, each with its value before and after
+   */
+  public record Write(Moment event, List<String> fields) {}
+
+  /** Explains the event that a chain was fetched for. */
+  public static Lineage of(Path chain) throws CannotVerify {
+    try (Bundle bundle = Bundle.open(chain);
+        var scratch = new Scratch();
+        Parts parts = Parts.of(bundle, scratch);
+        PipelineCode code = Code.of(bundle, scratch)) {
+      List<Handled> events = new ArrayList<>();
+      List<String> notes = new ArrayList<>();
+      for (Bundle part : parts.all()) {
+        events.addAll(Rerun.narrate(part, EVENTS_A_PART, code, scratch));
+        if (part.contents().events() > EVENTS_A_PART) {
+          notes.add(
+              "Only the last %s of %s were looked at."
+                  .formatted(Counts.of(EVENTS_A_PART, "event"), part.contents().operator()));
+        }
+      }
+      return new Tracer(events, bundle.contents()).trace(notes);
+    } catch (IOException | RuntimeException e) {
+      throw new CannotVerify(e);
+    }
+  }
+
+  @Override
+  public String toString() {
+    List<String> lines = new ArrayList<>();
+    for (int i = 0; i < causes.size(); i++) {
+      if (i > 0) {
+        lines.add(
+            causes.get(i - 1).event.kind().equals("timer")
+                ? "\nThat timer was set by"
+                : "\nThat record was sent by");
+      }
+      lines.add(causes.get(i).event.toString());
+      for (Write write : causes.get(i).stateFrom) {
+        lines.add(
+            "  state written in epoch %s by %s: %s"
+                .formatted(
+                    write.event.epoch(),
+                    write.event.id(),
+                    Moment.brief(String.join(", ", write.fields))));
+        lines.add("    on " + write.event.input());
+      }
+    }
+    if (!consequences.isEmpty()) {
+      lines.add("\n" + id + " led to");
+      consequences.forEach(it -> lines.add(it.toString()));
+    }
+    return String.join("\n", lines);
+  }
+}

@@ -1,0 +1,128 @@
+package dev.reprise.replay.trial;
+
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.engine.effects.Unanswered;
+import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.engine.task.EventFailed;
+import dev.reprise.replay.Answers;
+import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.Code;
+import dev.reprise.replay.Parts;
+import dev.reprise.replay.Progress;
+import dev.reprise.replay.Scratch;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.verify.Pairing;
+import dev.reprise.replay.verify.Rerun;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Lists everything that other code changes in a bundle, and not only the first divergence. */
+public final class Changes {
+  /** A bundle with more events is too slow to play one by one, so states go by fingerprint. */
+  private static final long EVENTS_WITH_STATES = 500_000;
+
+  /** So many changes are held back, to be sorted with timers that only one side has. */
+  private static final int HELD_BACK = 10_000;
+
+  /** Hears each event of a part that two runs handled differently, in order. */
+  @FunctionalInterface
+  public interface Listener {
+    void changed(int part, Pairing.Pair pair);
+  }
+
+  private Changes() {}
+
+  /** Passes on each change, upstream first and then in order, and sums them up. */
+  public static Tally list(
+      Path file, Path jar, Answers answers, Consumer<Change> each, Progress progress)
+      throws CannotVerify {
+    try (Bundle bundle = Bundle.open(file);
+        var scratch = new Scratch();
+        Parts parts = Parts.of(bundle, scratch);
+        PipelineCode code = PipelineCode.load(jar)) {
+      boolean states =
+          parts.events() <= EVENTS_WITH_STATES
+              && bundle.code() != null
+              && bundle.contents().crash() == null;
+      var tally = new Tally.Builder(bundle.contents().output());
+      try (PipelineCode production = states ? Code.of(bundle, scratch) : null) {
+        tally.ran(
+            compare(
+                parts,
+                production,
+                answers.givenTo(code),
+                scratch,
+                progress,
+                (_, pair) -> tally.add(pair).ifPresent(each)));
+      }
+      return tally.build();
+    } catch (IOException | RuntimeException e) {
+      throw new CannotVerify(e);
+    }
+  }
+
+  /**
+   * How a comparison ended.
+   *
+   * @param events how many of production's were compared
+   * @param thrown what the code threw, and on which event
+   */
+  public record Ran(long events, @Nullable String thrown) {}
+
+  /** With {@code production}, states are compared field by field, and otherwise by fingerprint. */
+  public static Ran compare(
+      Parts parts,
+      @Nullable Supplier<PipelineDefinition> production,
+      Supplier<PipelineDefinition> code,
+      Scratch scratch,
+      Progress progress,
+      Listener listener)
+      throws IOException, CannotVerify {
+
+    var pairing = new Pairing();
+    List<Pairing.Pair> found = new ArrayList<>();
+    long events = 0;
+    try (var after =
+            new Rerun(
+                parts, code, scratch, production == null ? Rerun.NO_STATES : Rerun.ALL_STATES);
+        var before =
+            production == null ? null : new Rerun(parts, production, scratch, Rerun.ALL_STATES)) {
+      for (Rerun.Round round; (round = after.next()) != null; ) {
+        Rerun.Round again = before == null ? null : before.next();
+        List<Pairing.Pair> pairs =
+            pairing.add(again == null ? round.recorded() : again.withStates(), round.played());
+        pairs.addAll(round.endsEpoch() && after.failure() == null ? pairing.rest() : List.of());
+        for (Pairing.Pair pair : pairs) {
+          events += pair.was() == null ? 0 : 1;
+          if (pair.differs()) {
+            found.add(pair);
+          }
+        }
+        if (round.endsEpoch() || after.failure() != null || found.size() > HELD_BACK) {
+          int part = round.part();
+          found.sort(Comparator.comparingLong(Pairing.Pair::order));
+          found.forEach(it -> listener.changed(part, it));
+          found.clear();
+        }
+        progress.counted("comparing events", events, parts.events());
+      }
+      EventFailed failure = after.failure();
+      return new Ran(
+          events,
+          failure == null
+              ? null
+              : failure.thrown()
+                  + " on "
+                  + failure.event()
+                  + (failure.thrown() instanceof Unanswered
+                      ? ". Give the answer with --answers FILE"
+                      : ""));
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package dev.reprise.replay.trial;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.reprise.replay.EventId;
+import dev.reprise.replay.bundle.Contents;
+import dev.reprise.replay.bundle.Counts;
+import dev.reprise.replay.verify.Pairing;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sum of what other code changes.
+ *
+ * @param events how many of production's were compared
+ * @param changed how many events differ
+ * @param thrown each exception that the code threw, which ended a task's replay
+ * @param fetchedFor the id that the bundle was fetched for
+ * @param focus what changes in that event, if anything does
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record Tally(
+    long events,
+    long changed,
+    List<Row> rows,
+    List<String> thrown,
+    @Nullable String fetchedFor,
+    @Nullable Change focus) {
+
+  /**
+   * The changes to one operator's states, or to its records for one destination.
+   *
+   * @param of as in {@link Change.Item}
+   * @param fields how often each changes, with any index left out of its path
+   * @param example the first such change
+   */
+  public record Row(
+      String operator,
+      String of,
+      long changed,
+      long added,
+      long removed,
+      Map<String, Long> fields,
+      Change example) {
+    private Row plus(Row other) {
+      Map<String, Long> all = new TreeMap<>(fields);
+      other.fields.forEach((path, count) -> all.merge(path, count, Long::sum));
+      return new Row(
+          operator,
+          of,
+          changed + other.changed,
+          added + other.added,
+          removed + other.removed,
+          all,
+          example);
+    }
+
+    @Override
+    public String toString() {
+      String paths =
+          fields.entrySet().stream()
+              .limit(12)
+              .map(it -> String.format(Locale.ROOT, "%s %,d", it.getKey(), it.getValue()))
+              .collect(joining(", "));
+      return String.format(
+              Locale.ROOT,
+              "%s %s: %,d changed%s",
+              operator,
+              of.equals(Change.STATE) ? of : "to " + of,
+              changed,
+              paths.isEmpty() ? "" : " (" + paths + ")")
+          + (added + removed == 0
+              ? ""
+              : String.format(Locale.ROOT, ", %,d added, %,d removed", added, removed));
+    }
+  }
+
+  /** Takes changes from any thread. */
+  static final class Builder {
+    private static final Pattern INDEX = Pattern.compile("\\[\\d+]");
+
+    private final Map<List<String>, Row> rows = new LinkedHashMap<>();
+    private final List<String> thrown = new ArrayList<>();
+    private final Contents.@Nullable Focus fetchedFor;
+    private final @Nullable String focusId;
+    private @Nullable Change focus;
+    private long events;
+    private long changed;
+
+    Builder(Contents.@Nullable Focus fetchedFor) {
+      this.fetchedFor = fetchedFor;
+      this.focusId = fetchedFor == null ? null : EventId.of(fetchedFor).toString();
+    }
+
+    /** Empty if the two sides' bytes differ only because a type has changed. */
+    Optional<Change> add(Pairing.Pair pair) {
+      return Optional.ofNullable(Change.of(pair)).map(this::add);
+    }
+
+    private synchronized Change add(Change change) {
+      changed++;
+      focus =
+          change.presence() != Change.Kind.ADDED && change.id().equals(focusId) ? change : focus;
+      for (Change.Item item : change.items()) {
+        if (!item.of().equals(Change.INPUT)) {
+          Map<String, Long> fields = new HashMap<>();
+          item.fields().forEach(it -> fields.put(INDEX.matcher(it.path()).replaceAll("[]"), 1L));
+          var row =
+              new Row(
+                  change.operator(),
+                  item.of(),
+                  is(item, Change.Kind.CHANGED),
+                  is(item, Change.Kind.ADDED),
+                  is(item, Change.Kind.REMOVED),
+                  fields,
+                  change);
+          rows.merge(List.of(change.operator(), item.of()), row, Row::plus);
+        }
+      }
+      return change;
+    }
+
+    private static int is(Change.Item item, Change.Kind kind) {
+      return item.kind() == kind ? 1 : 0;
+    }
+
+    synchronized void ran(Changes.Ran ran) {
+      events += ran.events();
+      if (ran.thrown() != null) {
+        thrown.add(ran.thrown());
+      }
+    }
+
+    synchronized Tally build() {
+      return new Tally(
+          events,
+          changed,
+          List.copyOf(rows.values()),
+          List.copyOf(thrown),
+          fetchedFor == null ? null : fetchedFor.id(),
+          focus);
+    }
+  }
+
+  @Override
+  public String toString() {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "This code changes %s; production had %,d.",
+            Counts.of(changed, "event"),
+            events));
+    rows.forEach(row -> lines.add("  " + row));
+    thrown.stream().limit(5).forEach(it -> lines.add("It throws " + it));
+    // What is wrong about an input usually lies in the events that it led to.
+    if (fetchedFor != null && (focus != null || EventId.parse(fetchedFor) == null)) {
+      lines.add(
+          focus == null
+              ? "It does not change %s, which the bundle was fetched for.".formatted(fetchedFor)
+              : "It changes %s, which the bundle was fetched for:".formatted(fetchedFor));
+      lines.addAll(
+          focus == null ? List.of() : focus.items().stream().map(it -> "  " + it).toList());
+    }
+    return String.join("\n", lines);
+  }
+}

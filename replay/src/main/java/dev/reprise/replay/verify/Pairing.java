@@ -1,0 +1,113 @@
+package dev.reprise.replay.verify;
+
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.store.manifest.Plan;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Pairs the events of two runs of one epoch. Either may have events that the other lacks. */
+public final class Pairing {
+  /** At least one side has the event. */
+  public record Pair(@Nullable Handled was, @Nullable Handled is) {
+    /** Production's side, if it has one. */
+    public Handled either() {
+      return Objects.requireNonNull(was == null ? is : was);
+    }
+
+    /** Whether any byte of the event, its outputs or its state differs. It prints nothing. */
+    public boolean differs() {
+      return was == null
+          || is == null
+          || !was.event().input().equals(is.event().input())
+          || was.event().fingerprint() != is.event().fingerprint()
+          || (was.after() != null && !was.after().equals(is.after()))
+          || outputsDiffer(_ -> true);
+    }
+
+    /** Whether the bytes differ that went by some routes. */
+    public boolean outputsDiffer(Predicate<Plan.Route> routes) {
+      return !sent(was, routes).equals(sent(is, routes));
+    }
+
+    private static List<Object> sent(@Nullable Handled event, Predicate<Plan.Route> routes) {
+      List<Object> sent = new ArrayList<>();
+      for (LogEntry.Output output :
+          event == null ? List.<LogEntry.Output>of() : event.event().outputs()) {
+        Plan.Route route = Objects.requireNonNull(event).route(output);
+        if (routes.test(route)) {
+          sent.add(route.target());
+          sent.add(output.records());
+        }
+      }
+      return sent;
+    }
+
+    /** Sorts an epoch's events. One that production lacks has the number of production's next. */
+    public long order() {
+      return 2 * either().event().number() + (was == null ? 0 : 1);
+    }
+  }
+
+  private final Map<Handled.Identity, Queue<Handled>> onlyWas = new LinkedHashMap<>();
+  private final Map<Handled.Identity, Queue<Handled>> onlyIs = new LinkedHashMap<>();
+
+  /** All the pairs of two whole runs, in order. */
+  public static List<Pair> of(List<Handled> was, List<Handled> is) {
+    var pairing = new Pairing();
+    List<Pair> pairs = new ArrayList<>(pairing.add(was, is));
+    pairs.addAll(pairing.rest());
+    pairs.sort(Comparator.comparingLong(Pair::order));
+    return pairs;
+  }
+
+  /** Takes each run's next events, and returns the pairs that they complete. */
+  public List<Pair> add(List<Handled> was, List<Handled> is) {
+    List<Pair> pairs = new ArrayList<>();
+    int same = 0;
+    while (same < Math.min(was.size(), is.size())
+        && was.get(same).identity().equals(is.get(same).identity())) {
+      pairs.add(new Pair(was.get(same), is.get(same++)));
+    }
+    for (Handled event : was.subList(same, was.size())) {
+      meet(event, onlyIs, onlyWas).ifPresent(other -> pairs.add(new Pair(event, other)));
+    }
+    for (Handled event : is.subList(same, is.size())) {
+      meet(event, onlyWas, onlyIs).ifPresent(other -> pairs.add(new Pair(other, event)));
+    }
+    return pairs;
+  }
+
+  private static Optional<Handled> meet(
+      Handled event,
+      Map<Handled.Identity, Queue<Handled>> others,
+      Map<Handled.Identity, Queue<Handled>> own) {
+    Queue<Handled> waiting = others.get(event.identity());
+    if (waiting == null) {
+      own.computeIfAbsent(event.identity(), _ -> new ArrayDeque<>(1)).add(event);
+      return Optional.empty();
+    }
+    if (waiting.size() == 1) {
+      others.remove(event.identity());
+    }
+    return Optional.of(waiting.remove());
+  }
+
+  /** Ends the epoch, and returns the events that only one run had. */
+  public List<Pair> rest() {
+    List<Pair> pairs = new ArrayList<>();
+    onlyWas.values().forEach(some -> some.forEach(was -> pairs.add(new Pair(was, null))));
+    onlyIs.values().forEach(some -> some.forEach(is -> pairs.add(new Pair(null, is))));
+    onlyWas.clear();
+    onlyIs.clear();
+    return pairs;
+  }
+}

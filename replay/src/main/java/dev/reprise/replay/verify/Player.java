@@ -1,0 +1,213 @@
+package dev.reprise.replay.verify;
+
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.LogHeader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.bytes.Malformed;
+import dev.reprise.data.record.Keys;
+import dev.reprise.engine.effects.RecordedOutside;
+import dev.reprise.engine.effects.Unanswered;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.output.Outbox;
+import dev.reprise.engine.task.EventFailed;
+import dev.reprise.engine.task.KeyedTask;
+import dev.reprise.engine.task.SourceTask;
+import dev.reprise.engine.task.Task;
+import dev.reprise.engine.upgrade.StateUpgrade;
+import dev.reprise.replay.Answers;
+import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.describe.Describer;
+import dev.reprise.state.Cell;
+import dev.reprise.state.KeyedState;
+import dev.reprise.store.manifest.Plan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Drives the engine's own {@link Task} through one epoch of production's causes. */
+public final class Player {
+  /**
+   * What the code did with a cause. Its bytes are valid until the next is played.
+   *
+   * @param failure what the event after the step's last one threw
+   */
+  public record Played(Step step, @Nullable EventFailed failure) {}
+
+  public final Frame.Opening opening;
+  public final Describer production;
+  public final Describer replay;
+  private final Dataflow dataflow;
+  private final KeyedState state;
+  private final Task task;
+  private final RecordedOutside outside;
+  private final ClassLoader loader;
+  private final @Nullable StateUpgrade upgrade;
+  private final ByteWriter dueKey = new ByteWriter();
+
+  /**
+   * Starts an epoch.
+   *
+   * @param before the epoch before, whose functions live on, as in production, within one attempt
+   */
+  public Player(
+      Supplier<PipelineDefinition> code,
+      Frame.Opening opening,
+      KeyedState state,
+      @Nullable Player before)
+      throws CannotVerify {
+    LogHeader header = opening.header();
+    Plan.Operator recorded = opening.task().operator();
+    this.opening = opening;
+    this.state = state;
+    this.production = new Describer(opening.plan(), opening.task());
+    this.outside = new RecordedOutside(header);
+    if (code instanceof Answers.Supplied supplied) {
+      outside.supply(supplied.answers()::to);
+    }
+    outside.enter(); // Constants that are made now get production's zone and locale.
+    try {
+      this.dataflow =
+          before != null && before.opening.header().attempt() == header.attempt()
+              ? before.dataflow
+              : Dataflow.of(code.get(), header.parameters());
+      Plan plan = dataflow.plan(recorded.parallelism(), Map.of());
+      this.replay = new Describer(plan, plan.tasks(header.operator()).get(header.task()));
+      this.upgrade = StateUpgrade.between(recorded, replay.operator(), header.watermark());
+      this.task =
+          recorded.kind() == Plan.Kind.SOURCE
+              ? new SourceTask(dataflow, opening.plan(), header)
+              : new KeyedTask(dataflow, opening.plan(), header, state);
+    } catch (RuntimeException | LinkageError e) {
+      throw new CannotVerify(
+          "this code can't replay %s: %s"
+              .formatted(
+                  header.operator(), e instanceof IllegalArgumentException ? e.getMessage() : e));
+    } finally {
+      outside.leave();
+    }
+    this.loader = dataflow.definedBy().getClassLoader();
+    if (before != null && before.task instanceof KeyedTask keyed) {
+      keyed.tables().cells().forEach(this::load);
+    }
+  }
+
+  /** Whether the code's state has production's bytes for equal values. */
+  boolean sameStateType() {
+    return upgrade == null;
+  }
+
+  /** Says which cells are about to be loaded, so that their cache misses overlap. */
+  void expect(List<Cell> cells) {
+    var keys = new ByteWriter();
+    int[] offsets = new int[cells.size()];
+    int[] lengths = new int[cells.size()];
+    long[] hashes = new long[cells.size()];
+    for (int i = 0; i < hashes.length; i++) {
+      byte[] key = cells.get(i).key();
+      offsets[i] = keys.size();
+      lengths[i] = key.length;
+      hashes[i] = Keys.hash(key, 0, key.length);
+      keys.write(key);
+    }
+    state.prefetch(keys.array(), offsets, lengths, hashes, hashes.length);
+  }
+
+  /** Sets a key's state from production's, before the first step. */
+  public void load(Cell cell) {
+    if (task instanceof KeyedTask keyed && keyed.tables().load(cell)) {
+      return;
+    }
+    state.put(upgrade == null ? cell : upgrade.apply(cell));
+  }
+
+  /** All of a key's state. Where state has parts, this passes over every key's. */
+  public Cell cell(byte[] key) {
+    Cell table = task instanceof KeyedTask keyed ? keyed.tables().cell(Bytes.of(key)) : null;
+    if (table != null) {
+      return table;
+    }
+    select(key);
+    return state.cell(Long.MAX_VALUE);
+  }
+
+  private void select(byte[] key) {
+    long hash = Keys.hash(key, 0, key.length);
+    state.prefetch(key, new int[] {0}, new int[] {key.length}, new long[] {hash}, 1);
+    state.select(key, 0, key.length, hash);
+  }
+
+  /** Fires the first timer at or before {@code upTo}, if there is one. */
+  @Nullable Played fireFirst(long upTo, long number) {
+    long time =
+        task instanceof KeyedTask
+            ? state.firstDue(Math.min(upTo, task.watermark()), dueKey)
+            : KeyedState.NO_WAKE;
+    var timer = new LogEntry.Timers(time, Bytes.of(dueKey), Bytes.EMPTY);
+    var none = new LogEntry.Effects(upTo, Bytes.EMPTY);
+    return time == KeyedState.NO_WAKE
+        ? null
+        : play(new Step(number, 0, List.of(), timer, none, List.of()));
+  }
+
+  /** Plays a step's cause with its readings, and gives the events the step's numbers. */
+  public Played play(Step recorded) {
+    LogEntry.Cause cause = recorded.cause();
+    Bytes readings = recorded.effects().readings();
+    outside.play(readings, new EventNumbers(recorded, task));
+    Outbox outbox = task.outbox();
+    int routes = outbox.routes().size();
+    outbox.trace().clear();
+    for (int route = 0; route < routes; route++) {
+      outbox.buffer(route).clear();
+    }
+    long before = outbox.events();
+    EventFailed failure = apply(cause);
+    List<LogEntry.Output> outputs = new ArrayList<>();
+    for (int route = 0; route < routes; route++) {
+      if (outbox.buffer(route).size() > 0) {
+        outputs.add(new LogEntry.Output(route, Bytes.of(outbox.buffer(route))));
+      }
+    }
+    LogEntry.Cause played =
+        cause instanceof LogEntry.Timers timers && task instanceof KeyedTask keyed
+            ? new LogEntry.Timers(timers.time(), timers.key(), keyed.fired())
+            : cause;
+    var effects = new LogEntry.Effects(task.emittedWatermark(), Bytes.of(outbox.trace()), readings);
+    int events = (int) (outbox.events() - before);
+    return new Played(
+        new Step(recorded.firstEvent(), events, recorded.numbers(), played, effects, outputs),
+        failure);
+  }
+
+  private @Nullable EventFailed apply(LogEntry.Cause cause) {
+    Thread thread = Thread.currentThread();
+    ClassLoader own = thread.getContextClassLoader();
+    thread.setContextClassLoader(loader);
+    outside.enter();
+    try {
+      task.apply(cause);
+      Unanswered caught = outside.unanswered();
+      if (caught != null) {
+        throw new Malformed(caught.getMessage() + ", and it must not catch the error that says so");
+      }
+      return null;
+    } catch (EventFailed e) {
+      return e;
+    } finally {
+      outside.leave();
+      thread.setContextClassLoader(own);
+      Thread.interrupted(); // As in production, a flag that the code leaves must not fail a read.
+    }
+  }
+
+  /** The counts and state digest of the steps so far. */
+  public LogEntry.Trailer trailer() {
+    return task.outbox().trailer();
+  }
+}

@@ -1,0 +1,189 @@
+package dev.reprise.replay.verify;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.engine.task.EventFailed;
+import dev.reprise.replay.Answers;
+import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.Code;
+import dev.reprise.replay.Parts;
+import dev.reprise.replay.Scratch;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Event;
+import dev.reprise.replay.describe.Describer;
+import dev.reprise.store.manifest.Plan;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Replays a bundle, with no store and no cluster. */
+public final class Replay {
+  private static final int MOST_CAUSES = 4;
+  private static final int MOST_FRAMES = 12;
+
+  private Replay() {}
+
+  /**
+   * Gives a verdict, whatever is wrong with the bundle or the code.
+   *
+   * @param jar null for production's code, which is in the bundle
+   * @param print takes what the code writes to its sinks, also after a divergence. An operator
+   *     without a sink prints the records that it sends on, as JSON
+   */
+  public static Verdict run(Path file, @Nullable Path jar, @Nullable OutputStream print) {
+    return run(file, jar, new Answers(), print);
+  }
+
+  /** As the shorter form, with answers to lookups that production did not make. */
+  public static Verdict run(
+      Path file, @Nullable Path jar, Answers answers, @Nullable OutputStream print) {
+    String scope = file.toString();
+    try (Bundle bundle = Bundle.open(file);
+        var scratch = new Scratch()) {
+      scope = bundle.contents().scope();
+      try (PipelineCode loaded = jar == null ? Code.of(bundle, scratch) : PipelineCode.load(jar)) {
+        Supplier<PipelineDefinition> code = answers.givenTo(loaded);
+        return bundle.contents().chain() == null
+            ? StateDiff.explain(run(bundle, code, scratch, print), bundle, code, bundle, scratch)
+            : chain(bundle, code, scratch, print);
+      }
+    } catch (CannotVerify e) {
+      return Verdict.cannotVerify(scope, e);
+    } catch (IOException | RuntimeException e) {
+      return Verdict.cannotVerify(scope, new CannotVerify(e));
+    }
+  }
+
+  public static Verdict run(
+      Bundle bundle, Supplier<PipelineDefinition> code, Scratch scratch, @Nullable OutputStream out)
+      throws IOException, CannotVerify {
+    if (bundle.contents().chain() != null) {
+      return chain(bundle, code, scratch, out);
+    }
+    try (var verifier = new Verifier(bundle, code, scratch)) {
+      if (out == null) {
+        return withStack(verifier.run(), verifier.failure());
+      }
+      try {
+        Verdict verdict =
+            verifier
+                .listen((player, step) ->
+                    print(player.replay, step.split(player.replay.routes()), true, out))
+                .run();
+        return withStack(verdict, verifier.failure());
+      } finally {
+        out.flush();
+      }
+    }
+  }
+
+  /** Adds where the pipeline's code threw, if it did. */
+  private static Verdict withStack(Verdict verdict, @Nullable EventFailed failure) {
+    List<String> lines = new ArrayList<>();
+    Throwable thrown = failure == null ? null : failure.thrown();
+    for (int depth = 0;
+        thrown != null && depth < MOST_CAUSES;
+        depth++, thrown = thrown.getCause()) {
+      lines.addAll(depth == 0 ? List.of() : List.of("caused by " + thrown));
+      Arrays.stream(thrown.getStackTrace())
+          .takeWhile(it -> !it.getClassName().startsWith("dev.reprise.replay.verify.Player"))
+          .filter(
+              it -> !it.getClassName().matches("dev\\.reprise\\.(data|state|capture|engine)\\..*"))
+          .limit(MOST_FRAMES)
+          .forEach(it ->
+              lines.add(
+                  "  at %s.%s(%s:%s)"
+                      .formatted(
+                          it.getClassName(),
+                          it.getMethodName(),
+                          it.getFileName(),
+                          it.getLineNumber())));
+    }
+    if (lines.isEmpty()) {
+      return verdict;
+    }
+    if (verdict.detail() != null) {
+      lines.add(verdict.divergence() == null ? 0 : lines.size(), verdict.detail());
+    }
+    return new Verdict(
+        verdict.verdict(),
+        verdict.scope(),
+        verdict.events(),
+        verdict.outputs(),
+        String.join("\n  ", lines),
+        verdict.divergence());
+  }
+
+  /** Until a part diverges, each gets production's input, so they are verified one by one. */
+  private static Verdict chain(
+      Bundle bundle, Supplier<PipelineDefinition> code, Scratch scratch, @Nullable OutputStream out)
+      throws IOException, CannotVerify {
+    try (Parts parts = Parts.of(bundle, scratch)) {
+      if (out != null) {
+        try (var rerun = new Rerun(parts, code, scratch, Rerun.NO_STATES)) {
+          for (Rerun.Round round; (round = rerun.next()) != null; ) {
+            for (Handled event : round.played()) {
+              print(
+                  event.writes(),
+                  List.of(event.event()),
+                  event.log().operator().equals(bundle.contents().operator()),
+                  out);
+            }
+          }
+        }
+        out.flush();
+      }
+      String scope = bundle.contents().scope();
+      long events = 0;
+      long outputs = 0;
+      Verdict unverified = null;
+      for (Bundle part : parts.all()) {
+        Verdict own =
+            StateDiff.explain(run(part, code, scratch, null), part, code, bundle, scratch);
+        events += own.events();
+        outputs += own.outputs();
+        var sum =
+            new Verdict(own.verdict(), scope, events, outputs, own.detail(), own.divergence());
+        if (own.verdict() == Verdict.Outcome.DIVERGED) {
+          return sum;
+        }
+        unverified = own.verdict() == Verdict.Outcome.CANNOT_VERIFY ? sum : unverified;
+      }
+      return unverified != null
+          ? unverified
+          : new Verdict(
+              Verdict.Outcome.IDENTICAL,
+              scope,
+              events,
+              outputs,
+              Verifier.compared(bundle.contents()),
+              null);
+    }
+  }
+
+  /** Prints sinks' lines, and if the operator is the {@code last} and has none, its records. */
+  private static void print(Describer task, List<Event> events, boolean last, OutputStream out)
+      throws IOException {
+    List<Plan.Route> routes = task.routes();
+    boolean hasSink = task.operator().ports().stream().anyMatch(Plan.Port::sink);
+    for (Event event : events) {
+      for (LogEntry.Output output : event.outputs()) {
+        Bytes bytes = output.records();
+        if (routes.get(output.route()).consumer() == null) {
+          out.write(bytes.array(), bytes.from(), bytes.length());
+        } else if (last && !hasSink) {
+          out.write((task.output(output) + "\n").getBytes(UTF_8));
+        }
+      }
+    }
+  }
+}

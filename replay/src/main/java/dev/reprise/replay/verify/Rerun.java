@@ -1,0 +1,271 @@
+package dev.reprise.replay.verify;
+
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.capture.log.LogHeader;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.engine.task.EventFailed;
+import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.EventId;
+import dev.reprise.replay.Parts;
+import dev.reprise.replay.Scratch;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Event;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.bundle.Tape;
+import dev.reprise.replay.describe.Describer;
+import dev.reprise.state.Cell;
+import dev.reprise.store.manifest.Plan;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs some code on a bundle's events, a few at a time, to see what it does rather than for a
+ * verdict. In a chain, what the code sends from one part is {@link Splice spliced} into the next.
+ */
+public final class Rerun implements AutoCloseable {
+  /** For {@code unwatched}, when no state is wanted. */
+  public static final long NO_STATES = Long.MAX_VALUE;
+
+  /** For {@code unwatched}, when every state is. */
+  public static final long ALL_STATES = -1;
+
+  /**
+   * A stretch of one part's epoch.
+   *
+   * @param frames as the bundle has them
+   * @param recorded production's events, without their states
+   */
+  public record Round(int part, List<Frame> frames, List<Handled> recorded, List<Handled> played) {
+    public boolean endsEpoch() {
+      return frames.getLast() instanceof Frame.Closing;
+    }
+
+    /**
+     * Production's events, each with the replay's states if those have production's fingerprint.
+     */
+    public List<Handled> withStates() {
+      List<Handled> events = new ArrayList<>();
+      for (Pairing.Pair pair : Pairing.of(recorded, played)) {
+        Handled was = pair.was();
+        Handled is = pair.is();
+        if (was != null) {
+          events.add(
+              is != null && is.event().fingerprint() == was.event().fingerprint()
+                  ? was.between(is.before(), is.after())
+                  : was);
+        }
+      }
+      return events;
+    }
+  }
+
+  /** Hears the frames that the code would have left in production. Their bytes don't last. */
+  @FunctionalInterface
+  public interface Tap {
+    void add(int part, Frame frame) throws IOException;
+  }
+
+  private final List<Bundle> parts;
+  private final Supplier<PipelineDefinition> code;
+  private final Scratch scratch;
+  private final @Nullable Splice splice;
+  private final Map<Bytes, Cell> states = new HashMap<>();
+
+  private Tap tap = (_, _) -> {};
+  private Consumer<EventId> beforeEach = _ -> {};
+  private long unwatched;
+  private int part = -1;
+  private @Nullable Verifier verifier;
+  private @Nullable Tape tape;
+  private @Nullable Describer production;
+  private List<Handled> played = new ArrayList<>();
+  private boolean added;
+  private long emitted;
+
+  /** After {@code unwatched} events, plays them one by one and looks at each key's state. */
+  public Rerun(Parts parts, Supplier<PipelineDefinition> code, Scratch scratch, long unwatched)
+      throws IOException {
+    this.parts = parts.all();
+    this.code = code;
+    this.scratch = scratch;
+    this.unwatched = unwatched;
+    this.splice = this.parts.size() > 1 ? new Splice(this.parts) : null;
+  }
+
+  public Rerun tap(Tap newTap) {
+    tap = newTap;
+    return this;
+  }
+
+  /** Hears of each of production's events that is played on its own, just before it is. */
+  public Rerun beforeEach(Consumer<EventId> action) {
+    beforeEach = action;
+    return this;
+  }
+
+  /** Null after the last, or once the code has thrown. */
+  public @Nullable Round next() throws IOException, CannotVerify {
+    List<Frame> frames = failure() == null ? read() : List.of();
+    if (frames.isEmpty()) {
+      return null;
+    }
+    played = new ArrayList<>();
+    if (frames.getFirst() instanceof Frame.Opening opening) {
+      production = new Describer(opening.plan(), opening.task());
+    }
+    if (production == null) {
+      throw new CannotVerify("the bundle's frames are out of order");
+    }
+    Describer task = production;
+    for (Splice.Fed fed :
+        splice == null
+            ? List.of(new Splice.Fed(frames.getFirst(), false))
+            : splice.feed(part, frames)) {
+      added = fed.added();
+      feed(fed.frame(), task);
+    }
+    List<Handled> recorded = new ArrayList<>();
+    LogHeader log = verifier().player().opening.header();
+    for (Frame frame : frames) {
+      if (frame instanceof Step step) {
+        recorded.addAll(
+            Handled.recorded(log, task, step, parts.get(part).contents().crash() != null));
+      }
+    }
+    if (splice != null) {
+      splice.sent(recorded, played);
+    }
+    return new Round(part, frames, recorded, played);
+  }
+
+  /** One frame, or in a chain a whole epoch's. */
+  private List<Frame> read() throws IOException {
+    Frame frame;
+    while (tape == null || (frame = tape.next()) == null) {
+      if (part + 1 == parts.size()) {
+        return List.of();
+      }
+      close();
+      states.clear();
+      production = null;
+      verifier = new Verifier(parts.get(++part), code, scratch).listen(this::note);
+      tape = parts.get(part).tape();
+    }
+    List<Frame> frames = new ArrayList<>(List.of(frame));
+    while (splice != null && !(frame instanceof Frame.Closing) && (frame = tape.next()) != null) {
+      frames.add(frame);
+    }
+    return frames;
+  }
+
+  private void feed(Frame frame, Describer task) throws IOException, CannotVerify {
+    if (!(frame instanceof Step step)) {
+      emitted =
+          frame instanceof Frame.Opening opening ? opening.header().emittedWatermark() : emitted;
+      accept(frame);
+      tap.add(part, frame instanceof Frame.Closing ? Frame.Closing.EARLY : frame);
+    } else if (step.events() <= unwatched) {
+      unwatched -= step.events();
+      accept(step);
+    } else {
+      unwatched = ALL_STATES;
+      for (Step one : step.singly(task.routes())) {
+        Player player = verifier().player();
+        if (one.events() > 0 && one.kind() != Event.Kind.LINE && !one.has(task.tables())) {
+          states.computeIfAbsent(
+              Event.key(Event.first(one.inputs())), key -> player.cell(key.toArray()));
+        }
+        if (one.inputs().length() > 0 && !added) {
+          beforeEach.accept(EventId.of(player.opening.header(), one.firstEvent()));
+        }
+        accept(one);
+      }
+    }
+  }
+
+  private void accept(Frame frame) throws IOException, CannotVerify {
+    if (failure() == null) {
+      emitted =
+          frame instanceof Step step ? Math.max(emitted, step.effects().watermark()) : emitted;
+      verifier().accept(frame);
+    }
+  }
+
+  private void note(Player player, Step step) throws IOException {
+    // A slice lacks the other keys' timers, which held production's watermark back.
+    tap.add(
+        part, step.ending(step.inputWatermark(), Math.min(emitted, step.effects().watermark())));
+    if (step.events() == 0) {
+      return;
+    }
+    List<Plan.Route> routes = player.replay.routes();
+    List<Event> events = step.only(step.split(routes)).split(routes); // Copies their bytes.
+    for (Event event : events) {
+      Handled handled = Handled.played(player, event, added);
+      Cell before = null;
+      Cell after = null;
+      if (unwatched == ALL_STATES && handled.hasState()) {
+        before = states.remove(event.key());
+        // Of a key's timers that fired together, only the last one's state can be seen.
+        if (events.reversed().stream()
+            .filter(it -> it.key().equals(event.key()))
+            .findFirst()
+            .orElseThrow()
+            .equals(event)) {
+          after = player.cell(event.key().toArray());
+          states.put(event.key(), after);
+        }
+      }
+      played.add(handled.between(before, after));
+    }
+  }
+
+  private Verifier verifier() {
+    return Objects.requireNonNull(verifier);
+  }
+
+  /** What the code threw, which ended the run. */
+  public @Nullable EventFailed failure() {
+    return verifier == null ? null : verifier.failure();
+  }
+
+  /** About the last {@code count} events of one part, with the states that the code reproduces. */
+  public static List<Handled> narrate(
+      Bundle part, long count, Supplier<PipelineDefinition> production, Scratch scratch)
+      throws IOException, CannotVerify {
+    List<Handled> events = new ArrayList<>();
+    try (Parts alone = Parts.of(part, scratch);
+        var rerun =
+            new Rerun(alone, production, scratch, Math.max(0, part.contents().events() - count))) {
+      for (Round round; (round = rerun.next()) != null; ) {
+        events.addAll(rerun.unwatched == ALL_STATES ? round.withStates() : List.of());
+      }
+      EventFailed failure = rerun.failure();
+      if (failure != null) {
+        throw new CannotVerify("production's code does not replay: it throws " + failure.thrown());
+      }
+    }
+    return events;
+  }
+
+  /** Runs to the end. */
+  public void finish() throws IOException, CannotVerify {
+    while (next() != null) {}
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (Tape _ = tape;
+        Verifier _ = verifier) {
+      tape = null;
+    }
+  }
+}

@@ -1,0 +1,298 @@
+package dev.reprise.replay.verify;
+
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Contents;
+import dev.reprise.replay.bundle.Event;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.store.manifest.Plan;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts what changed code sends from one part of a chain into the recorded order of a later part.
+ *
+ * <p>An event's records for one key are paired, in order, with those that it sent in production.
+ *
+ * <ul>
+ *   <li>A paired record takes the place of production's.
+ *   <li>A record that is no longer sent leaves its place empty.
+ *   <li>An added record comes after those sent before it on its channel, and just before the first
+ *       of: the next sent on its channel, a record of a later event time, a watermark that reaches
+ *       its time, and the end of the epoch.
+ * </ul>
+ *
+ * Watermarks, and records from events outside the chain, stay as production had them.
+ */
+final class Splice {
+  /** A frame to play; {@code added} if its record is one that production never sent. */
+  record Fed(Frame frame, boolean added) {}
+
+  /** {@code task} is -1 for an ordinary key, which any part may hold; each task has each table. */
+  private record Key(String operator, int task, Bytes key) {}
+
+  private record Lane(int part, Bytes key, int channel) {}
+
+  private record Link(int channel, Bytes record) {}
+
+  /** One record between two parts. {@code order} sorts those of one channel and epoch. */
+  record Edit(long epoch, long order, int channel, @Nullable Bytes was, @Nullable Bytes is) {}
+
+  private final List<Bundle> parts;
+  private final Map<Key, Integer> partOf = new HashMap<>();
+
+  /** By operator and index, the parts that have a whole task, and so any key of it. */
+  private final Map<List<Object>, Integer> wholeTasks = new HashMap<>();
+
+  private final Map<Integer, NavigableMap<Long, List<Edit>>> edits = new HashMap<>();
+
+  /** The type of each operator's input in the code that is running. */
+  private final Map<String, String> schemas = new HashMap<>();
+
+  /** By attempt, each operator's tasks and edges, from which channels are numbered. */
+  private final Map<Long, List<List<Object>>> wirings = new HashMap<>();
+
+  Splice(List<Bundle> parts) throws IOException {
+    this.parts = parts;
+    for (int i = 0; i < parts.size(); i++) {
+      int part = i;
+      Contents contents = parts.get(part).contents();
+      if (contents.wholeTask()) {
+        wholeTasks.put(List.of(contents.operator(), contents.task()), part);
+      } else {
+        parts
+            .get(part)
+            .forEachCell(cell -> {
+              partOf.put(new Key(contents.operator(), -1, Bytes.of(cell.key())), part);
+              partOf.put(new Key(contents.operator(), contents.task(), Bytes.of(cell.key())), part);
+            });
+      }
+    }
+  }
+
+  /** Notes what one part's epoch sent in production and on replay. */
+  void sent(List<Handled> recorded, List<Handled> played) {
+    Pairing.of(recorded, played).forEach(this::note);
+  }
+
+  private void note(Pairing.Pair pair) {
+    Handled was = pair.was();
+    Handled is = pair.is();
+    long epoch = pair.either().log().epoch();
+    long order = pair.order();
+    Map<Lane, Queue<Bytes>> old = new LinkedHashMap<>();
+    if (was != null) {
+      forEachSent(
+          was, (lane, record) -> old.computeIfAbsent(lane, _ -> new ArrayDeque<>(1)).add(record));
+    }
+    if (is != null) {
+      is.writes().consumers().forEach(it -> schemas.put(it.name(), it.inputSchema()));
+      forEachSent(
+          is,
+          (lane, record) -> {
+            Queue<Bytes> left = old.get(lane);
+            add(
+                lane,
+                new Edit(epoch, order, lane.channel, left == null ? null : left.poll(), record));
+          });
+    }
+    old.forEach((lane, left) ->
+        left.forEach(it -> add(lane, new Edit(epoch, order, lane.channel, it, null))));
+  }
+
+  private void forEachSent(Handled event, BiConsumer<Lane, Bytes> action) {
+    for (LogEntry.Output output : event.event().outputs()) {
+      Plan.Route route = event.route(output);
+      if (route.consumer() != null) {
+        var key =
+            new Key(
+                route.target(),
+                event.writes().operator().kind() == Plan.Kind.BROADCAST
+                    ? route.consumer().index()
+                    : -1,
+                Event.key(Event.first(output.records())));
+        Integer part =
+            partOf.getOrDefault(
+                key, wholeTasks.get(List.of(route.target(), route.consumer().index())));
+        if (part != null) {
+          action.accept(new Lane(part, key.key, route.channel()), output.records());
+        }
+      }
+    }
+  }
+
+  private void add(Lane lane, Edit edit) {
+    int part = lane.part;
+    if (edit.epoch >= parts.get(part).contents().firstEpoch()) {
+      edits
+          .computeIfAbsent(part, _ -> new TreeMap<>())
+          .computeIfAbsent(edit.epoch, _ -> new ArrayList<>())
+          .add(edit);
+    }
+  }
+
+  /** One epoch of a part, an event a step, as the code upstream would have fed it. */
+  List<Fed> feed(int part, List<Frame> frames) throws CannotVerify {
+    if (!(frames.getFirst() instanceof Frame.Opening opening
+        && frames.getLast() instanceof Frame.Closing)) {
+      throw new CannotVerify("the bundle's frames are out of order");
+    }
+    List<List<Object>> own = opening.plan().operators().stream().map(Splice::wiring).toList();
+    if (!own.equals(wirings.computeIfAbsent(opening.header().attempt(), _ -> own))) {
+      throw new CannotVerify(
+          "the chain's parts disagree on how the pipeline's tasks are connected");
+    }
+    List<Plan.Route> routes = opening.plan().routes(opening.task());
+    List<Step> steps = new ArrayList<>();
+    for (Frame frame : frames) {
+      steps.addAll(frame instanceof Step step ? step.singly(routes) : List.of());
+    }
+    List<Edit> due = takeDue(part, opening.header().epoch());
+    @Nullable Edit[] replacing = match(steps, due);
+    Map<Integer, List<Edit>> added = place(steps, due, replacing);
+    var input = new Retyped(opening, schemas.get(opening.header().operator()));
+
+    List<Fed> fed = new ArrayList<>(List.of(new Fed(input.opening(), false)));
+    long next = 0;
+    for (int i = 0; i <= steps.size(); i++) {
+      next = i < steps.size() ? steps.get(i).firstEvent() : next;
+      for (Edit edit : added.getOrDefault(i, List.of())) {
+        fed.add(new Fed(Step.ofRecord(next, edit.channel, Objects.requireNonNull(edit.is)), true));
+      }
+      if (i < steps.size()) {
+        Step step = steps.get(i);
+        Edit edit = replacing[i];
+        Bytes record =
+            edit != null ? edit.is : isRecord(step) ? input.convert(step.inputs()) : step.inputs();
+        fed.add(
+            new Fed(
+                record == null
+                    ? step.withoutEvents()
+                    : isRecord(step) ? step.reading(record, routes) : step,
+                false));
+        next = step.number(step.events());
+      }
+    }
+    fed.add(new Fed(frames.getLast(), false));
+    return fed;
+  }
+
+  private static List<Object> wiring(Plan.Operator operator) {
+    List<String> consumers =
+        operator.ports().stream().filter(it -> !it.sink()).map(Plan.Port::target).toList();
+    return List.of(operator.name(), operator.parallelism(), consumers);
+  }
+
+  /** This epoch's edits in order, after the records added in earlier epochs that the part skips. */
+  private List<Edit> takeDue(int part, long epoch) {
+    var due = edits.computeIfAbsent(part, _ -> new TreeMap<>()).headMap(epoch, true);
+    List<Edit> taken =
+        due.values().stream()
+            .flatMap(List::stream)
+            .filter(it -> it.epoch == epoch || it.was == null)
+            .sorted(Comparator.comparingLong(Edit::epoch).thenComparingLong(Edit::order))
+            .toList();
+    due.clear();
+    return taken;
+  }
+
+  /** The edit of each step whose record came from the chain. Equal records go in order. */
+  private static @Nullable Edit[] match(List<Step> steps, List<Edit> due) {
+    Map<Link, Queue<Edit>> links = new HashMap<>();
+    for (Edit edit : due) {
+      if (edit.was != null) {
+        links.computeIfAbsent(new Link(edit.channel, edit.was), _ -> new ArrayDeque<>(1)).add(edit);
+      }
+    }
+    @Nullable Edit[] replacing = new Edit[steps.size()];
+    for (int i = 0; i < steps.size(); i++) {
+      if (steps.get(i).cause() instanceof LogEntry.Input input) {
+        Queue<Edit> same = links.get(new Link(input.channel(), input.records()));
+        replacing[i] = same == null ? null : same.poll();
+      }
+    }
+    return replacing;
+  }
+
+  /** An added record, and the first and last step that it may come before on its channel. */
+  private record Waiting(Edit edit, long time, int earliest, int latest) {}
+
+  /** The added records, by the index of the step that they come before. */
+  static Map<Integer, List<Edit>> place(
+      List<Step> steps, List<Edit> due, @Nullable Edit[] replacing) {
+    Collection<Queue<Waiting>> channels = waiting(due, replacing);
+    Map<Integer, List<Edit>> added = new HashMap<>();
+    for (int at = 0; at <= steps.size() && !channels.isEmpty(); ) {
+      int next = at;
+      List<Queue<Waiting>> ready =
+          channels.stream().filter(it -> it.element().earliest <= next).toList();
+      if (ready.stream()
+          .map(Queue::element)
+          .anyMatch(it -> it.latest <= next || isLater(steps.get(next), it.time))) {
+        // One must enter here, and so must any of another channel that is earlier than it.
+        Queue<Waiting> first =
+            Collections.min(ready, Comparator.comparingLong(it -> it.element().time));
+        added.computeIfAbsent(at, _ -> new ArrayList<>()).add(first.remove().edit);
+        channels.removeIf(Queue::isEmpty);
+      } else {
+        at++;
+      }
+    }
+    return added;
+  }
+
+  /** Each channel's added records, in order. */
+  private static Collection<Queue<Waiting>> waiting(List<Edit> due, @Nullable Edit[] replacing) {
+    var places = new IdentityHashMap<@Nullable Edit, Integer>();
+    for (int i = 0; i < replacing.length; i++) {
+      places.put(replacing[i], i);
+    }
+    Map<Integer, Integer> limit = new HashMap<>();
+    int[] latest = new int[due.size()];
+    for (int i = due.size() - 1; i >= 0; i--) {
+      latest[i] =
+          limit.merge(
+              due.get(i).channel, places.getOrDefault(due.get(i), replacing.length), Math::min);
+    }
+    limit.clear();
+    Map<Integer, Queue<Waiting>> channels = new TreeMap<>();
+    for (int i = 0; i < due.size(); i++) {
+      Edit edit = due.get(i);
+      int earliest = limit.merge(edit.channel, places.getOrDefault(edit, -1) + 1, Math::max);
+      if (edit.was == null) {
+        long time = Event.first(Objects.requireNonNull(edit.is)).time();
+        channels
+            .computeIfAbsent(edit.channel, _ -> new ArrayDeque<>())
+            .add(new Waiting(edit, time, earliest, latest[i]));
+      }
+    }
+    return channels.values();
+  }
+
+  private static boolean isLater(Step step, long time) {
+    return step.inputWatermark() >= time
+        || (isRecord(step) && Event.first(step.inputs()).time() > time);
+  }
+
+  private static boolean isRecord(Step step) {
+    return step.events() > 0 && step.kind() == Event.Kind.RECORD;
+  }
+}

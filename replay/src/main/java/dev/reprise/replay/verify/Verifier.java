@@ -1,0 +1,312 @@
+package dev.reprise.replay.verify;
+
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.Trace;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.Records;
+import dev.reprise.engine.task.EventFailed;
+import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.Scratch;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Contents;
+import dev.reprise.replay.bundle.Event;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.bundle.Tape;
+import dev.reprise.replay.describe.Divergence;
+import dev.reprise.runtime.Environment;
+import dev.reprise.state.Cell;
+import dev.reprise.state.KeyedState;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Plays a bundle's frames, compares each with production, and gives the verdict. */
+public final class Verifier implements AutoCloseable {
+  /** Hears what the code did, also after a divergence. */
+  @FunctionalInterface
+  public interface Listener {
+    void played(Player player, Step step) throws IOException;
+  }
+
+  private static final int CELLS_AHEAD = 256;
+
+  private final Bundle bundle;
+  private final Contents contents;
+  private final Supplier<PipelineDefinition> code;
+  private final Scratch scratch;
+  private @Nullable Listener listener;
+
+  private @Nullable KeyedState state;
+  private @Nullable Player player;
+
+  /** Null between epochs. */
+  private @Nullable Comparison comparison;
+
+  private @Nullable Bytes onlyKey;
+  private @Nullable Divergence divergence;
+  private @Nullable EventFailed failure;
+  private long emitted;
+  private long nextEvent;
+  private long events;
+  private long outputs;
+
+  public Verifier(Bundle bundle, Supplier<PipelineDefinition> code, Scratch scratch) {
+    this.bundle = bundle;
+    this.contents = bundle.contents();
+    this.code = code;
+    this.scratch = scratch;
+  }
+
+  /** Makes the replay carry on past a divergence. */
+  public Verifier listen(Listener newListener) {
+    listener = newListener;
+    return this;
+  }
+
+  /** Plays the whole bundle. */
+  public Verdict run() throws IOException, CannotVerify {
+    try (Tape tape = bundle.tape()) {
+      for (Frame frame; !stopped() && (frame = tape.next()) != null; ) {
+        accept(frame);
+      }
+    }
+    return verdict();
+  }
+
+  private boolean stopped() {
+    return failure != null || (divergence != null && listener == null);
+  }
+
+  public void accept(Frame frame) throws IOException, CannotVerify {
+    if (frame instanceof Frame.Opening opening && comparison == null) {
+      open(opening);
+    } else if (frame instanceof Step step && comparison != null) {
+      step(step, comparison);
+    } else if (frame instanceof Frame.Closing closing && comparison != null) {
+      close(closing, comparison);
+      comparison = null;
+    } else {
+      throw new CannotVerify("the bundle's frames are out of order");
+    }
+  }
+
+  private void open(Frame.Opening opening) throws IOException, CannotVerify {
+    long expected = player == null ? contents.firstEpoch() : player.opening.header().epoch() + 1;
+    boolean maySkip = player != null && contents.cut() == Contents.Cut.SOME_EVENTS;
+    if (maySkip ? opening.header().epoch() < expected : opening.header().epoch() != expected) {
+      throw new CannotVerify("epoch " + expected + " is not in this bundle");
+    }
+    boolean first = state == null;
+    if (state == null) {
+      int groups = opening.plan().keyGroups();
+      state = scratch.state(groups, 0, groups - 1, List.of());
+    }
+    player = new Player(code, opening, state, player);
+    comparison = new Comparison(player, player().sameStateType());
+    emitted = opening.header().emittedWatermark();
+    nextEvent = 0;
+    if (first) {
+      Set<Bytes> missing = new HashSet<>(player.production.tables());
+      bundle.forEachGroupOfCells(cells -> load(cells, missing));
+      if (!missing.isEmpty()) {
+        throw new CannotVerify("a broadcast table that the operator reads is not in this bundle");
+      }
+    }
+    if (contents.key() != null && onlyKey == null) {
+      throw new CannotVerify("the state of key " + contents.key() + " is not in this bundle");
+    }
+  }
+
+  private void load(List<Cell> cells, Set<Bytes> missingTables) {
+    for (int from = 0; from < cells.size(); from += CELLS_AHEAD) {
+      List<Cell> some = cells.subList(from, Math.min(cells.size(), from + CELLS_AHEAD));
+      player().expect(some);
+      for (Cell cell : some) {
+        load(cell, !missingTables.isEmpty() && missingTables.remove(Bytes.of(cell.key())));
+      }
+    }
+  }
+
+  private void load(Cell cell, boolean table) {
+    player().load(cell);
+    onlyKey = contents.key() == null || table ? onlyKey : Bytes.of(cell.key());
+  }
+
+  private void step(Step recorded, Comparison compare) throws IOException, CannotVerify {
+    if (recorded.events() == 0 && !recorded.outputs().isEmpty()) {
+      divergence = divergence == null ? compare.leftOver(recorded) : divergence;
+      return;
+    }
+    checkKeys(recorded);
+    Player.Played played = play(player().play(recorded));
+    if (divergence == null && contents.crash() != null) {
+      divergence = compare.crash(recorded, contents.crash(), played);
+      events += divergence == null ? 1 : 0;
+    } else if (divergence == null) {
+      divergence = compare.step(recorded, played);
+      events += compare.matched();
+      outputs += divergence == null ? countOutputs(recorded) : 0;
+    }
+    nextEvent = recorded.number(recorded.events());
+    Divergence watermark =
+        contents.wholeTask() && divergence == null
+            ? compare.watermark(recorded, played.step())
+            : null;
+    if (recorded.effects().watermark() > emitted) {
+      emitted = recorded.effects().watermark();
+      fireOverdue(compare);
+    }
+    divergence = divergence == null ? watermark : divergence;
+  }
+
+  /** Another key's state is not in a slice, so its events can't be played as if it had none. */
+  private void checkKeys(Step recorded) throws CannotVerify {
+    if (onlyKey != null) {
+      Bytes inputs = recorded.inputs();
+      for (var all = new Records().reset(inputs.array(), inputs.from(), inputs.to());
+          all.next(); ) {
+        Bytes key = Event.key(all);
+        if (!key.equals(onlyKey) && !player().production.tables().contains(key)) {
+          throw new CannotVerify(
+              "the state of key " + player().production.key(key) + " is not in this bundle");
+        }
+      }
+    }
+  }
+
+  /**
+   * Production had no timer left at or before a watermark when it emitted it. Changed code may have
+   * set one where production's log has no slice of timers, and this is the latest it can fire.
+   */
+  private void fireOverdue(Comparison compare) throws IOException {
+    for (Player.Played played;
+        !stopped() && (played = player().fireFirst(emitted, nextEvent)) != null; ) {
+      play(played);
+      if (divergence == null) {
+        List<Event> fired = played.step().split(player().replay.routes());
+        divergence =
+            played.failure() != null
+                ? compare.exception(nextEvent, null, played.failure())
+                : compare.timers(null, fired.getFirst());
+      }
+    }
+  }
+
+  private Player.Played play(Player.Played played) throws IOException {
+    failure = played.failure();
+    if (listener != null) {
+      listener.played(player(), played.step());
+    }
+    return played;
+  }
+
+  private static long countOutputs(Step step) {
+    long count = 0;
+    for (var trace = new Trace(step.effects().trace()); trace.hasEvent(); ) {
+      count += trace.nextRoute() == Trace.END_OF_EVENT ? 0 : 1;
+    }
+    return count;
+  }
+
+  private void close(Frame.Closing closing, Comparison compare) throws IOException, CannotVerify {
+    if (divergence != null) {
+      fireOverdue(compare);
+      return;
+    }
+    LogEntry.Trailer trailer = closing.trailer();
+    Cell cell = closing.cell();
+    if (trailer != null) {
+      divergence = compare.trailer(trailer);
+    } else if (cell != null && !contents.wholeTask()) {
+      divergence = compare.cell(cell, nextEvent);
+    } else if (contents.cut() == Contents.Cut.WHOLE_EPOCHS) {
+      throw new CannotVerify("the bundle lacks what production's state was at an epoch's end");
+    }
+  }
+
+  private Verdict verdict() throws CannotVerify {
+    if (divergence != null) {
+      return new Verdict(
+          Verdict.Outcome.DIVERGED, contents.scope(), events, outputs, environment(), divergence);
+    }
+    boolean complete =
+        contents.crash() != null
+            ? events == 1
+            : player != null
+                && comparison == null
+                && player.opening.header().epoch() == contents.lastEpoch()
+                && events == contents.events();
+    if (!complete) {
+      throw new CannotVerify("the bundle ends before all that it says it holds");
+    }
+    if (contents.crash() == null && !player().sameStateType()) {
+      var unchecked =
+          new CannotVerify(
+              "every output matched, but this code's state has another type than production's, so"
+                  + " the two can't be compared");
+      return Verdict.cannotVerify(contents.scope(), unchecked);
+    }
+    return new Verdict(
+        Verdict.Outcome.IDENTICAL, contents.scope(), events, outputs, compared(contents), null);
+  }
+
+  /** What an identical replay of a bundle has shown. */
+  public static String compared(Contents contents) {
+    if (contents.crash() != null) {
+      return "the event threw " + contents.crash() + " again";
+    }
+    if (contents.wholeTask()) {
+      return "every output, watermark and state change matched, in order, and so did the final"
+          + " counts and state digest";
+    }
+    return contents.cut() == Contents.Cut.WHOLE_EPOCHS
+        ? "the key's outputs and state changes matched, and its final state and timer are those of"
+            + " the closing snapshot; other keys are not in this bundle"
+        : "their outputs and state changes matched; other events are not in this bundle";
+  }
+
+  /** The settings that differ from production's, which may explain a divergence. */
+  private @Nullable String environment() {
+    Map<String, String> here = Environment.current();
+    List<String> differences = new ArrayList<>();
+    new TreeMap<>(player().opening.header().environment())
+        .forEach((name, there) -> {
+          if (!there.equals(here.get(name))) {
+            differences.add("%s %s (here %s)".formatted(name, there, here.get(name)));
+          }
+        });
+    return differences.isEmpty() ? null : "production ran with " + String.join(", ", differences);
+  }
+
+  /** The player of the current or last epoch. */
+  public Player player() {
+    if (player == null) {
+      throw new IllegalStateException("no epoch has been opened");
+    }
+    return player;
+  }
+
+  public @Nullable Divergence divergence() {
+    return divergence;
+  }
+
+  /** What the code threw, which ended the replay. */
+  public @Nullable EventFailed failure() {
+    return failure;
+  }
+
+  @Override
+  public void close() {
+    if (state != null) {
+      state.close();
+    }
+  }
+}

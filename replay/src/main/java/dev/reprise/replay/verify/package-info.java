@@ -1,0 +1,2 @@
+/** Runs recorded input again, and compares the result with production's. */
+package dev.reprise.replay.verify;

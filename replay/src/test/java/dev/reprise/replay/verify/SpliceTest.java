@@ -1,0 +1,202 @@
+package dev.reprise.replay.verify;
+
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.replay.Parts;
+import dev.reprise.replay.Recording;
+import dev.reprise.replay.Scratch;
+import dev.reprise.replay.Selection;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Event;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.describe.Trees;
+import dev.reprise.replay.keep.Keeper;
+import dev.reprise.replay.keep.Transcript;
+import dev.reprise.replay.sample.Bank;
+import dev.reprise.replay.sample.Fixes;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Where a fix's records enter the order that production merged from three channels. */
+class SpliceTest {
+  @TempDir static Path dir;
+  @TempDir Path project;
+  private static Recording run;
+  private static Path chain;
+  private static List<Entry> was;
+  private static List<Entry> is;
+  private static List<Entry> sent;
+
+  /** A record for the busy branch; {@code task} is the ledger's that sent it. */
+  private record Entry(long id, String entry, long total, long time, int task) {
+    /** Equal for a record and what a fix changes it to. */
+    List<Object> place() {
+      return List.of(id, entry.equals("opening"));
+    }
+  }
+
+  @BeforeAll
+  static void record() throws Exception {
+    run = new Recording(dir, 1).start(3, Recording.ALL);
+    run.feed(1500, 40).commit().feed(1500, 40).commit().stop();
+    String last =
+        run.find("\"branch\":\"busy\",\"total\"").stream()
+            .filter(it -> it.epoch() == 2 && it.operator().equals("branches"))
+            .toList()
+            .getLast()
+            .id();
+    chain = run.fetch(new Selection.Chain(last, null, Selection.Chain.Width.CHEAP));
+    was = fed(Bank::new, new ArrayList<>());
+    sent = new ArrayList<>();
+    is = fed(Fixes.Mixed::new, sent);
+  }
+
+  private static List<Entry> fed(Supplier<PipelineDefinition> code, List<Entry> sent)
+      throws Exception {
+    Map<Bytes, Entry> byBytes = new HashMap<>();
+    List<Entry> fed = new ArrayList<>();
+    try (Bundle bundle = Bundle.open(chain);
+        var scratch = new Scratch();
+        Parts parts = Parts.of(bundle, scratch);
+        var rerun = new Rerun(parts, code, scratch, Rerun.NO_STATES)) {
+      for (Rerun.Round round; (round = rerun.next()) != null; ) {
+        for (Handled event : round.played()) {
+          for (LogEntry.Output output : event.event().outputs()) {
+            JsonNode json = Trees.of(event.writes().output(output));
+            if (event.route(output).target().equals("branches")
+                && json.get("key").asText().equals("busy")) {
+              sent.add(
+                  new Entry(
+                      json.at("/value/id").asLong(),
+                      json.at("/value/entry").asText(),
+                      json.at("/value/total").asLong(),
+                      json.get("time").asLong(),
+                      event.log().task()));
+              byBytes.put(output.records(), sent.getLast());
+            }
+          }
+          if (event.log().operator().equals("branches")) {
+            fed.add(byBytes.get(event.event().input()));
+          }
+        }
+      }
+    }
+    return fed;
+  }
+
+  @AfterAll
+  static void close() throws Exception {
+    run.close();
+  }
+
+  private static boolean isAdded(Entry entry) {
+    return entry.entry.equals("extra")
+        || was.stream().noneMatch(it -> it.place().equals(entry.place()));
+  }
+
+  @Test
+  void productionsCodeGetsProductionsOrder() {
+    assertThat(Replay.run(chain, null, null).exitCode()).isZero();
+    assertThat(was)
+        .doesNotContainNull()
+        .hasSizeGreaterThan(2000)
+        .extracting(Entry::task)
+        .contains(0, 1, 2);
+  }
+
+  @Test
+  void changedRecordsKeepTheirPlacesAndRemovedOnesLeaveThem() {
+    assertThat(is.stream().filter(it -> !isAdded(it)).map(Entry::place))
+        .containsExactlyElementsOf(
+            was.stream()
+                .filter(it -> it.id % 10 != 1 || it.entry.equals("opening"))
+                .map(Entry::place)
+                .toList());
+    assertThat(is).extracting(Entry::entry).contains("changed", "extra", "moved");
+  }
+
+  @Test
+  void eachChannelDeliversAllThatTheFixSentInOrder() {
+    assertThat(is.stream().collect(groupingBy(Entry::task)))
+        .isEqualTo(sent.stream().collect(groupingBy(Entry::task)));
+  }
+
+  @Test
+  void anAddedRecordWaitsOnlyForRecordsThatAreNoLater() {
+    for (int i = 0; i < is.size(); i++) {
+      Entry added = is.get(i);
+      for (int before = i - 1;
+          added.entry.equals("extra") && is.get(before).task != added.task;
+          before--) {
+        assertThat(is.get(before).time).isLessThanOrEqualTo(added.time);
+      }
+    }
+  }
+
+  /** A recording may happen to have no record between an added one and the next on its channel. */
+  @Test
+  void anAddedRecordPassesEarlierOnesAndStopsAtALaterOneItsChannelOrAWatermark() {
+    List<Step> steps =
+        List.of(
+            step(1, 10),
+            step(1, 20),
+            Step.watermarks(0, 25, 25),
+            step(1, 30),
+            step(0, 5),
+            step(1, 40));
+    var next = new Splice.Edit(1, 9, 0, record(5), record(5));
+    Splice.Edit[] replacing = {null, null, null, null, next, null};
+
+    Map.of(15L, 1, 20L, 2, 25L, 2, 26L, 3, 99L, 4)
+        .forEach((time, before) ->
+            assertThat(Splice.place(steps, List.of(added(0, time), next), replacing))
+                .as("at %s", time)
+                .containsOnlyKeys(before));
+    assertThat(Splice.place(steps, List.of(next, added(0, 15)), replacing)).containsOnlyKeys(5);
+    assertThat(Splice.place(steps, List.of(next, added(0, 99)), replacing)).containsOnlyKeys(6);
+    // The first is forced in by its channel, and must not overtake the second.
+    assertThat(Splice.place(steps, List.of(added(0, 99), next, added(2, 50)), replacing))
+        .isEqualTo(Map.of(4, List.of(added(2, 50), added(0, 99))));
+  }
+
+  private static Bytes record(long time) {
+    return Event.record(Bytes.EMPTY, time, new byte[0]);
+  }
+
+  private static Step step(int channel, long time) {
+    return Step.ofRecord(0, channel, record(time));
+  }
+
+  private static Splice.Edit added(int channel, long time) {
+    return new Splice.Edit(1, 0, channel, null, record(time));
+  }
+
+  @Test
+  void thousandsOfChangedEventsShrinkToOneCauseAndItsEffect() throws Exception {
+    Keeper.Kept kept = Keeper.keep(chain, Recording.jar(dir, Fixes.Mixed.class), project, null);
+
+    Path small = Path.of(kept.files().get(1));
+    try (Bundle bundle = Bundle.open(small)) {
+      assertThat(bundle.contents().events()).isLessThanOrEqualTo(8);
+    }
+    assertThat(kept.bytes()).isLessThan(50_000);
+    List<String> approved = Files.readAllLines(Path.of(kept.files().get(2)));
+    assertThat(Transcript.of(small, Fixes.Mixed::new).lines(false)).isEqualTo(approved);
+    assertThat(Transcript.of(small, Bank::new).lines(false)).isNotEqualTo(approved);
+    assertThat(Transcript.of(small, Bank::new).verdict().exitCode()).isZero();
+  }
+}

@@ -1,0 +1,66 @@
+package dev.reprise.runtime;
+
+import dev.reprise.state.Runs;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's share of an attempt.
+ *
+ * @param firstEpoch one more than the last committed epoch; a pipeline's first is 1
+ * @param restore the last committed epoch's snapshots at any parallelism, or none
+ * @param tasks the ids of the tasks to run here
+ * @param capture the operators to record in the first epoch
+ * @param restoredPlan the plan that took those snapshots, if it is another
+ * @param restoredAttempt the attempt that took them, or 0
+ */
+public record Assignment(
+    Submission submission,
+    Plan plan,
+    long attempt,
+    long firstEpoch,
+    List<TaskSnapshot> restore,
+    Set<Integer> tasks,
+    Set<String> capture,
+    @Nullable Plan restoredPlan,
+    long restoredAttempt) {
+
+  /** One that starts from snapshots that the attempt before took with the same plan, or none. */
+  public Assignment(
+      Submission submission,
+      Plan plan,
+      long attempt,
+      long firstEpoch,
+      List<TaskSnapshot> restore,
+      Set<Integer> tasks,
+      Set<String> capture) {
+    this(
+        submission,
+        plan,
+        attempt,
+        firstEpoch,
+        restore,
+        tasks,
+        capture,
+        null,
+        restore.isEmpty() ? 0 : attempt - 1);
+  }
+
+  /** The same, less the runs of other nodes' tasks. */
+  public Assignment lean() {
+    return new Assignment(
+        submission,
+        plan,
+        attempt,
+        firstEpoch,
+        Runs.neededBy(tasks, plan, restore),
+        tasks,
+        capture,
+        restoredPlan,
+        restoredAttempt);
+  }
+}

@@ -1,0 +1,102 @@
+package dev.reprise.runtime;
+
+import dev.reprise.data.host.Background;
+import dev.reprise.data.host.Threads;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.InaccessibleObjectException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs tasks' virtual threads {@link ReadyTasks in turn}, on a platform thread for each core.
+ *
+ * <p>The JDK's scheduler serves a carrier's own queue first. Two tasks that keep waking each other
+ * never let that empty, so a pipeline with a backlog could keep all others from running at all.
+ */
+final class Carriers {
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+  private static final int MOST = CORES + 256;
+  private static final long HELD_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  private static final ThreadFactory THREADS = Threads.shared("reprise-task");
+  private static final ReadyTasks READY = new ReadyTasks(CORES, System::nanoTime);
+  private static final List<Carrier> ALL = new ArrayList<>();
+
+  private static final class Carrier implements Runnable {
+    /** Odd while it runs a task. */
+    volatile long turns;
+
+    volatile boolean retired;
+    volatile int core;
+    long seenTurns;
+    long seenAt;
+
+    @Override
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Only this thread writes it.
+    public void run() {
+      while (!retired) {
+        try {
+          Runnable next = READY.take(core);
+          turns++;
+          try {
+            next.run();
+          } finally {
+            turns++;
+          }
+        } catch (InterruptedException _) {
+          // A task's interrupt is passed to its carrier, and may outlast its turn.
+        }
+      }
+    }
+
+    boolean held(long now) {
+      long current = turns;
+      if (current != seenTurns) {
+        seenTurns = current;
+        seenAt = now;
+      }
+      return current % 2 == 1 && now - seenAt >= HELD_NANOS;
+    }
+  }
+
+  static {
+    Background.yieldTo(READY::inABurst);
+  }
+
+  private Carriers() {}
+
+  /** Where {@code java.lang} is not opened, as it is on a node, they get the JDK's scheduler. */
+  static Thread.Builder.OfVirtual virtual() {
+    try {
+      Constructor<?> builder = Thread.ofVirtual().getClass().getDeclaredConstructor(Executor.class);
+      builder.setAccessible(true);
+      relieve();
+      return (Thread.Builder.OfVirtual) builder.newInstance(READY.newTask());
+    } catch (ReflectiveOperationException | InaccessibleObjectException _) {
+      return Thread.ofVirtual();
+    }
+  }
+
+  /** Nothing preempts a task, so each carrier that one has long held gets another in its place. */
+  static synchronized void relieve() {
+    long now = System.nanoTime();
+    List<Carrier> free = ALL.stream().filter(carrier -> !carrier.held(now)).toList();
+    for (int count = free.size(); count < CORES && ALL.size() < MOST; count++) {
+      var carrier = new Carrier();
+      THREADS.newThread(carrier).start();
+      ALL.add(carrier);
+    }
+    for (Carrier spare : free.subList(Math.min(CORES, free.size()), free.size())) {
+      spare.retired = true;
+      ALL.remove(spare);
+    }
+    int core = 0;
+    for (Carrier carrier : ALL) {
+      if (!carrier.held(now)) {
+        carrier.core = core++ % CORES;
+      }
+    }
+  }
+}

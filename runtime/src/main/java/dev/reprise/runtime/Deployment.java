@@ -1,0 +1,24 @@
+package dev.reprise.runtime;
+
+import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.exchange.Peer;
+import java.util.List;
+
+/** A node's running share of an attempt. No method blocks. */
+public interface Deployment extends Peer, AutoCloseable {
+  /** Starts the tasks. Every node of the attempt must be ready to take batches by now. */
+  void start();
+
+  /** Has the sources here end an epoch. The epoch before it must have committed. */
+  void inject(Barrier barrier);
+
+  /** The epochs before this one are listed or gaps, so logs of theirs need not upload. */
+  void settledBefore(long epoch);
+
+  /** How each operator's tasks here are doing. */
+  List<Gauge> gauges();
+
+  /** Stops the tasks and their uploads. Their memory is freed once they have stopped. */
+  @Override
+  void close();
+}

@@ -1,0 +1,65 @@
+package dev.reprise.runtime;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How some tasks of one operator have been doing for the last few seconds.
+ *
+ * @param events the records and timers that they have handled in this attempt
+ * @param busy how many of them were working or waiting for a core, on average
+ * @param backPressured how many were waiting for a consumer to take their output, on average
+ * @param busiest the share of its time that {@code busiestTask} was busy
+ * @param watermark the lowest that they have emitted, which is {@code slowestTask}'s
+ * @param stuckMillis the longest that one of them has been busy without finishing a batch
+ * @param behind whether a source has a backlog
+ * @param idle whether the input of all is idle. Otherwise, the watermark leaves out those whose is
+ * @param held what in a source's input keeps the records after it from being read
+ */
+public record Gauge(
+    String operator,
+    int tasks,
+    long events,
+    double eventsPerSecond,
+    double busy,
+    double backPressured,
+    double busiest,
+    int busiestTask,
+    long watermark,
+    int slowestTask,
+    long stuckMillis,
+    boolean behind,
+    boolean idle,
+    @Nullable String held) {
+
+  /** One gauge for each operator, in the order that they first appear. */
+  public static List<Gauge> byOperator(Stream<Gauge> gauges) {
+    Map<String, Gauge> merged = new LinkedHashMap<>();
+    gauges.forEach(gauge -> merged.merge(gauge.operator, gauge, Gauge::plus));
+    return List.copyOf(merged.values());
+  }
+
+  private Gauge plus(Gauge other) {
+    Gauge hotter = other.busiest > busiest ? other : this;
+    boolean lower = other.watermark < watermark;
+    Gauge slower = (idle != other.idle ? idle : lower != idle) ? other : this;
+    return new Gauge(
+        operator,
+        tasks + other.tasks,
+        events + other.events,
+        eventsPerSecond + other.eventsPerSecond,
+        busy + other.busy,
+        backPressured + other.backPressured,
+        hotter.busiest,
+        hotter.busiestTask,
+        slower.watermark,
+        slower.slowestTask,
+        Math.max(stuckMillis, other.stuckMillis),
+        behind || other.behind,
+        idle && other.idle,
+        held != null ? held : other.held);
+  }
+}

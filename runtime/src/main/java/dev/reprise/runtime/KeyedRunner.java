@@ -1,0 +1,177 @@
+package dev.reprise.runtime;
+
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.LogHeader;
+import dev.reprise.data.record.Keys;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.task.AlarmIndex;
+import dev.reprise.engine.task.KeyedTask;
+import dev.reprise.engine.task.Tables;
+import dev.reprise.engine.task.Task;
+import dev.reprise.engine.upgrade.StartingState;
+import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.Inbox;
+import dev.reprise.state.KeyedState;
+import dev.reprise.state.Runs;
+import dev.reprise.state.StateEngine;
+import dev.reprise.state.StateSpec;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Position;
+import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Feeds a keyed task a batch and a slice of timers in turn, so neither holds the other up. */
+final class KeyedRunner extends TaskRunner {
+  private static final int TIMERS_A_SLICE = 2048;
+
+  private final Inbox inbox;
+  private @Nullable KeyedState state;
+  private @Nullable AlarmIndex alarms;
+
+  @SuppressWarnings("NullAway.Init") // The task's own thread sets it first.
+  private KeyedTask task;
+
+  @SuppressWarnings("NullAway.Init") // Likewise.
+  private KeysAhead keysAhead;
+
+  KeyedRunner(RunningTasks owner, Plan.Task self) {
+    super(owner, self);
+    long watermark =
+        restored().stream().mapToLong(TaskSnapshot::watermark).max().orElse(Long.MIN_VALUE);
+    this.inbox = new Inbox(owner.assignment.plan().channels(self), owner::peerOf, watermark);
+  }
+
+  @Override
+  Task open(Dataflow dataflow) {
+    Plan plan = owner.assignment.plan();
+    int groups = plan.keyGroups();
+    int first = Keys.firstGroup(self.index(), groups, self.operator().parallelism());
+    int last = Keys.firstGroup(self.index() + 1, groups, self.operator().parallelism()) - 1;
+    Plan written = Objects.requireNonNullElse(owner.assignment.restoredPlan(), plan);
+    StateEngine engine = owner.worker.state;
+    Function<List<Run>, KeyedState> opener =
+        runs ->
+            engine.open(
+                new StateSpec(
+                    groups,
+                    first,
+                    last,
+                    runs,
+                    owner.uploads,
+                    epoch -> owner.objectName(epoch, Layout.Kind.STATE)));
+    state =
+        StartingState.of(written, owner.assignment.restore(), self.operator(), first, last)
+            .open(engine.store(), opener);
+    LogHeader start = header(inbox.watermark(), Long.MIN_VALUE, List.of());
+    task = new KeyedTask(dataflow, plan, start, state);
+    keysAhead = new KeysAhead(state, inbox, task.tables()::isFedBy);
+    if (task.hasAlarms()) {
+      alarms = new AlarmIndex(opener.apply(Runs.ofAlarms(restored(), first, last)));
+    }
+    surroundings.scoutWith(
+        dataflow,
+        start,
+        state,
+        (copy, draft) -> {
+          var scout = new KeyedTask(copy, plan, start, Objects.requireNonNull(draft));
+          scout.tables().borrow(task.tables());
+          return scout;
+        });
+    Tables.read(engine.store(), written, owner.assignment.restore(), plan, self.operator().name())
+        .forEach(task.tables()::load);
+    Tables.timeless(dataflow, plan, self).forEach(inbox::ignoreTimeOf);
+    return task;
+  }
+
+  void deliver(int channel, Batch batch) {
+    inbox.add(channel, batch);
+    wake();
+  }
+
+  @Override
+  long step(long now) {
+    boolean firing = task.timersDue();
+    if (firing) {
+      surroundings.prepareTimers(TIMERS_A_SLICE);
+      surroundings.outside.enter();
+      applied(task.fireSlice(TIMERS_A_SLICE));
+      indexAlarms();
+    }
+    long sleep = alarms == null ? Long.MAX_VALUE : ring(alarms);
+    Inbox.Arrival arrival = inbox.poll();
+    if (arrival == null) {
+      return firing ? 0 : sleep;
+    }
+    Batch batch = arrival.batch();
+    var input =
+        new LogEntry.Input(
+            arrival.channel(), batch.watermark(), inbox.watermark(), batch.records());
+    keysAhead.prepare(arrival);
+    surroundings.prepare(input, inbox);
+    apply(input);
+    indexAlarms();
+    batch.release();
+    Barrier barrier = batch.barrier();
+    if (barrier != null) {
+      record(new LogEntry.Aligned(arrival.channel()));
+      if (inbox.allAligned()) {
+        endEpoch(barrier);
+        inbox.beginEpoch();
+      }
+    }
+    return 0;
+  }
+
+  /** Visits a slice of the keys that are due, and returns the nanoseconds until more may be. */
+  private long ring(AlarmIndex index) {
+    long now = System.currentTimeMillis();
+    LogEntry.Alarms due = index.take(now, TIMERS_A_SLICE);
+    if (due == null) {
+      return TimeUnit.MILLISECONDS.toNanos(index.nothingBefore() - now);
+    }
+    surroundings.prepare(due);
+    apply(due);
+    indexAlarms();
+    return 0;
+  }
+
+  private void indexAlarms() {
+    if (alarms != null) {
+      alarms.update(task);
+    }
+  }
+
+  @Override
+  boolean idle() {
+    return inbox.idle() && !task.timersDue();
+  }
+
+  @Override
+  List<Position> positions() {
+    return List.of();
+  }
+
+  @Override
+  CompletableFuture<List<Run>> snapshotState(long endedEpoch) {
+    CompletableFuture<List<Run>> runs = Objects.requireNonNull(state).snapshot(endedEpoch);
+    return alarms == null ? runs : alarms.snapshot(endedEpoch, runs);
+  }
+
+  @Override
+  void release() {
+    if (state != null) {
+      state.close();
+    }
+    if (alarms != null) {
+      alarms.close();
+    }
+  }
+}

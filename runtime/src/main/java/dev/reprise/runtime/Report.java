@@ -1,0 +1,43 @@
+package dev.reprise.runtime;
+
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.TaskLog;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What a node's share of an attempt tells the pipeline's leader. */
+public sealed interface Report {
+  /** Every task here has ended the epoch, and their runs and staged output are durable. */
+  record Checkpointed(long epoch, List<TaskSnapshot> snapshots) implements Report {}
+
+  /**
+   * Recording of the epoch has ended here, and these logs and objects are durable. It comes once
+   * for each epoch, before or after {@link Checkpointed}.
+   *
+   * @param abandoned the reason, for each operator of which a task's log was given up
+   */
+  record Recorded(
+      long epoch, List<TaskLog> logs, List<StoredObject> objects, Map<String, String> abandoned)
+      implements Report {}
+
+  /** Every task here has reached the end of its input and fired its timers. */
+  record Drained() implements Report {}
+
+  /**
+   * A task has stopped, so the attempt must end.
+   *
+   * @param event the record or timer being handled, as text, if the pipeline's code or input is at
+   *     fault
+   * @param crash the durable evidence that replays to the exception, if there is any
+   */
+  record Failed(
+      long epoch,
+      String operator,
+      int task,
+      String exception,
+      @Nullable String event,
+      @Nullable StoredObject crash)
+      implements Report {}
+}

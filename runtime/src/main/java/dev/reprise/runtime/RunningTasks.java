@@ -1,0 +1,200 @@
+package dev.reprise.runtime;
+
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.runtime.connect.Connectors;
+import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.Peer;
+import dev.reprise.runtime.sink.Stager;
+import dev.reprise.state.upload.UploadQueue;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Plan;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The tasks of one attempt on this node, and what they share. */
+final class RunningTasks implements Deployment {
+  final Worker worker;
+  final Assignment assignment;
+  final Supplier<PipelineDefinition> code;
+  final UploadQueue.Session uploads;
+  final Stager.Shared staging;
+  final EpochReports epochs;
+
+  /** The pipeline's classes, once a task has loaded them. */
+  volatile Reference<ClassLoader> loader = new WeakReference<>(null);
+
+  /** Only the watchdog uses it. */
+  int ticksSinceClosed;
+
+  private final IntFunction<Peer> remote;
+  private final Consumer<Report> reports;
+  private final @Nullable TaskRunner[] byId;
+  private final List<TaskRunner> runners = new ArrayList<>();
+  private final List<SourceRunner> sources = new ArrayList<>();
+  private final AtomicLong objects = new AtomicLong();
+  private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+  private volatile boolean closed;
+  private boolean started;
+
+  RunningTasks(
+      Worker worker,
+      Assignment assignment,
+      Supplier<PipelineDefinition> code,
+      IntFunction<Peer> remote,
+      Consumer<Report> reports) {
+    this.worker = worker;
+    this.assignment = assignment;
+    this.code = code;
+    this.remote = remote;
+    this.reports = reports;
+    List<Plan.Task> all = assignment.plan().tasks();
+    List<Plan.Task> here = assignment.tasks().stream().sorted().map(all::get).toList();
+    this.uploads = worker.uploads.open();
+    this.staging = new Stager.Shared(worker.output, uploads);
+    this.byId = new TaskRunner[all.size()];
+    this.epochs = new EpochReports(this, here);
+    for (Plan.Task task : here) {
+      TaskRunner runner =
+          task.operator().kind() == Plan.Kind.SOURCE
+              ? new SourceRunner(this, task)
+              : new KeyedRunner(this, task);
+      if (runner instanceof SourceRunner source) {
+        sources.add(source);
+      }
+      runners.add(runner);
+      byId[task.id()] = runner;
+    }
+  }
+
+  @Override
+  public synchronized void start() {
+    if (started || closed) {
+      return;
+    }
+    started = true;
+    String refusal = Watchdog.ONE.admit(this);
+    if (refusal != null) {
+      fail(refusal);
+    } else {
+      runners.forEach(TaskRunner::start);
+    }
+  }
+
+  @Override
+  public void settledBefore(long epoch) {
+    if (!closed) {
+      epochs.settledBefore(epoch);
+      sources.forEach(source -> source.committedBefore(epoch));
+    }
+  }
+
+  @Override
+  public void inject(Barrier barrier) {
+    sources.forEach(source -> source.inject(barrier));
+  }
+
+  @Override
+  public void deliver(int task, int channel, Batch batch) {
+    ((KeyedRunner) runner(task)).deliver(channel, batch);
+  }
+
+  @Override
+  public void grant(int task, int route, int bytes, long consumerWatermark) {
+    runner(task).granted(route, bytes, consumerWatermark);
+  }
+
+  private TaskRunner runner(int task) {
+    return Objects.requireNonNull(byId[task], "that task is not on this node");
+  }
+
+  @Override
+  public List<Gauge> gauges() {
+    return Gauge.byOperator(runners.stream().map(TaskRunner::gauge));
+  }
+
+  /** Call it on a task's thread, which has the pipeline's class loader. */
+  Connectors connectors() {
+    return new Connectors(
+        assignment.submission().name(), Thread.currentThread().getContextClassLoader());
+  }
+
+  Peer peerOf(int task) {
+    return byId[task] != null ? this : remote.apply(task);
+  }
+
+  /** A name that no other object has: the lowest task id stands for this node. */
+  String objectName(long epoch, Layout.Kind kind) {
+    String unique = runners.getFirst().self.id() + "-" + objects.getAndIncrement();
+    return Layout.data(assignment.submission().name(), assignment.attempt(), epoch, kind, unique);
+  }
+
+  /** Whether a source here has a backlog. */
+  boolean behind() {
+    return sources.stream().anyMatch(SourceRunner::behind);
+  }
+
+  /** Whether records here are waiting for a core, if only for the moment. */
+  boolean busy() {
+    return behind() || runners.stream().anyMatch(TaskRunner::busy);
+  }
+
+  void report(Report report) {
+    if (!closed) {
+      reports.accept(report);
+    }
+  }
+
+  /** Ends the attempt for a reason that concerns all its tasks, in the name of the first. */
+  void fail(String why) {
+    Plan.Task first = runners.getFirst().self;
+    report(
+        new Report.Failed(
+            assignment.firstEpoch(), first.operator().name(), first.index(), why, null, null));
+  }
+
+  String pipeline() {
+    return assignment.submission().name();
+  }
+
+  List<TaskRunner> runners() {
+    return runners;
+  }
+
+  boolean closed() {
+    return closed;
+  }
+
+  /** Completes once the tasks have stopped and their memory is free. */
+  CompletableFuture<Void> stopped() {
+    return stopped;
+  }
+
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    runners.forEach(TaskRunner::interrupt);
+    Thread.startVirtualThread(() -> {
+      try {
+        uploads.close();
+        runners.forEach(TaskRunner::join);
+        epochs.discard();
+      } finally {
+        worker.running.remove(this);
+        stopped.complete(null);
+      }
+    });
+  }
+}

@@ -1,0 +1,275 @@
+package dev.reprise.runtime;
+
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.Mark;
+import dev.reprise.capture.log.SegmentNotes;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.engine.output.Outbox;
+import dev.reprise.engine.task.Task;
+import dev.reprise.runtime.connect.OutputUrl;
+import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.Outlet;
+import dev.reprise.runtime.sink.Courier;
+import dev.reprise.runtime.sink.Stager;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.StagedPart;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Empties a task's outbox: onto channels, waiting for their credit, and into staged output.
+ *
+ * <p>A route goes when it is full. Otherwise its records linger, for longer the wider the shuffle,
+ * so that many small batches don't cost more than their records.
+ */
+final class Shipper {
+  private static final int OUTBOX_BYTES = 512 << 10;
+  private static final long LINGER_NANOS_A_CHANNEL = 250_000;
+
+  /** A task that still has input gains nothing from hurrying. */
+  private static final int LINGERS_WHEN_BUSY = 8;
+
+  private final TaskRunner runner;
+  private final Task task;
+  private final Outbox outbox;
+  private final List<Edge> edges = new ArrayList<>();
+  private final List<Sink> sinks = new ArrayList<>();
+  private final List<Exit> exits = new ArrayList<>();
+  private final AtomicLong consumersWatermark = new AtomicLong(Long.MIN_VALUE);
+  private final long lingerNanos;
+  private long flushedAt = System.nanoTime();
+  private long watermarksSentAt = flushedAt;
+  private volatile boolean asked;
+
+  private sealed interface Exit {}
+
+  private record Edge(int route, String consumer, Outlet outlet) implements Exit {}
+
+  private record Sink(int route, Stager stager, @Nullable Courier courier) implements Exit {}
+
+  Shipper(TaskRunner runner, Task task) throws IOException {
+    this.runner = runner;
+    this.task = task;
+    this.outbox = task.outbox();
+    Plan plan = runner.owner.assignment.plan();
+    if (!describe(outbox.routes()).equals(describe(plan.routes(runner.self)))) {
+      throw new IllegalStateException("define built another dataflow than when it was submitted");
+    }
+    Map<String, Integer> channels = new HashMap<>();
+    for (Plan.Route route : plan.routes(runner.self)) {
+      Plan.Task consumer = route.consumer();
+      int number = exits.size();
+      if (consumer == null) {
+        var stager =
+            new Stager(
+                runner.owner.staging,
+                route.target(),
+                number,
+                () -> runner.objectName(Layout.Kind.OUTPUT));
+        sinks.add(
+            new Sink(number, stager, courier(runner.self.operator().ports().get(route.port()))));
+        exits.add(sinks.getLast());
+      } else {
+        int count = channels.computeIfAbsent(route.target(), _ -> plan.channels(consumer).size());
+        var outlet =
+            new Outlet(runner.owner.peerOf(consumer.id()), consumer, route.channel(), count);
+        edges.add(new Edge(number, route.target(), outlet));
+        exits.add(edges.getLast());
+      }
+    }
+    this.lingerNanos = Math.clamp(edges.size() * LINGER_NANOS_A_CHANNEL, 1_000_000, 25_000_000);
+    outbox.whenFull(Math.clamp(OUTBOX_BYTES / (exits.size() + 1), 2 << 10, 32 << 10), this::empty);
+  }
+
+  private @Nullable Courier courier(Plan.Port port) throws IOException {
+    String output = port.target();
+    String url = runner.owner.assignment.submission().outputs().get(output);
+    if (url == null || !OutputUrl.parse(url).atOnce()) {
+      return null;
+    }
+    try {
+      return new Courier(runner.owner.connectors().sink(output, url), port.encoding());
+    } catch (IOException | RuntimeException e) {
+      discard();
+      throw e;
+    }
+  }
+
+  private static List<String> describe(List<Plan.Route> routes) {
+    return routes.stream().map(route -> route.port() + " " + route.target()).toList();
+  }
+
+  private void empty(int route) {
+    switch (exits.get(route)) {
+      case Edge edge -> send(edge, null);
+      case Sink sink -> stage(sink);
+    }
+  }
+
+  private void send(Edge edge, @Nullable Barrier barrier) {
+    while (barrier == null && !edge.outlet.hasCredit()) {
+      runner.park(Long.MAX_VALUE);
+    }
+    ByteWriter records = outbox.buffer(edge.route);
+    if (records.size() > 0 && runner.mustRecordOutputTo(edge.consumer)) {
+      runner.record(new LogEntry.Output(edge.route, Bytes.of(records)));
+    }
+    long watermark =
+        edge.outlet.toSay(task.emittedWatermark(), records.size() == 0 && runner.idle());
+    edge.outlet.send(Batch.copyOf(records, watermark, barrier));
+    records.clear();
+  }
+
+  private void stage(Sink sink) {
+    runner.stopIfClosed();
+    SegmentNotes notes = outbox.notes();
+    if (notes != null) {
+      notes.sawLines(sink.route, outbox.buffer(sink.route).array());
+    }
+    if (sink.courier != null) {
+      sink.courier.send(Bytes.of(outbox.buffer(sink.route)), runner.outputIds(sink.route));
+    }
+    try {
+      sink.stager.append(outbox.buffer(sink.route), outbox.outputs(sink.route));
+      outbox.buffer(sink.route).clear();
+    } catch (InterruptedException e) {
+      throw new Stopped();
+    }
+  }
+
+  /** Puts all output so far where a reader of the log's open segment will look for it. */
+  void settle() {
+    sinks.forEach(this::stage);
+    for (Edge edge : edges) {
+      if (outbox.buffer(edge.route).size() > 0 && runner.mustRecordOutputTo(edge.consumer)) {
+        send(edge, null);
+      }
+    }
+  }
+
+  /** Where each route stands, once settled. */
+  List<Mark.Sent> sent() {
+    List<Mark.Sent> sent = new ArrayList<>();
+    for (Exit exit : exits) {
+      long records = outbox.outputs(sent.size());
+      sent.add(
+          exit instanceof Sink sink ? sink.stager.sent(records) : new Mark.Sent(records, 0, 0));
+    }
+    return sent;
+  }
+
+  /** Sends every channel's records, and the watermark where it is news. */
+  void flush(long now) {
+    flush(now, true);
+  }
+
+  private void flush(long now, boolean quietChannelsToo) {
+    for (Edge edge : edges) {
+      if (outbox.buffer(edge.route).size() > 0 || (quietChannelsToo && hasNews(edge))) {
+        send(edge, null);
+      }
+    }
+    for (Sink sink : sinks) {
+      if (isUrgent(sink)) {
+        stage(sink);
+      }
+    }
+    flushedAt = now;
+    watermarksSentAt = quietChannelsToo ? now : watermarksSentAt;
+  }
+
+  private boolean isUrgent(Sink sink) {
+    return sink.courier != null && outbox.buffer(sink.route).size() > 0;
+  }
+
+  private boolean hasNews(Edge edge) {
+    return edge.outlet.isNews(task.emittedWatermark(), runner.idle());
+  }
+
+  void flushIfOverdue(long now) {
+    if (now - flushedAt >= lingerNanos * LINGERS_WHEN_BUSY) {
+      flush(now);
+    }
+  }
+
+  /** Returns 0 if it flushed, or else the nanoseconds until it must. */
+  long flushIfIdle(long now) {
+    long untilWatermarks = watermarksSentAt + lingerNanos * LINGERS_WHEN_BUSY - now;
+    long wait = Long.MAX_VALUE;
+    for (Edge edge : edges) {
+      if (outbox.buffer(edge.route).size() > 0) {
+        wait = Math.min(wait, flushedAt + lingerNanos - now);
+        break;
+      }
+      wait = hasNews(edge) ? untilWatermarks : wait;
+    }
+    for (Sink sink : sinks) {
+      wait = isUrgent(sink) ? Math.min(wait, flushedAt + lingerNanos - now) : wait;
+    }
+    if (wait > 0) {
+      return wait;
+    }
+    flush(now, untilWatermarks <= 0);
+    return 0;
+  }
+
+  /** Sends the barrier on every channel, and returns the epoch's output once it is durable. */
+  CompletableFuture<List<StagedPart>> endEpoch(Barrier barrier) {
+    edges.forEach(edge -> send(edge, barrier));
+    List<CompletableFuture<StagedPart>> parts = new ArrayList<>();
+    for (Sink sink : sinks) {
+      stage(sink);
+      if (sink.courier != null) {
+        sink.courier.endEpoch();
+      }
+      try {
+        parts.addAll(sink.stager.endEpoch(outbox.outputs(sink.route)));
+      } catch (InterruptedException e) {
+        throw new Stopped();
+      }
+    }
+    return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> parts.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** The latest news of the lowest watermark among this operator's tasks. */
+  long consumersWatermark() {
+    return edges.isEmpty() ? Long.MAX_VALUE : consumersWatermark.get();
+  }
+
+  /** Has one consumer send its watermark, which wakes this task. */
+  void askForWatermark(long now) {
+    flush(now);
+    asked = true;
+    send(edges.get(runner.self.index() % edges.size()), null);
+  }
+
+  /** Takes a grant, on any thread, and returns whether the task should wake for it. */
+  boolean granted(int route, int bytes, long consumerWatermark) {
+    boolean rose =
+        consumersWatermark.getAndAccumulate(consumerWatermark, Math::max) < consumerWatermark;
+    boolean answers = rose && asked;
+    if (answers) {
+      asked = false;
+    }
+    return ((Edge) exits.get(route)).outlet.grant(bytes) || answers;
+  }
+
+  void discard() {
+    for (Sink sink : sinks) {
+      sink.stager.discard();
+      if (sink.courier != null) {
+        sink.courier.discard();
+      }
+    }
+  }
+}

@@ -1,0 +1,278 @@
+package dev.reprise.runtime;
+
+import dev.reprise.api.connect.Source;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.LogHeader;
+import dev.reprise.data.format.SchemaRegistry;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.Logic;
+import dev.reprise.engine.task.SourceTask;
+import dev.reprise.engine.task.Task;
+import dev.reprise.runtime.connect.InputUrl;
+import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.source.FolderSource;
+import dev.reprise.runtime.source.Intake;
+import dev.reprise.runtime.source.Lead;
+import dev.reprise.runtime.source.RateLimit;
+import dev.reprise.runtime.source.Sightings;
+import dev.reprise.runtime.source.Sweeps;
+import dev.reprise.store.manifest.Encoding;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Position;
+import dev.reprise.store.manifest.Run;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Feeds a source from whichever of its partitions is furthest behind in event time. */
+final class SourceRunner extends TaskRunner {
+  private static final Logger LOG = LoggerFactory.getLogger(SourceRunner.class);
+  private static final long SHORTEST_POLL_NANOS = 1_000_000;
+  private static final long LONGEST_POLL_NANOS = 100_000_000;
+  private static final long BEHIND_AFTER_NANOS = 500_000_000;
+  private static final long DISCOVERY_NANOS = 250_000_000;
+
+  private final Queue<Barrier> barriers = new ConcurrentLinkedQueue<>();
+  private final String url;
+  private final InputUrl input;
+  private final Lead lead;
+  private final Sweeps sweeps = new Sweeps(System.nanoTime());
+  private final RateLimit rate = new RateLimit();
+
+  /** The idle partitions that have not had their turn. */
+  private final Queue<Integer> idleToRead = new ArrayDeque<>();
+
+  /** Each epoch's closing cursors, until the source has heard of its commit. */
+  private final NavigableMap<Long, Map<String, Source.Cursor>> closed = new TreeMap<>();
+
+  private volatile long committedBefore;
+  private @Nullable Source source;
+  private volatile @Nullable FolderSource followed;
+  private final Sightings sightings;
+  private boolean bounded;
+
+  /**
+   * Whether its consumers' watermark is sure to rise. An input with no time may hold it for ever.
+   */
+  private boolean patient;
+
+  private long pollNanos = SHORTEST_POLL_NANOS;
+  private long nextPollAt = System.nanoTime();
+  private long nextDiscoveryAt = System.nanoTime();
+  private boolean discovered;
+  private volatile boolean hasPartitions;
+
+  /** When the task last had to wait for input. */
+  private volatile long caughtUpAt = System.nanoTime() - BEHIND_AFTER_NANOS;
+
+  @SuppressWarnings("NullAway.Init") // The task's own thread sets it first.
+  private SourceTask task;
+
+  @SuppressWarnings("NullAway.Init") // Likewise.
+  private Intake intake;
+
+  SourceRunner(RunningTasks owner, Plan.Task self) {
+    super(owner, self);
+    this.url =
+        Objects.requireNonNull(owner.assignment.submission().inputs().get(self.operator().name()));
+    this.input = InputUrl.parse(url);
+    this.sightings =
+        new Sightings(self.operator().name(), owner.uploads, () -> objectName(Layout.Kind.SEEN));
+    this.lead = new Lead(self.operator().parallelism());
+    this.hasPartitions = self.index() < self.operator().partitions().size();
+  }
+
+  @Override
+  Task open(Dataflow dataflow) throws IOException {
+    source = owner.connectors().source(self.operator().name(), url, self.operator().encoding());
+    bounded = source.bounded();
+    if (!bounded && source instanceof FolderSource folder) {
+      Assignment from = owner.assignment;
+      sightings.recall(
+          owner.worker.store, owner.pipeline(), from.restoredAttempt(), from.firstEpoch());
+      folder.noteIn(sightings);
+      followed = folder;
+    }
+    patient =
+        bounded
+            && dataflow.stages().stream()
+                .noneMatch(
+                    it -> it.logic() instanceof Logic.Source<?> in && in.eventTime() == null);
+    intake = new Intake(source, self, restored(), input.idle(), causes());
+    shareRate();
+    long watermark = bounded && intake.start().isEmpty() ? Long.MAX_VALUE : Long.MIN_VALUE;
+    LogHeader start = header(watermark, watermark, intake.start());
+    Plan plan = owner.assignment.plan();
+    task = new SourceTask(dataflow, plan, start);
+    surroundings.scoutWith(dataflow, start, null, (copy, _) -> new SourceTask(copy, plan, start));
+    return task;
+  }
+
+  private void take(LogEntry.Lines lines) {
+    surroundings.prepare(lines);
+    apply(lines);
+  }
+
+  private Consumer<LogEntry.Lines> causes() {
+    if (self.operator().encoding() instanceof Encoding.RegistryAvro avro) {
+      var registry = new SchemaRegistry(avro.url());
+      return lines -> take(lines.withContext(registry.schemasOf(lines.lines())));
+    }
+    return this::take;
+  }
+
+  private void shareRate() {
+    rate.set(input.rate() * intake.share());
+    hasPartitions = intake.share() > 0;
+  }
+
+  void inject(Barrier barrier) {
+    barriers.add(barrier);
+    wake();
+  }
+
+  /** Says, from any thread, that the epochs before this one are committed. */
+  void committedBefore(long epoch) {
+    if (epoch > committedBefore) {
+      committedBefore = epoch;
+      wake();
+    }
+  }
+
+  @Override
+  long step(long now) throws IOException {
+    sightings.write(now);
+    // A commit stands in for earlier attempts' sightings, so their files must be opened first.
+    Barrier barrier = followed != null && !discovered ? null : barriers.poll();
+    tellCommitted(barrier == null ? committedBefore : barrier.epoch());
+    if (barrier != null) {
+      closed.put(barrier.epoch(), intake.cursors());
+      sightings.endEpoch();
+      endEpoch(barrier);
+      return 0;
+    }
+    if (task.watermark() == Long.MAX_VALUE) {
+      return Long.MAX_VALUE;
+    }
+    if (!bounded && now - nextDiscoveryAt >= 0) {
+      intake.discover();
+      shareRate();
+      discovered = true;
+      nextDiscoveryAt = now + DISCOVERY_NANOS;
+    }
+    if (lead.mustWait(shipper.consumersWatermark(), patient, now)) {
+      if (input.rate() > 0) {
+        // The slowest task sets the pace, and says for itself whether it is behind.
+        rate.forgo(now);
+        caughtUpAt = now;
+      }
+      if (now - nextPollAt >= 0) {
+        shipper.askForWatermark(now);
+        backOff(now);
+        return 0;
+      }
+      return nextPollAt - now;
+    }
+    int allowed = rate.allowed(now);
+    long wait = allowed == 0 ? Math.max(1, rate.waitNanos(now)) : sweeps.waitNanos(now);
+    if (wait == 0 && read(allowed, now)) {
+      return 0;
+    }
+    caughtUpAt = now;
+    return wait == 0 ? sweeps.end(now) : wait;
+  }
+
+  private void tellCommitted(long beforeEpoch) throws IOException {
+    var last = closed.lowerEntry(beforeEpoch);
+    if (last != null) {
+      Objects.requireNonNull(source).committed(last.getValue());
+      closed.headMap(beforeEpoch).clear();
+    }
+  }
+
+  /** Returns false if no partition has more for now. */
+  private boolean read(int limit, long now) throws IOException {
+    if (sweeps.takeStart() && idleToRead.isEmpty()) {
+      idleToRead.addAll(intake.idlePartitions());
+    }
+    while (!idleToRead.isEmpty()) {
+      if (read(idleToRead.remove(), limit, now)) {
+        return true;
+      }
+    }
+    for (Position position : task.active()) {
+      if (!sweeps.isDone(position.partition())) {
+        read(position.partition(), limit, now);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean read(int partition, int limit, long now) throws IOException {
+    long before = task.outbox().events();
+    Intake.Read read = intake.read(partition, limit, now);
+    long count = task.outbox().events() - before;
+    intake.counted(partition, count);
+    rate.spend(count);
+    sweeps.read(partition, count, read.status() != Source.Status.MORE);
+    lead.read(read.bytes(), task.watermark());
+    pollNanos = SHORTEST_POLL_NANOS;
+    return count > 0;
+  }
+
+  private void backOff(long now) {
+    nextPollAt = now + pollNanos;
+    pollNanos = Math.min(pollNanos * 5 / 4, LONGEST_POLL_NANOS);
+  }
+
+  /** Whether it has been a while since the task ran out of input. */
+  boolean behind() {
+    return hasPartitions && System.nanoTime() - caughtUpAt >= BEHIND_AFTER_NANOS;
+  }
+
+  /** As {@link Gauge#held}. Any thread may ask. */
+  @Nullable String held() {
+    FolderSource folder = followed;
+    return folder == null ? null : folder.held();
+  }
+
+  @Override
+  boolean idle() {
+    return discovered && intake.idle();
+  }
+
+  @Override
+  List<Position> positions() {
+    return intake.withCursors(task.positions());
+  }
+
+  @Override
+  CompletableFuture<List<Run>> snapshotState(long endedEpoch) {
+    return CompletableFuture.completedFuture(List.of());
+  }
+
+  @Override
+  void release() {
+    if (source != null) {
+      Thread.interrupted();
+      try {
+        source.close();
+      } catch (IOException e) {
+        LOG.warn("The source of {} did not close", self, e);
+      }
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package dev.reprise.runtime;
+
+import dev.reprise.engine.upgrade.StateUpgrade;
+import dev.reprise.runtime.connect.Connectors;
+import dev.reprise.runtime.connect.FolderUrl;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.TaskSnapshot;
+import dev.reprise.store.manifest.Version;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a version can start from another's snapshots. */
+public final class Succession {
+  private Succession() {}
+
+  /**
+   * Why it can't, or null if it can.
+   *
+   * @param dropped the operators whose state may be lost
+   */
+  public static @Nullable String refusal(
+      Version was,
+      List<TaskSnapshot> snapshots,
+      Submission submission,
+      Plan plan,
+      List<String> dropped) {
+    return refusal(
+        was.plan(), snapshots, was.submission().inputs(), plan, submission.inputs(), dropped);
+  }
+
+  /** The same, by each version's plan and the URLs of its inputs. */
+  public static @Nullable String refusal(
+      Plan was,
+      List<TaskSnapshot> snapshots,
+      Map<String, String> read,
+      Plan plan,
+      Map<String, String> reads,
+      List<String> dropped) {
+    for (Plan.Operator before : was.operators()) {
+      String name = before.name();
+      Plan.Operator after =
+          plan.operators().stream().filter(it -> it.name().equals(name)).findAny().orElse(null);
+      if (after == null && !dropped.contains(name)) {
+        return "the new code has no operator called '%s', so its %s would be lost. If it was renamed, keep its name; if it is to go, add --drop %s"
+            .formatted(name, before.kind() == Plan.Kind.SOURCE ? "position" : "state", name);
+      }
+      try {
+        if (after != null) {
+          check(before, after);
+          checkInput(read.get(name), reads.get(name));
+          checkTime(after, plan, snapshots);
+        }
+      } catch (IllegalArgumentException e) {
+        return "%s can't carry on from its snapshot: %s. To start it afresh instead, give it a new name and add --drop %s"
+            .formatted(name, String.valueOf(e.getMessage()).replaceFirst("\\.$", ""), name);
+      }
+    }
+    return null;
+  }
+
+  /** Event time never goes back, so an operator whose input has ended can take no more. */
+  private static void checkTime(Plan.Operator operator, Plan plan, List<TaskSnapshot> snapshots) {
+    if (operator.kind() != Plan.Kind.SOURCE
+        && operator.kind() != Plan.Kind.BROADCAST
+        && watermarks(operator, snapshots).anyMatch(it -> it == Long.MAX_VALUE)
+        && goesOn(operator, plan, snapshots)) {
+      throw new IllegalArgumentException(
+          "its input had ended, so every new record would be late. Go back to before that with"
+              + " --from-epoch");
+    }
+  }
+
+  /** Whether records can still reach it. A table's changes are never late. */
+  private static boolean goesOn(Plan.Operator operator, Plan plan, List<TaskSnapshot> snapshots) {
+    if (operator.kind() == Plan.Kind.SOURCE) {
+      return watermarks(operator, snapshots).min().orElse(Long.MIN_VALUE) != Long.MAX_VALUE;
+    }
+    return plan.feeding(operator.name()).stream()
+        .anyMatch(it -> it.kind() != Plan.Kind.BROADCAST && goesOn(it, plan, snapshots));
+  }
+
+  private static LongStream watermarks(Plan.Operator operator, List<TaskSnapshot> snapshots) {
+    return snapshots.stream()
+        .filter(task -> task.operator().equals(operator.name()))
+        .mapToLong(TaskSnapshot::watermark);
+  }
+
+  private static void check(Plan.Operator before, Plan.Operator after) {
+    StateUpgrade.between(before, after, 0);
+    if (!Objects.equals(before.stateSchema(), after.stateSchema())) {
+      String was = StateUpgrade.parse(before.stateSchema()).getDoc();
+      String is = StateUpgrade.parse(after.stateSchema()).getDoc();
+      if (was != null && !was.equals(is)) {
+        throw new IllegalArgumentException("it has state for " + was + ", not for " + is);
+      }
+    }
+    if (!layout(before).equals(layout(after))) {
+      throw new IllegalArgumentException("its files would be cut into records in another way");
+    }
+  }
+
+  private static Class<?> layout(Plan.Operator source) {
+    return source.encoding() == null ? Void.class : source.encoding().getClass();
+  }
+
+  /** Positions mean nothing in another input, though options such as a rate may change. */
+  private static void checkInput(@Nullable String was, @Nullable String is) {
+    if (was != null && is != null && !isSameInput(was, is)) {
+      throw new IllegalArgumentException("its position is in " + was + ", not in " + is);
+    }
+  }
+
+  public static boolean isSameInput(String was, String is) {
+    return input(was).equals(input(is));
+  }
+
+  private static Object input(String url) {
+    return Connectors.isFolder(url)
+        ? FolderUrl.parse(url)
+        : List.of(place(url), url.matches(".*[?&]follow=false(&.*)?"));
+  }
+
+  /** A URL without its options. */
+  public static String place(String url) {
+    return url.replaceFirst("/*(\\?.*)?$", "");
+  }
+}

@@ -1,0 +1,422 @@
+package dev.reprise.runtime;
+
+import dev.reprise.capture.log.CrashEvidence;
+import dev.reprise.capture.log.LogEncoder;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.LogHeader;
+import dev.reprise.capture.log.Origin;
+import dev.reprise.capture.log.Readings;
+import dev.reprise.capture.recorder.LogWriter;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.output.Outbox;
+import dev.reprise.engine.task.EventFailed;
+import dev.reprise.engine.task.KeyedTask;
+import dev.reprise.engine.task.Task;
+import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.state.Cell;
+import dev.reprise.state.KeyedState;
+import dev.reprise.state.upload.Uploads;
+import dev.reprise.store.Json;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Position;
+import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.io.IOException;
+import java.lang.ref.WeakReference;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives one {@link Task} in production, on a virtual thread. All that is not deterministic is
+ * decided here, by the choice of the next cause, and each cause is recorded as it is applied.
+ */
+abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
+  private static final Logger LOG = LoggerFactory.getLogger(TaskRunner.class);
+  private static final long TURN_NANOS = 2_000_000;
+  private static final long BUSY_AFTER_NANOS = 20_000_000;
+  private static final long IDLE = Long.MIN_VALUE;
+
+  final RunningTasks owner;
+  final Plan.Task self;
+  final Surroundings surroundings = new Surroundings(this);
+  private final Thread thread;
+  private volatile @Nullable Shipper granting;
+  private final Meter meter = new Meter(System.nanoTime());
+  private long events;
+
+  /** When the task last ran out of work and then found more, or {@link #IDLE}. */
+  private volatile long busySince = IDLE;
+
+  @SuppressWarnings("NullAway.Init") // The task's own thread sets it first.
+  Shipper shipper;
+
+  @SuppressWarnings("NullAway.Init") // Likewise.
+  private Task task;
+
+  /** Background work reads it, to name its objects. */
+  private volatile long epoch;
+
+  private Set<String> captured;
+  private @Nullable LogWriter log;
+  private @Nullable LogMarker marker;
+  private long eventsBefore;
+  private boolean drained;
+
+  TaskRunner(RunningTasks owner, Plan.Task self) {
+    this.owner = owner;
+    this.self = self;
+    this.epoch = owner.assignment.firstEpoch();
+    this.captured = owner.assignment.capture();
+    this.thread =
+        Carriers.virtual()
+            .name(owner.assignment.submission().name() + "/" + self)
+            .unstarted(this::run);
+  }
+
+  /** Builds the task from the last committed snapshot. */
+  abstract Task open(Dataflow dataflow) throws IOException;
+
+  /**
+   * Does a bounded piece of work.
+   *
+   * @return 0 if it did any, or else the nanoseconds that it may sleep unless it is woken
+   */
+  abstract long step(long now) throws IOException;
+
+  /** Whether all its input is idle, so that its consumers should not wait for its watermark. */
+  abstract boolean idle();
+
+  abstract List<Position> positions();
+
+  abstract CompletableFuture<List<Run>> snapshotState(long endedEpoch);
+
+  /** Frees whatever {@link #open} got as far as taking. */
+  abstract void release();
+
+  private void run() {
+    try {
+      task = open(define());
+      granting = shipper = new Shipper(this, task);
+      beginEpoch();
+      loop();
+    } catch (EventFailed e) {
+      crashed(e);
+    } catch (Throwable e) {
+      failed(epoch, e);
+    } finally {
+      if (log != null) {
+        log.discard();
+      }
+      if (granting != null) {
+        shipper.discard();
+      }
+      surroundings.outside.close();
+      release();
+    }
+  }
+
+  final Dataflow define() {
+    var definition = owner.code.get();
+    thread.setContextClassLoader(definition.getClass().getClassLoader());
+    owner.loader = new WeakReference<>(thread.getContextClassLoader());
+    return Dataflow.of(definition, owner.assignment.submission().parameters());
+  }
+
+  final Task task() {
+    return task;
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck") // Virtual threads are never preempted.
+  private void loop() throws IOException {
+    long turnStart = System.nanoTime();
+    long now = turnStart;
+    meter.begin(Meter.Activity.BUSY, now);
+    while (!owner.closed()) {
+      if (busySince == IDLE) {
+        busySince = now;
+      }
+      long sleep = step(now);
+      now = System.nanoTime();
+      meter.stepped(events, task.emittedWatermark(), idle(), now);
+      if (!drained && task.emittedWatermark() == Long.MAX_VALUE) {
+        drained = true;
+        shipper.flush(now);
+        owner.epochs.drained();
+      }
+      if (sleep > 0) {
+        // Waiting for credit uses up wake-ups, so work is looked for again after any sending.
+        long linger = shipper.flushIfIdle(now);
+        if (linger > 0) {
+          busySince = IDLE;
+          park(Math.min(sleep, linger));
+          turnStart = now = System.nanoTime();
+        }
+      } else {
+        shipper.flushIfOverdue(now);
+        if (now - turnStart > TURN_NANOS) {
+          Thread.yield();
+          turnStart = now = System.nanoTime();
+        }
+      }
+    }
+  }
+
+  /** Sleeps until woken, or for about {@code nanos}; {@link Long#MAX_VALUE} is no limit. */
+  final void park(long nanos) {
+    meter.begin(
+        busySince == IDLE ? Meter.Activity.IDLE : Meter.Activity.BACK_PRESSURED, System.nanoTime());
+    if (nanos == Long.MAX_VALUE) {
+      LockSupport.park();
+    } else {
+      LockSupport.parkNanos(nanos);
+    }
+    meter.begin(Meter.Activity.BUSY, System.nanoTime());
+    surroundings.outside.waited();
+    stopIfClosed();
+  }
+
+  /** Only closing may interrupt a task, so this clears a flag that the pipeline's code has left. */
+  final void stopIfClosed() {
+    Thread.interrupted();
+    if (owner.closed()) {
+      throw new Stopped();
+    }
+  }
+
+  /** Applies a cause, and records it. */
+  final void apply(LogEntry.Cause cause) {
+    surroundings.outside.enter();
+    task.apply(cause);
+    applied(cause);
+  }
+
+  /** Records a cause that the task has just handled, having entered its outside. */
+  final void applied(LogEntry.Cause cause) {
+    surroundings.outside.leave();
+    task.outbox().checkNoneStrayed();
+    stopIfClosed();
+    Outbox outbox = task.outbox();
+    if (log != null) {
+      Bytes readings = outbox.trace().size() == 0 ? Bytes.EMPTY : surroundings.outside.readings();
+      log.append(
+          cause, new LogEntry.Effects(task.emittedWatermark(), Bytes.of(outbox.trace()), readings));
+      outbox.trace().clear();
+    }
+    surroundings.outside.forget();
+    if (marker != null) {
+      marker.logged(cause);
+    }
+    events = eventsBefore + outbox.events();
+  }
+
+  final void record(LogEntry entry) {
+    if (log != null) {
+      log.append(entry);
+    }
+  }
+
+  /** Whether this task must record its own output to the operator, which won't. */
+  final boolean mustRecordOutputTo(String operator) {
+    return log != null && !captured.contains(operator);
+  }
+
+  private void beginEpoch() {
+    var recording = owner.epochs.begin(epoch, captured);
+    Plan.Operator operator = self.operator();
+    surroundings.origin = Origin.fresh();
+    LogHeader header = header();
+    surroundings.outside.begin(header);
+    if (captured.contains(operator.name())) {
+      log = recording.open(operator.name(), self.index(), operator.kind() == Plan.Kind.SOURCE);
+      log.append(new LogEntry.Header(header));
+    }
+    eventsBefore = events;
+    task.outbox().beginEpoch(log != null);
+    if (log != null) {
+      // Only a key or a sink's line is ever looked up in a log.
+      boolean noted =
+          operator.keySchema() != null || operator.ports().stream().anyMatch(Plan.Port::sink);
+      int channels = owner.assignment.plan().channels(self).size();
+      marker = new LogMarker(log, task, self.index(), shipper, channels, noted, owner::behind);
+    }
+  }
+
+  /** Passes the barrier on, starts the snapshot's upload, and enters the next epoch. */
+  final void endEpoch(Barrier barrier) {
+    long ended = epoch;
+    if (barrier.epoch() != ended) {
+      throw new IllegalStateException("barrier " + barrier.epoch() + " came in epoch " + ended);
+    }
+    if (marker != null) {
+      marker.endSegment();
+      marker = null;
+    }
+    var staged = shipper.endEpoch(barrier);
+    if (log != null) {
+      log.append(task.outbox().trailer());
+      log.finish();
+      log = null;
+    }
+    long watermark = task.watermark();
+    List<Position> positions = positions();
+    long handled = task.outbox().events();
+    long late = task.outbox().late();
+    boolean done = task.emittedWatermark() == Long.MAX_VALUE;
+    String name = self.operator().name();
+    var _ =
+        snapshotState(ended)
+            .thenCombine(
+                staged,
+                (runs, parts) ->
+                    new TaskSnapshot(
+                        name, self.index(), watermark, positions, runs, parts, handled, late, done))
+            .thenAccept(snapshot -> owner.epochs.durable(ended, snapshot))
+            .exceptionally(e -> failed(ended, e));
+    epoch = ended + 1;
+    captured = barrier.captureNext();
+    beginEpoch();
+  }
+
+  private LogHeader header() {
+    return header(task.watermark(), task.emittedWatermark(), positions());
+  }
+
+  final LogHeader header(long watermark, long emittedWatermark, List<Position> positions) {
+    Assignment assignment = owner.assignment;
+    return new LogHeader(
+        assignment.submission().name(),
+        assignment.attempt(),
+        epoch,
+        self.operator().name(),
+        self.index(),
+        assignment.submission().code(),
+        assignment.submission().parameters(),
+        watermark,
+        emittedWatermark,
+        positions,
+        captured,
+        Environment.current(),
+        surroundings.origin);
+  }
+
+  /** The last committed snapshots of this task's operator. */
+  final List<TaskSnapshot> restored() {
+    return owner.assignment.restore().stream()
+        .filter(snapshot -> snapshot.operator().equals(self.operator().name()))
+        .toList();
+  }
+
+  final String outputIds(int route) {
+    return Layout.outputIds(
+        self.operator().name(), self.index(), owner.assignment.attempt(), epoch, route);
+  }
+
+  final String objectName(Layout.Kind kind) {
+    return owner.objectName(epoch, kind);
+  }
+
+  /** Saves the evidence, and reports the failure once that is durable or has failed too. */
+  private void crashed(EventFailed failure) {
+    if (owner.closed()) {
+      return;
+    }
+    Throwable thrown = failure.thrown();
+    LOG.warn("{} failed on {}", thread.getName(), failure.event(), thrown);
+    var cause = new ByteWriter();
+    new LogEncoder(cause::write).append(failure.alone());
+    Cell before = failure.before();
+    long event = task.outbox().events();
+    Readings told =
+        Readings.decode(surroundings.outside.readings()).only(new TreeSet<>(Set.of(event)));
+    var crash =
+        new CrashEvidence(
+            CrashEvidence.VERSION,
+            header(),
+            cause.toArray(),
+            before == null ? null : before.key(),
+            before == null ? null : before.value(),
+            before == null ? KeyedState.NO_WAKE : before.wake(),
+            before == null ? List.of() : before.parts(),
+            task instanceof KeyedTask keyed ? keyed.tables().cells() : List.of(),
+            thrown.getClass().getName(),
+            thrown.getMessage(),
+            event,
+            told.encode().toArray());
+    ByteBuffer evidence = ByteBuffer.wrap(Json.bytes(crash));
+    var _ =
+        owner
+            .uploads
+            .put(Uploads.Priority.CHECKPOINT, objectName(Layout.Kind.CRASH), evidence)
+            .whenComplete((stored, _) -> report(epoch, thrown, failure.event(), stored));
+  }
+
+  private @Nullable Void failed(long inEpoch, Throwable thrown) {
+    if (!owner.closed()) {
+      LOG.warn("{} failed", thread.getName(), thrown);
+      report(inEpoch, thrown, null, null);
+    }
+    return null;
+  }
+
+  private void report(
+      long inEpoch, Throwable thrown, @Nullable String event, @Nullable StoredObject crash) {
+    owner.report(
+        new Report.Failed(
+            inEpoch, self.operator().name(), self.index(), thrown.toString(), event, crash));
+  }
+
+  /** Credit only comes back for batches that were sent, so the shipper exists by then. */
+  final void granted(int route, int bytes, long consumerWatermark) {
+    Shipper target = granting;
+    if (target != null && target.granted(route, bytes, consumerWatermark)) {
+      wake();
+    }
+  }
+
+  /** Whether it has been a while since the task ran out of work. */
+  final boolean busy() {
+    long since = busySince;
+    return since != IDLE && System.nanoTime() - since >= BUSY_AFTER_NANOS;
+  }
+
+  final Gauge gauge() {
+    boolean behind = this instanceof SourceRunner source && source.behind();
+    String held = this instanceof SourceRunner source ? source.held() : null;
+    return meter.read(self.operator().name(), self.index(), behind, held, System.nanoTime());
+  }
+
+  final long threadId() {
+    return thread.threadId();
+  }
+
+  final void start() {
+    thread.start();
+  }
+
+  final void wake() {
+    LockSupport.unpark(thread);
+  }
+
+  final void interrupt() {
+    thread.interrupt();
+  }
+
+  final void join() {
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

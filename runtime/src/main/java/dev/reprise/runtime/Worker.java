@@ -1,0 +1,70 @@
+package dev.reprise.runtime;
+
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.capture.recorder.Recorder;
+import dev.reprise.runtime.exchange.Peer;
+import dev.reprise.runtime.sink.OutputMemory;
+import dev.reprise.state.StateEngine;
+import dev.reprise.state.upload.UploadQueue;
+import dev.reprise.store.Store;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs tasks on one node, which share its memory, its disk cache and its queue of uploads. */
+public final class Worker implements AutoCloseable {
+  /** What a node may use, besides its heap. */
+  public record Limits(long stateBytes, long recorderBytes, long outputBytes, long diskBytes) {}
+
+  final Store store;
+  final StateEngine state;
+  final Recorder recorder;
+  final UploadQueue uploads;
+
+  final OutputMemory output;
+
+  final Set<RunningTasks> running = ConcurrentHashMap.newKeySet();
+
+  public Worker(Store store, @Nullable Path cacheDir, Limits limits) {
+    this.store = store;
+    this.state = new StateEngine(store, cacheDir, limits.stateBytes, limits.diskBytes);
+    this.recorder = new Recorder(limits.recorderBytes);
+    this.output = new OutputMemory(limits.outputBytes);
+    this.uploads = new UploadQueue(store);
+  }
+
+  /**
+   * Gets ready to take batches. It runs none of the pipeline's code and does not block.
+   *
+   * @param peerOfTask is asked only about tasks on other nodes
+   * @param reports is called from any thread, and must not block
+   */
+  public Deployment deploy(
+      Assignment assignment,
+      Supplier<PipelineDefinition> code,
+      IntFunction<Peer> peerOfTask,
+      Consumer<Report> reports) {
+    var tasks = new RunningTasks(this, assignment, code, peerOfTask, reports);
+    running.add(tasks);
+    return tasks;
+  }
+
+  public UploadQueue.Pressure pressure() {
+    return uploads.pressure();
+  }
+
+  /** Closes every deployment, and waits for its tasks to stop. */
+  @Override
+  public void close() {
+    var stopping = Set.copyOf(running);
+    stopping.forEach(RunningTasks::close);
+    stopping.forEach(tasks -> tasks.stopped().join());
+    recorder.close();
+    state.close();
+    uploads.close();
+  }
+}

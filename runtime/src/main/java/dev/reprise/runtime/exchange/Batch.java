@@ -1,0 +1,47 @@
+package dev.reprise.runtime.exchange;
+
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a channel carries: records, then the producer's watermark, then perhaps a barrier.
+ *
+ * @param array starts with {@code length} bytes of whole records
+ * @param barrier ends the producer's epoch, or null
+ * @param borrowed whether the array is used again after {@link #release}
+ */
+@SuppressWarnings("ArrayRecordComponent") // Batches are passed on, never compared.
+public record Batch(
+    byte[] array, int length, long watermark, @Nullable Barrier barrier, boolean borrowed) {
+  /** In place of a watermark: the producer has no input for now, so nobody should wait for it. */
+  public static final long IDLE = Long.MAX_VALUE - 1;
+
+  public Batch(byte[] records, long watermark, @Nullable Barrier barrier) {
+    this(records, records.length, watermark, barrier, false);
+  }
+
+  /** A batch whose records the caller has yet to fill in. */
+  public static Batch blank(int length, long watermark, @Nullable Barrier barrier) {
+    return SpareArrays.holds(length)
+        ? new Batch(SpareArrays.take(length), length, watermark, barrier, true)
+        : new Batch(new byte[length], watermark, barrier);
+  }
+
+  public static Batch copyOf(ByteWriter records, long watermark, @Nullable Barrier barrier) {
+    Batch batch = blank(records.size(), watermark, barrier);
+    System.arraycopy(records.array(), 0, batch.array, 0, batch.length);
+    return batch;
+  }
+
+  public Bytes records() {
+    return new Bytes(array, 0, length);
+  }
+
+  /** Says that nobody will read the records again. Its last holder may call this, once. */
+  public void release() {
+    if (borrowed) {
+      SpareArrays.give(array);
+    }
+  }
+}

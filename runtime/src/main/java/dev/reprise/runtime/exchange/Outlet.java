@@ -1,0 +1,49 @@
+package dev.reprise.runtime.exchange;
+
+import dev.reprise.store.manifest.Plan;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The producer's end of one channel. */
+public final class Outlet {
+  private final Peer peer;
+  private final int consumer;
+  private final int channel;
+  private final AtomicInteger credit;
+  private long sentWatermark = Long.MIN_VALUE;
+  private boolean sentIdle;
+
+  /** {@code channels} is how many the consumer has in all. */
+  public Outlet(Peer peer, Plan.Task consumer, int channel, int channels) {
+    this.peer = peer;
+    this.consumer = consumer.id();
+    this.channel = channel;
+    this.credit = new AtomicInteger(Credit.window(channels));
+  }
+
+  public boolean hasCredit() {
+    return credit.get() > 0;
+  }
+
+  /** Sends at once. Only a barrier may go without credit, since one is in flight at a time. */
+  public void send(Batch batch) {
+    credit.addAndGet(-Credit.cost(batch));
+    sentIdle = batch.watermark() == Batch.IDLE;
+    sentWatermark = sentIdle ? sentWatermark : batch.watermark();
+    peer.deliver(consumer, channel, batch);
+  }
+
+  /** Whether the consumer has yet to hear that the producer stands so. */
+  public boolean isNews(long watermark, boolean idle) {
+    return sentWatermark < watermark || sentIdle != idle;
+  }
+
+  /** What to send with no records. A producer is idle only once its watermark has gone. */
+  public long toSay(long watermark, boolean idle) {
+    return idle && sentWatermark >= watermark ? Batch.IDLE : watermark;
+  }
+
+  /** Takes credit back, from any thread, and returns whether there was none before. */
+  public boolean grant(int bytes) {
+    return credit.getAndAdd(bytes) <= 0;
+  }
+}

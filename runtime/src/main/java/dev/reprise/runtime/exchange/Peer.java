@@ -1,0 +1,13 @@
+package dev.reprise.runtime.exchange;
+
+/**
+ * The tasks of one attempt on one node. Calls never block, and those made by one thread arrive in
+ * order. If one is lost, no later one may arrive, and the attempt must fail.
+ */
+public interface Peer {
+  /** Queues a batch for a channel of a task. The producer's credit bounds what is queued. */
+  void deliver(int task, int channel, Batch batch);
+
+  /** Returns credit to a route of a task, with the watermark of its consumer's input. */
+  void grant(int task, int route, int bytes, long consumerWatermark);
+}

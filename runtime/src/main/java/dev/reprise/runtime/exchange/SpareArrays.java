@@ -1,0 +1,53 @@
+package dev.reprise.runtime.exchange;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The arrays of batches that have been handled. Batches wait in queues for longer than a young
+ * collection's period, so fresh ones would be nearly all that the collector copies and promotes.
+ */
+final class SpareArrays {
+  private static final int SMALLEST_BYTES = 512;
+  private static final int SIZES = 8;
+
+  /** A full batch is a power of two, and the record that went over it. */
+  private static final int SLACK_BYTES = 256;
+
+  private static final long KEPT_BYTES_A_SIZE =
+      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16 / SIZES);
+
+  private static final List<ArrayDeque<byte[]>> SPARE =
+      Stream.generate(ArrayDeque<byte[]>::new).limit(SIZES).toList();
+
+  private SpareArrays() {}
+
+  static boolean holds(int length) {
+    return length > SMALLEST_BYTES / 2 && sizeFor(length) < SIZES;
+  }
+
+  /** An array of any content, for a length that this {@link #holds}. */
+  static byte[] take(int length) {
+    int size = sizeFor(length);
+    ArrayDeque<byte[]> spare = SPARE.get(size);
+    byte[] array;
+    synchronized (spare) {
+      array = spare.pollLast();
+    }
+    return array != null ? array : new byte[(SMALLEST_BYTES << size) + SLACK_BYTES];
+  }
+
+  static void give(byte[] array) {
+    ArrayDeque<byte[]> spare = SPARE.get(sizeFor(array.length));
+    synchronized (spare) {
+      if ((long) spare.size() * array.length < KEPT_BYTES_A_SIZE) {
+        spare.addLast(array);
+      }
+    }
+  }
+
+  private static int sizeFor(int length) {
+    return Integer.SIZE - Integer.numberOfLeadingZeros((length - SLACK_BYTES - 1) / SMALLEST_BYTES);
+  }
+}

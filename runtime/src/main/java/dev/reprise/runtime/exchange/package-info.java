@@ -1,0 +1,2 @@
+/** Channels between tasks, with their credit, barriers and watermarks. */
+package dev.reprise.runtime.exchange;

@@ -1,0 +1,196 @@
+package dev.reprise.runtime.source;
+
+import dev.reprise.api.connect.Source;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.format.Framing;
+import dev.reprise.store.DirectoryStore;
+import dev.reprise.store.OpenFiles;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Encoding;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A folder, in which each file is a partition, unless its name or its folder's starts with {@code
+ * .} or {@code _}.
+ */
+public final class FolderSource implements Source {
+  private static final int MAX_FILES = 10_000;
+  private static final int LOOKAHEAD_BYTES = 32 << 20;
+  private static final int MAX_PIECE_BYTES = 4 << 20;
+  private static final Pattern HIDDEN = Pattern.compile("(^|/)[._]");
+
+  final Store folder;
+  final boolean follow;
+  final boolean remote;
+
+  /** Not for followed files, each read of which must show what has the name now. */
+  final @Nullable OpenFiles open;
+
+  final Set<String> lost;
+
+  /** For each file that has long ended in half a record, a sentence that says so. */
+  final NavigableMap<String, String> holdUps = new ConcurrentSkipListMap<>();
+
+  private @Nullable Sightings sightings;
+  private final @Nullable Encoding encoding;
+  private final ByteWriter framedLines = new ByteWriter();
+
+  /** Shared by the files, of which one is read at a time. */
+  private byte[] buffer = new byte[0];
+
+  private final Queue<FileReader> toPatrol = new ConcurrentLinkedQueue<>();
+  private final Rounds lister = new Rounds(this::list, 30);
+  private final Rounds patrol = new Rounds(this::patrol, 0);
+  private volatile @Nullable Listing listing;
+  private int unfinished;
+
+  /** The files' lengths by name, as they were at {@code nanos} or later. */
+  record Listing(long nanos, Map<String, Long> lengths) {}
+
+  /** The source closes the folder. */
+  public FolderSource(Store folder, boolean follow, Set<String> lost, @Nullable Encoding encoding) {
+    this.lost = lost;
+    this.encoding = encoding;
+    this.folder = folder;
+    this.follow = follow;
+    this.remote = !(folder instanceof DirectoryStore);
+    this.open = !follow && folder instanceof DirectoryStore local ? new OpenFiles(local) : null;
+  }
+
+  /** A task that follows the folder calls this before it opens a file. */
+  public void noteIn(Sightings seen) {
+    sightings = seen;
+  }
+
+  Sightings sightings() {
+    return Objects.requireNonNull(sightings);
+  }
+
+  /** Names a file whose records wait behind one that does not end. Any thread may ask. */
+  public @Nullable String held() {
+    var first = holdUps.firstEntry();
+    return first == null ? null : first.getValue();
+  }
+
+  @Override
+  public boolean bounded() {
+    return !follow;
+  }
+
+  @Override
+  public List<Partition> plan() throws IOException {
+    Map<String, Long> files = list().lengths();
+    if ((files.isEmpty() && !follow) || files.size() > MAX_FILES) {
+      throw new IllegalArgumentException(
+          "an input must be a folder of 1 to %d files, but %s has %d"
+              .formatted(MAX_FILES, folder.url(), files.size()));
+    }
+    return files.entrySet().stream()
+        .map(file -> new Partition(file.getKey(), Cursor.START, file.getValue()))
+        .toList();
+  }
+
+  @Override
+  public List<String> discover() throws IOException {
+    Listing last = listing;
+    if (last == null) {
+      last = list();
+      lister.start();
+      patrol.start();
+      var names = new TreeSet<>(last.lengths().keySet());
+      names.addAll(sightings().rolledBack());
+      return List.copyOf(names);
+    }
+    lister.rethrow();
+    patrol.rethrow();
+    return List.copyOf(last.lengths().keySet());
+  }
+
+  Listing list() throws IOException {
+    long nanos = System.nanoTime();
+    Map<String, Long> lengths = new TreeMap<>();
+    for (Store.Listed file : folder.list("", "")) {
+      if (!HIDDEN.matcher(file.name()).find()) {
+        lengths.put(file.name(), file.length());
+      }
+    }
+    var made = new Listing(nanos, lengths);
+    listing = made;
+    return made;
+  }
+
+  @Nullable Listing listing() {
+    return listing;
+  }
+
+  /** Checks the followed file that has gone longest without. */
+  private void patrol() throws IOException {
+    FileReader file = toPatrol.poll();
+    if (file != null && file.patrol()) {
+      toPatrol.add(file);
+    }
+  }
+
+  @Override
+  public Reader open(Partition partition, Cursor from) throws IOException {
+    unfinished++;
+    var file = new FileReader(this, partition, from);
+    if (follow) {
+      file.takeUp(from.equals(Cursor.START));
+      toPatrol.add(file);
+    }
+    return file;
+  }
+
+  /** Null for JSON Lines, which tasks take as it is. */
+  @Nullable FramedFile framed(String file) {
+    return encoding == null
+        ? null
+        : new FramedFile(Framing.of(encoding), folder, file, framedLines);
+  }
+
+  void ended() {
+    unfinished--;
+    closeFiles();
+  }
+
+  private void closeFiles() {
+    if (open != null) {
+      open.close();
+    }
+  }
+
+  /** Each file's share of the memory for reading ahead. */
+  int pieceBytes() {
+    int share = Integer.highestOneBit(LOOKAHEAD_BYTES / Math.max(1, unfinished));
+    return remote ? Math.min(share, MAX_PIECE_BYTES) : 0;
+  }
+
+  /** An array of at least this length, whose contents are not kept. */
+  byte[] buffer(int length) {
+    if (buffer.length < length) {
+      buffer = new byte[length];
+    }
+    return buffer;
+  }
+
+  @Override
+  public void close() {
+    lister.stop();
+    patrol.stop();
+    closeFiles();
+    folder.close();
+  }
+}

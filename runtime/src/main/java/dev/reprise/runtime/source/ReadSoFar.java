@@ -1,0 +1,85 @@
+package dev.reprise.runtime.source;
+
+import dev.reprise.api.connect.Source.Cursor;
+import dev.reprise.store.Checked;
+import dev.reprise.store.Store;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.concurrent.locks.LockSupport;
+import java.util.zip.CRC32C;
+
+/**
+ * How far a file has been read, with checksums that show whether that part has since changed.
+ *
+ * @param from where {@code crc32c} starts, which is 0 unless release 0.1.0 read the file's start
+ * @param tailBytes how many of the last bytes are in {@code tailCrc32c}. They are read again with
+ *     what follows them, which shows at once a file that has been replaced
+ * @param version a hash of the version that a bounded file had before any of it was read
+ * @param all whether a followed file had no more when it was last looked at
+ */
+record ReadSoFar(
+    long offset, long from, int crc32c, int tailBytes, int tailCrc32c, long version, boolean all) {
+  static final int MAX_TAIL_BYTES = 256;
+
+  private static final int PIECE_BYTES = 1 << 20;
+
+  static ReadSoFar of(Cursor cursor) {
+    if (cursor.note().isEmpty()) {
+      return new ReadSoFar(cursor.offset(), cursor.offset(), 0, 0, 0, 0, false);
+    }
+    long[] note = Arrays.stream(cursor.note().split(" ")).mapToLong(Long::parseLong).toArray();
+    return new ReadSoFar(
+        cursor.offset(),
+        note[0],
+        (int) note[1],
+        (int) note[2],
+        (int) note[3],
+        note[4],
+        note[5] != 0);
+  }
+
+  Cursor cursor() {
+    return new Cursor(
+        offset,
+        from
+            + " "
+            + crc32c
+            + " "
+            + tailBytes
+            + " "
+            + tailCrc32c
+            + " "
+            + version
+            + (all ? " 1" : " 0"));
+  }
+
+  ReadSoFar with(long newVersion, boolean newAll) {
+    return new ReadSoFar(offset, from, crc32c, tailBytes, tailCrc32c, newVersion, newAll);
+  }
+
+  /** Moves on over bytes that follow this place's tail in the array. */
+  ReadSoFar plus(byte[] array, int start, int length) {
+    int tail = Math.min(tailBytes + length, MAX_TAIL_BYTES);
+    return new ReadSoFar(
+        offset + length,
+        from,
+        Checked.concatenate(crc32c, Checked.crc32c(array, start, length), length),
+        tail,
+        Checked.crc32c(array, start + length - tail, tail),
+        version,
+        false);
+  }
+
+  /** Reads it all again, with a pause after each megabyte. */
+  boolean isStillIn(Store folder, String file, long pauseNanos) throws IOException {
+    var crc = new CRC32C();
+    var piece = ByteBuffer.allocate((int) Math.min(PIECE_BYTES, offset - from));
+    for (long at = from; at < offset; at += piece.limit()) {
+      piece.clear().limit((int) Math.min(piece.capacity(), offset - at));
+      crc.update(piece.array(), 0, folder.read(file, at, piece.slice()));
+      LockSupport.parkNanos(pauseNanos);
+    }
+    return (int) crc.getValue() == crc32c;
+  }
+}

@@ -1,0 +1,141 @@
+package dev.reprise.runtime;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
+
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.store.MemoryStore;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.StagedPart;
+import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/** Plays the leader to one worker, for a pipeline whose only input is called "in". */
+final class LocalPipeline implements AutoCloseable {
+  final Store store;
+  final List<Report.Recorded> recordings = new ArrayList<>();
+  final Map<String, List<String>> committed = new HashMap<>();
+  List<TaskSnapshot> snapshots = List.of();
+  long late;
+  String input;
+
+  private final Worker worker;
+  private final PipelineDefinition definition;
+  private BlockingQueue<Report> reports;
+  private Deployment deployment;
+  private Set<String> capture;
+  private long attempt;
+  private long committedAttempt;
+  private long epoch = 1;
+
+  LocalPipeline(PipelineDefinition definition, String input) {
+    this(definition, input, new MemoryStore(), 64 << 20);
+  }
+
+  LocalPipeline(PipelineDefinition definition, String input, Store store, long recorderBytes) {
+    this.definition = definition;
+    this.input = input;
+    this.store = store;
+    this.worker = new Worker(store, null, new Worker.Limits(256 << 20, recorderBytes, 64 << 20, 0));
+  }
+
+  /** Starts an attempt from the last commit, ending the one before. */
+  LocalPipeline start(int parallelism, String... captured) throws IOException {
+    if (deployment != null) {
+      deployment.close();
+    }
+    Map<String, String> outputs = new HashMap<>();
+    Dataflow.of(definition, Map.of()).plan(1, Map.of()).operators().stream()
+        .flatMap(operator -> operator.ports().stream())
+        .filter(Plan.Port::sink)
+        .forEach(port -> outputs.put(port.target(), "unused"));
+    Map<String, String> inputs = Map.of("in", input);
+    Plan plan = Planner.plan(() -> definition, Map.of(), inputs, outputs, parallelism);
+    var code = new StoredObject("none", 0, 0);
+    var submission = new Submission("test", code, Map.of(), inputs, outputs, 1, List.of(captured));
+    Set<Integer> tasks = plan.tasks().stream().map(Plan.Task::id).collect(toSet());
+    capture = Set.of(captured);
+    reports = new LinkedBlockingQueue<>();
+    var assignment =
+        new Assignment(
+            submission, plan, ++attempt, epoch, snapshots, tasks, capture, null, committedAttempt);
+    deployment = worker.deploy(assignment, () -> definition, null, reports::add);
+    deployment.start();
+    return this;
+  }
+
+  /** How the source is doing. */
+  Gauge gauge() {
+    return deployment.gauges().getFirst();
+  }
+
+  /** Forgets every commit, so that the next attempt runs epoch 1 again. */
+  void rollBackToStart() {
+    epoch = 1;
+    committedAttempt = 0;
+    snapshots = List.of();
+  }
+
+  /** Ends an epoch, and returns whether it was the last. */
+  boolean commit() throws Exception {
+    deployment.inject(new Barrier(epoch++, capture));
+    snapshots = await(Report.Checkpointed.class).snapshots();
+    committedAttempt = attempt;
+    for (TaskSnapshot snapshot : snapshots) {
+      late += snapshot.late();
+      for (StagedPart part : snapshot.staged()) {
+        var lines = new String(store.read(part.object().name()), UTF_8).lines().toList();
+        if (lines.size() != part.lines()) {
+          throw new AssertionError(part + " has " + lines.size() + " lines");
+        }
+        committed.computeIfAbsent(part.output(), _ -> new ArrayList<>()).addAll(lines);
+      }
+    }
+    return snapshots.stream().allMatch(TaskSnapshot::drained);
+  }
+
+  LocalPipeline finish() throws Exception {
+    await(Report.Drained.class);
+    if (!commit()) {
+      throw new AssertionError("the epoch after Drained was not the last");
+    }
+    return this;
+  }
+
+  Report.Recorded recorded() throws InterruptedException {
+    return recordings.isEmpty() ? await(Report.Recorded.class) : recordings.getLast();
+  }
+
+  <R extends Report> R await(Class<R> kind) throws InterruptedException {
+    while (true) {
+      Report report = reports.poll(60, TimeUnit.SECONDS);
+      if (report instanceof Report.Recorded recorded) {
+        recordings.add(recorded);
+      }
+      if (kind.isInstance(report)) {
+        return kind.cast(report);
+      }
+      if (report == null || report instanceof Report.Failed) {
+        throw new AssertionError("waited for " + kind.getSimpleName() + ", but got " + report);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    worker.close();
+  }
+}

@@ -1,0 +1,82 @@
+package dev.reprise.runtime.exchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.store.manifest.Plan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class InboxTest {
+  private final List<String> grants = new ArrayList<>();
+  private final Peer producers =
+      new Peer() {
+        @Override
+        public void deliver(int task, int channel, Batch batch) {
+          throw new AssertionError();
+        }
+
+        @Override
+        public void grant(int task, int route, int bytes, long watermark) {
+          grants.add(task + "@" + watermark);
+        }
+      };
+  private final Inbox inbox =
+      new Inbox(
+          IntStream.range(0, 2)
+              .mapToObj(i -> new Plan.Channel(new Plan.Task(i, null, i), 0))
+              .toList(),
+          _ -> producers,
+          10);
+
+  private void add(int channel, int record, long watermark, boolean barrier) {
+    var end = barrier ? new Barrier(1, Set.of()) : null;
+    inbox.add(channel, new Batch(new byte[] {(byte) record}, watermark, end));
+  }
+
+  private List<Integer> drain() {
+    List<Integer> records = new ArrayList<>();
+    for (Inbox.Arrival next; !inbox.allAligned() && (next = inbox.poll()) != null; ) {
+      records.add((int) next.batch().array()[0]);
+    }
+    return records;
+  }
+
+  @Test
+  void aChannelPastItsBarrierWaitsAndKeepsItsOrder() {
+    add(0, 1, 0, true);
+    add(0, 2, 0, false);
+    add(1, 3, 0, false);
+    add(1, 4, 0, true);
+    add(0, 5, 0, false);
+
+    assertThat(drain()).containsExactly(1, 3, 4);
+    inbox.beginEpoch();
+    assertThat(drain()).containsExactly(2, 5);
+  }
+
+  @Test
+  void theWatermarkIsTheLowestChannelsAndNeverFalls() {
+    add(0, 1, 50, false);
+    add(1, 2, 5, false);
+    drain();
+    assertThat(inbox.watermark()).isEqualTo(10);
+
+    add(1, 3, 70, false);
+    drain();
+    assertThat(inbox.watermark()).isEqualTo(50);
+  }
+
+  @Test
+  void aBatchThatSaysNothingNewIsAnsweredWithTheWatermark() {
+    inbox.add(1, new Batch(new byte[0], 20, null));
+    inbox.add(1, new Batch(new byte[0], 20, null));
+    inbox.poll();
+    assertThat(grants).isEmpty();
+
+    inbox.poll();
+    assertThat(grants).containsExactly("1@10");
+  }
+}

@@ -1,0 +1,53 @@
+package dev.reprise.runtime.exchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WatermarksTest {
+  private long nanos;
+
+  private Watermarks at(long... watermarks) {
+    var all = new Watermarks(watermarks.length, Long.MIN_VALUE);
+    for (int channel = 0; channel < watermarks.length; channel++) {
+      all.take(channel, watermarks[channel], () -> nanos);
+    }
+    return all;
+  }
+
+  @Test
+  void theOrderOfFallingIdleMakesNoDifference() {
+    for (var order : List.of(List.of(0, 1, 2), List.of(2, 1, 0), List.of(1, 2, 0))) {
+      Watermarks all = at(10, 20, 30, Long.MAX_VALUE);
+      order.forEach(channel -> all.take(channel, Batch.IDLE, () -> nanos));
+      assertThat(all.merged()).isEqualTo(30);
+      assertThat(all.idle()).isTrue();
+    }
+  }
+
+  @Test
+  void aChannelThatWakesHoldsTheWatermarkButNeverLowersIt() {
+    Watermarks all = at(Batch.IDLE, 50);
+    assertThat(all.merged()).isEqualTo(50);
+    all.take(0, 20, () -> nanos);
+    all.take(1, 90, () -> nanos);
+    assertThat(all.merged()).isEqualTo(50);
+    all.take(0, 70, () -> nanos);
+    assertThat(all.merged()).isEqualTo(70);
+  }
+
+  @Test
+  void theFirstOfAllToWakeWaitsAWhileForTheRest() {
+    Watermarks all = at(10, 10);
+    all.take(0, Batch.IDLE, () -> nanos);
+    all.take(1, Batch.IDLE, () -> nanos);
+    all.take(0, 1_000, () -> nanos);
+    assertThat(all.merged()).isEqualTo(10);
+    assertThat(all.idle()).isFalse();
+
+    nanos += 6_000_000_000L;
+    all.take(0, 1_000, () -> nanos);
+    assertThat(all.merged()).isEqualTo(1_000);
+  }
+}

@@ -1,0 +1,2 @@
+/** The shared store on S3. */
+package dev.reprise.s3;

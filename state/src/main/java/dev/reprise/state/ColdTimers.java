@@ -1,0 +1,132 @@
+package dev.reprise.state;
+
+import dev.reprise.state.run.Layers;
+import dev.reprise.state.run.Reads;
+import dev.reprise.state.run.RunReader;
+import dev.reprise.state.run.RunReader.TimerCursor;
+import dev.reprise.state.run.Timer;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The timers of a task's runs, merged in order. Any of them may since have been moved or fired, so
+ * the caller checks each against its key's cell. Those cells are fetched together, some way ahead.
+ */
+final class ColdTimers {
+  private static final int LOOK_AHEAD = 256;
+
+  interface Fetcher {
+    void fetch(List<Timer> timers) throws IOException;
+  }
+
+  private final Reads reads;
+  private final Fetcher fetcher;
+  private final PriorityQueue<TimerCursor> cursors = new PriorityQueue<>();
+
+  /** In order. */
+  private final ArrayDeque<Timer> fetched = new ArrayDeque<>();
+
+  private Set<RunReader> known = Set.of();
+
+  ColdTimers(Reads reads, Fetcher fetcher) {
+    this.reads = reads;
+    this.fetcher = fetcher;
+  }
+
+  /** Moves to other layers. Runs that are new are read from {@code floor} on. */
+  void follow(Layers layers, Timer floor) {
+    var current = new HashSet<>(layers.runs());
+    cursors.removeIf(cursor -> !current.contains(cursor.run()));
+    for (RunReader run : current) {
+      if (!known.contains(run)) {
+        cursors.add(run.timers(floor));
+      }
+    }
+    known = current;
+  }
+
+  void clear() {
+    cursors.clear();
+    fetched.clear();
+    known = Set.of();
+  }
+
+  /** A place that no timer is before, found without reading; null if there are no timers. */
+  @Nullable Timer lowerBound() {
+    return cursorIsFirst() ? cursors.element().head() : fetched.peek();
+  }
+
+  private boolean cursorIsFirst() {
+    return !cursors.isEmpty()
+        && (fetched.isEmpty() || cursors.element().head().compareTo(fetched.element()) < 0);
+  }
+
+  /** The first timer, if it is at or before {@code upTo}. */
+  @Nullable Timer first(long upTo) throws IOException {
+    if (cursorIsFirst() && isDue(upTo)) {
+      fetchAhead(upTo);
+    }
+    Timer first = fetched.peek();
+    return first != null && first.time() <= upTo ? first : null;
+  }
+
+  void removeFirst() {
+    fetched.remove();
+  }
+
+  private boolean isDue(long upTo) {
+    return !cursors.isEmpty() && cursors.element().head().time() <= upTo;
+  }
+
+  private void fetchAhead(long upTo) throws IOException {
+    var batch = new ArrayList<Timer>(LOOK_AHEAD);
+    while (batch.size() < LOOK_AHEAD && isDue(upTo)) {
+      if (!cursors.element().isStarted()) {
+        startDue(upTo);
+        continue;
+      }
+      TimerCursor cursor = cursors.remove();
+      TimerCursor rival = cursors.peek();
+      boolean more;
+      do {
+        if (batch.isEmpty() || batch.getLast().compareTo(cursor.head()) != 0) {
+          batch.add(cursor.head());
+        }
+        more = cursor.next();
+      } while (more
+          && batch.size() < LOOK_AHEAD
+          && cursor.head().time() <= upTo
+          && (rival == null || cursor.compareTo(rival) < 0));
+      if (more) {
+        cursors.add(cursor);
+      }
+    }
+    fetcher.fetch(batch);
+    if (!fetched.isEmpty()) {
+      // A new run had timers before those that were waiting.
+      batch.addAll(fetched);
+      Collections.sort(batch);
+      fetched.clear();
+    }
+    fetched.addAll(batch);
+  }
+
+  private void startDue(long upTo) throws IOException {
+    List<TimerCursor> due =
+        cursors.stream().filter(c -> !c.isStarted() && c.head().time() <= upTo).toList();
+    cursors.removeAll(new HashSet<>(due));
+    reads.run(
+        due.size(),
+        (i, _) -> {
+          var _ = due.get(i).next();
+        });
+    due.stream().filter(TimerCursor::isStarted).forEach(cursors::add);
+  }
+}

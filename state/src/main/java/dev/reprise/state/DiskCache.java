@@ -1,0 +1,389 @@
+package dev.reprise.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.reprise.data.bytes.Malformed;
+import dev.reprise.state.run.RunSource;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Whole runs on the local disk, within a limit. Nothing depends on it: a file's name is a hash of
+ * its object's name, length and checksum, every block is checked as it is read, and any failure
+ * falls back to the store. So nothing here is synced, and files of an earlier process are used.
+ */
+final class DiskCache {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskCache.class);
+  private static final String SUFFIX = ".run";
+  private static final int DOWNLOAD_STEP_BYTES = 4 << 20;
+
+  /** A read from the store costs about as much as downloading this many bytes. */
+  private static final int READ_COST_BYTES = 64 * 1024;
+
+  /** Ranking sorts every run under the lock, so a ranking is used for this long. */
+  private static final long RANKING_NANOS = 250_000_000;
+
+  private record Ranked(CachedRun run, double heat) {}
+
+  private enum Presence {
+    ABSENT,
+    ARRIVING,
+    PRESENT
+  }
+
+  private final Store store;
+  private final @Nullable Path dir;
+  private final long limit;
+  private final ExecutorService downloads;
+  private final Map<String, CachedRun> runs = new HashMap<>();
+  private ArrayDeque<Ranked> coldest = new ArrayDeque<>();
+  private long rankedAt = System.nanoTime() - RANKING_NANOS;
+  private long bytes;
+
+  /** The size of the runs that are in use, cached or not. */
+  private long usedBytes;
+
+  private boolean closed;
+
+  DiskCache(Store store, @Nullable Path dir, long limit, ExecutorService downloads) {
+    this.store = store;
+    this.dir = dir;
+    this.limit = dir == null ? 0 : limit;
+    this.downloads = downloads;
+    if (dir != null) {
+      adopt(dir);
+    }
+  }
+
+  boolean isEnabled() {
+    return dir != null;
+  }
+
+  private synchronized void adopt(Path folder) {
+    try (Stream<Path> files = Files.list(Files.createDirectories(folder))) {
+      for (Path file : files.filter(path -> path.toString().endsWith(SUFFIX)).toList()) {
+        var run = new CachedRun(file.getFileName().toString(), Files.size(file));
+        run.presence = Presence.PRESENT;
+        runs.put(run.file, run);
+        bytes += run.length;
+      }
+    } catch (IOException e) {
+      LOG.warn("The state cache in {} is unusable, so reads go to the store: {}", folder, e + "");
+    }
+    makeRoom(0, 0);
+  }
+
+  /** Takes a reference to an object's place in the cache. */
+  synchronized Handle open(StoredObject object) {
+    String identity = store.url() + "\n" + object;
+    byte[] hash = Hashing.murmur3_128().hashBytesTo128Bits(identity.getBytes(UTF_8)).toByteArray();
+    String file = HexFormat.of().formatHex(hash) + SUFFIX;
+    CachedRun run = runs.get(file);
+    if (run != null && run.length != object.length()) {
+      evict(run);
+    }
+    run = runs.computeIfAbsent(file, _ -> new CachedRun(file, object.length()));
+    if (run.users++ == 0) {
+      usedBytes += run.length;
+      changeRank(run);
+    }
+    return new Handle(object, run);
+  }
+
+  /** Evicts runs that nobody uses, and then those colder than {@code heat}, if that makes room. */
+  private boolean makeRoom(long length, double heat) {
+    long excess = bytes + length - limit;
+    if (excess <= 0 || length > limit) {
+      return excess <= 0;
+    }
+    long now = System.nanoTime();
+    if (now - rankedAt < RANKING_NANOS && (evictColder(excess, heat) || heat < Double.MAX_VALUE)) {
+      return bytes + length <= limit;
+    }
+    rankedAt = now;
+    coldest =
+        runs.values().stream()
+            .filter(run -> run.presence == Presence.PRESENT)
+            .map(run -> new Ranked(run, run.users == 0 ? run.heat(now) - 1e6 : run.heat(now)))
+            .sorted(Comparator.comparingDouble(Ranked::heat))
+            .collect(Collectors.toCollection(ArrayDeque::new));
+    return evictColder(excess, heat);
+  }
+
+  private void changeRank(CachedRun run) {
+    if (run.presence == Presence.PRESENT) {
+      rankedAt = System.nanoTime() - RANKING_NANOS;
+    }
+  }
+
+  private boolean evictColder(long excess, double heat) {
+    var victims = new ArrayList<CachedRun>();
+    long freed = 0;
+    for (var ranked = coldest.iterator(); freed < excess && ranked.hasNext(); ) {
+      Ranked next = ranked.next();
+      if (next.run.presence != Presence.PRESENT) {
+        ranked.remove();
+      } else if (next.heat < heat) {
+        victims.add(next.run);
+        freed += next.run.length;
+      } else {
+        break;
+      }
+    }
+    if (freed >= excess) {
+      victims.forEach(this::evict);
+    }
+    return freed >= excess;
+  }
+
+  synchronized long usedBytes() {
+    return usedBytes;
+  }
+
+  private synchronized boolean mostFits() {
+    return usedBytes / 2 < limit;
+  }
+
+  private synchronized boolean reserve(CachedRun run, double heat) {
+    if (closed
+        || run.users == 0
+        || run.presence != Presence.ABSENT
+        || !makeRoom(run.length, heat)) {
+      return false;
+    }
+    bytes += run.length;
+    run.presence = Presence.ARRIVING;
+    return true;
+  }
+
+  private interface Filler {
+    void fill(FileChannel file) throws IOException;
+  }
+
+  /** A file that a crash leaves short is evicted when it is next opened. */
+  private void fill(CachedRun run, Filler filler) {
+    boolean whole = false;
+    try (var file = FileChannel.open(path(run), CREATE, WRITE, TRUNCATE_EXISTING)) {
+      filler.fill(file);
+      whole = true;
+    } catch (IOException e) {
+      LOG.debug("Could not cache {}", run.file, e);
+    } finally {
+      synchronized (this) {
+        run.presence = Presence.PRESENT;
+        if (!whole || run.obsolete) {
+          evict(run);
+        }
+      }
+    }
+  }
+
+  private Path path(CachedRun run) throws IOException {
+    if (dir == null) {
+      throw new IOException("there is no cache");
+    }
+    return dir.resolve(run.file);
+  }
+
+  private synchronized void evict(CachedRun run) {
+    if (run.presence == Presence.PRESENT) {
+      run.presence = Presence.ABSENT;
+      bytes -= run.length;
+      closeFile(run);
+      try {
+        Files.deleteIfExists(path(run));
+      } catch (IOException e) {
+        LOG.warn("Could not delete {} from the state cache: {}", run.file, e.toString());
+      }
+    }
+    if (run.users == 0 && run.presence == Presence.ABSENT) {
+      runs.remove(run.file);
+    }
+  }
+
+  private synchronized FileChannel openFile(CachedRun run) throws IOException {
+    FileChannel file = run.channel;
+    if (run.presence != Presence.PRESENT || run.users == 0) {
+      throw new ClosedChannelException();
+    }
+    if (file == null || !file.isOpen()) {
+      file = FileChannel.open(path(run));
+      run.channel = file;
+    }
+    return file;
+  }
+
+  private static void closeFile(CachedRun run) {
+    try (FileChannel _ = run.channel) {
+      run.channel = null;
+    } catch (IOException e) {
+      LOG.debug("Could not close {}", run.file, e);
+    }
+  }
+
+  synchronized void close() {
+    closed = true;
+    downloads.shutdownNow();
+  }
+
+  private static final class CachedRun {
+    final String file;
+    final long length;
+    final long sinceNanos = System.nanoTime();
+    volatile Presence presence = Presence.ABSENT;
+    volatile @Nullable FileChannel channel;
+    int users;
+    boolean obsolete;
+
+    // Counted without a lock: they only steer the cache.
+    long reads;
+    long misses;
+
+    CachedRun(String file, long length) {
+      this.file = file;
+      this.length = length;
+    }
+
+    /** The share of it read each second. A new run has some credit, which runs out. */
+    double heat(long nowNanos) {
+      return (1 + reads * 2048.0 / (length + 1)) / (1 + (nowNanos - sinceNanos) / 1e9);
+    }
+  }
+
+  /** One user's way to an object: the cached file if it is there and sound, or else the store. */
+  final class Handle implements RunSource {
+    private final StoredObject object;
+    private final CachedRun run;
+    private final RunSource remote;
+
+    private Handle(StoredObject object, CachedRun run) {
+      this.object = object;
+      this.run = run;
+      remote = RunSource.of(store, object);
+    }
+
+    @Override
+    public <T> T read(long offset, byte[] into, int length, Function<byte[], T> parser)
+        throws IOException {
+      run.reads++;
+      if (run.presence == Presence.PRESENT) {
+        try {
+          readFile(offset, ByteBuffer.wrap(into, 0, length));
+          return parser.apply(into);
+        } catch (ClosedChannelException e) {
+          LOG.debug("{} was evicted, or a reader was interrupted", run.file, e);
+        } catch (IOException | Malformed e) {
+          LOG.warn("Dropping the damaged cached copy of {}: {}", object.name(), e.toString());
+          evict(run);
+        }
+      } else if (run.misses++ == 0) {
+        downloadIfMostFits();
+      } else if (run.misses > 1 + run.length / READ_COST_BYTES) {
+        run.misses = 1;
+        download(run.heat(System.nanoTime()) / 2);
+      }
+      return remote.read(offset, into, length, parser);
+    }
+
+    private void readFile(long offset, ByteBuffer into) throws IOException {
+      FileChannel file = run.channel;
+      if (file == null || !file.isOpen()) {
+        file = openFile(run);
+      }
+      while (into.hasRemaining()) {
+        if (file.read(into, offset + into.position()) < 0) {
+          throw new EOFException("it is cut short");
+        }
+      }
+    }
+
+    /**
+     * Fetches the object in the background before its reads have paid for that. Where state is far
+     * larger than the disk, that would take the network for a long time and spare few reads.
+     */
+    void downloadIfMostFits() {
+      synchronized (DiskCache.this) {
+        if (!closed && run.presence == Presence.ABSENT) {
+          downloads.execute(() -> {
+            if (mostFits() && reserve(run, 0)) {
+              fill(run, this::copyFromStore);
+            }
+          });
+        }
+      }
+    }
+
+    /** Fetches the object in the background, if it can take the place of colder runs. */
+    private void download(double heat) {
+      synchronized (DiskCache.this) {
+        if (reserve(run, heat)) {
+          downloads.execute(() -> fill(run, this::copyFromStore));
+        }
+      }
+    }
+
+    private void copyFromStore(FileChannel file) throws IOException {
+      var buffer = ByteBuffer.allocate((int) Math.min(run.length, DOWNLOAD_STEP_BYTES));
+      while (file.position() < run.length) {
+        if (store.read(object.name(), file.position(), buffer.clear()) == 0) {
+          throw new EOFException(object.name() + " is cut short");
+        }
+        writeAll(file, buffer.flip());
+      }
+    }
+
+    /** Caches an object that was just made. Only a {@code hot} one evicts runs that are in use. */
+    void put(ByteBuffer[] content, boolean hot) {
+      if (reserve(run, hot ? Double.MAX_VALUE : 0)) {
+        fill(run, file -> writeAll(file, content));
+      }
+    }
+
+    private static void writeAll(FileChannel file, ByteBuffer... content) throws IOException {
+      while (content[content.length - 1].hasRemaining()) {
+        file.write(content);
+      }
+    }
+
+    /** Drops the reference. The file stays for a later attempt unless it is {@code obsolete}. */
+    void release(boolean obsolete) {
+      synchronized (DiskCache.this) {
+        if (--run.users == 0) {
+          usedBytes -= run.length;
+          closeFile(run);
+          run.obsolete = obsolete;
+          if (!obsolete) {
+            changeRank(run);
+          }
+          if (obsolete || run.presence == Presence.ABSENT) {
+            evict(run);
+          }
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,301 @@
+package dev.reprise.state;
+
+import dev.reprise.state.memory.Generation;
+import dev.reprise.state.run.CellCursor;
+import dev.reprise.state.run.Layer;
+import dev.reprise.state.run.Layers;
+import dev.reprise.state.run.RunReader;
+import dev.reprise.state.upload.Uploads.Priority;
+import dev.reprise.store.manifest.Run;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One task's durable layers, and the background work that changes them. A layer joins only once it
+ * is durable, so a snapshot never waits for a compaction and the disk never holds the only copy.
+ */
+final class LayerStack {
+  private static final Logger LOG = LoggerFactory.getLogger(LayerStack.class);
+
+  private static final int RUNS_A_SLICE = 16;
+  private static final int RUNS_IN_A_LARGE_LAYER = 32;
+
+  /** The layers, and how many generations have been flushed into them. */
+  record View(Layers layers, long flushes) {}
+
+  private final StateEngine engine;
+  private final StateSpec spec;
+  private final OpenRuns open;
+  private final CompactionPolicy policy;
+
+  /** In the order that they began, which is from the oldest layers to the newest. */
+  private final List<Compaction> running = new ArrayList<>();
+
+  private final List<RunReader> replaced = new ArrayList<>();
+  private volatile View view;
+  private volatile long epoch;
+  private volatile boolean lookedUp;
+
+  /** The end of the task's flushes and snapshots, which happen one after another. */
+  private CompletableFuture<?> tail = CompletableFuture.completedFuture(0);
+
+  LayerStack(StateEngine engine, StateSpec spec) {
+    this.engine = engine;
+    this.spec = spec;
+    policy =
+        new CompactionPolicy(
+            RUNS_IN_A_LARGE_LAYER * engine.runBytes, () -> !engine.indexes.isFull());
+    open = new OpenRuns(engine, spec.keyGroups());
+    List<RunReader> runs =
+        open.restore(
+            spec.runs().stream()
+                .map(run -> run.within(spec.firstKeyGroup(), spec.lastKeyGroup()))
+                .toList());
+    view = new View(Layers.of(runs), 0);
+  }
+
+  View view() {
+    return view;
+  }
+
+  /** Gives the task the newest view. It must then read no older one. */
+  synchronized View adopt() {
+    open.retire(replaced);
+    replaced.clear();
+    return view;
+  }
+
+  /** Says whether the task looks keys up in its runs, whose indexes are then read ahead. */
+  synchronized void setLookedUp(boolean now) {
+    boolean begins = now && !lookedUp;
+    lookedUp = now;
+    if (begins) {
+      preloadLater(view.layers.runs());
+    }
+  }
+
+  private void preloadLater(List<RunReader> runs) {
+    if (lookedUp && !open.isClosed()) {
+      runs.forEach(run -> engine.preloads.execute(() -> preload(run)));
+    }
+  }
+
+  private void preload(RunReader run) {
+    try {
+      if (lookedUp) {
+        run.preload();
+      }
+    } catch (IOException e) {
+      LOG.debug("The indexes of {} will be read as they are needed", run.run().object().name(), e);
+    }
+  }
+
+  /** Names the objects of later flushes after this epoch. */
+  void enter(long newEpoch) {
+    epoch = newEpoch;
+  }
+
+  /** Writes a generation as the newest layer. */
+  CompletableFuture<?> flush(Generation generation) {
+    LayerWriter.Order order = order(Priority.CHECKPOINT, generation.bytes());
+    tail =
+        tail.thenComposeAsync(_ -> write(generation, order), engine.flushes).thenAccept(this::push);
+    return tail;
+  }
+
+  private CompletableFuture<Layer> write(Generation generation, LayerWriter.Order order) {
+    try (var _ = engine.sorting.reserve(generation.sortBytes())) {
+      var writer = new LayerWriter(engine, spec, open, generation.sorted(), order);
+      while (writer.awaitNext()) {
+        writer.writeRun();
+      }
+      return writer.durable();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private synchronized void push(Layer layer) {
+    view =
+        new View(
+            replace(0, 0, layer.runs().isEmpty() ? List.of() : List.of(layer)), view.flushes + 1);
+    preloadLater(layer.runs());
+    compactIfDue();
+  }
+
+  private Layers replace(int from, int to, List<Layer> with) {
+    var layers = new ArrayList<>(view.layers.list());
+    layers.subList(from, to).clear();
+    layers.addAll(from, with);
+    return new Layers(layers);
+  }
+
+  /** The runs once every flush so far is durable, given that no key wakes before a time. */
+  CompletableFuture<List<Run>> snapshot(long wakesFrom) {
+    CompletableFuture<List<Run>> named = tail.thenApply(_ -> name(wakesFrom));
+    tail = named;
+    return named.copy();
+  }
+
+  private synchronized List<Run> name(long wakesFrom) {
+    List<RunReader> runs = view.layers.runs();
+    open.named(runs);
+    compactIfDue();
+    return runs.stream().map(run -> run.run().wakingFrom(wakesFrom)).toList();
+  }
+
+  private void compactIfDue() {
+    List<Layer> layers = view.layers.list();
+    int free =
+        (int)
+            layers.stream()
+                .takeWhile(layer -> running.stream().noneMatch(it -> it.held.contains(layer)))
+                .count();
+    int count = policy.choose(layers, free, engine.clock.millis());
+    if (count > 0 && !open.isClosed()) {
+      var compaction = new Compaction(new Layers(layers.subList(0, count)), count == layers.size());
+      engine.compactions.execute(compaction);
+      running.add(compaction);
+    }
+  }
+
+  private LayerWriter.Order order(Priority priority, long layerBytes) {
+    int filterBits = CompactionPolicy.filterBits(layerBytes, view.layers.bytes());
+    return new LayerWriter.Order(priority, epoch, filterBits, engine.clock.millis());
+  }
+
+  /**
+   * Merges adjacent layers into one. A long merge takes its inputs' place a slice at a time, so the
+   * store needs room for a slice and not for a second copy of the state.
+   */
+  private final class Compaction implements Runnable {
+    private final Layers inputs;
+    private final boolean full;
+    private final LayerWriter.Order order;
+
+    /** What stands in the stack for the inputs now. */
+    private List<Layer> held;
+
+    private int installedRuns;
+
+    Compaction(Layers inputs, boolean full) {
+      this.inputs = inputs;
+      this.full = full;
+      order = order(Priority.COMPACTION, inputs.bytes());
+      held = inputs.list();
+    }
+
+    @Override
+    public void run() {
+      long room = engine.runBytes / 2;
+      engine.memory.shared().charge(inputs.bufferBytes(room));
+      boolean ended = false;
+      try {
+        if (isWorthIt()) {
+          merge(inputs.cells(spec.range(), !full, room));
+        }
+        ended = true;
+      } catch (IOException | RuntimeException e) {
+        // An attempt that ends withdraws its uploads before its tasks have closed.
+        if (!open.isClosed() && !(e.getCause() instanceof CancellationException)) {
+          LOG.warn("A compaction failed, and is tried again at the next barrier: {}", e.toString());
+        }
+      } finally {
+        engine.memory.shared().charge(-inputs.bufferBytes(room));
+        release(ended);
+      }
+    }
+
+    /** State that has only grown looks as wasteful as state that was overwritten. */
+    private boolean isWorthIt() throws IOException {
+      if (!full) {
+        return true;
+      }
+      long live = policy.wantsSample(held) ? inputs.liveBytes(spec.range()) : 0;
+      synchronized (LayerStack.this) {
+        policy.setLiveBytes(live);
+        if (live > 0 && policy.choose(held, held.size(), order.asOfMillis()) < held.size()) {
+          return false;
+        }
+        policy.setLiveBytes(0);
+        return true;
+      }
+    }
+
+    private void merge(CellCursor cells) throws IOException {
+      var writer = new LayerWriter(engine, spec, open, cells, order);
+      try {
+        while (writer.awaitNext()) {
+          if (writer.count() - installedRuns == RUNS_A_SLICE) {
+            Layer soFar = writer.durable().join();
+            install(inputs.after(soFar.runs().getLast().range().last()).list(), soFar);
+          }
+          engine.compactionTurns.acquireUninterruptibly();
+          try {
+            writer.writeRun();
+          } finally {
+            engine.compactionTurns.release();
+          }
+        }
+        install(List.of(), writer.durable().join());
+      } catch (IOException | RuntimeException e) {
+        writer.abandon(installedRuns);
+        throw e;
+      }
+    }
+
+    private void install(List<Layer> rest, Layer merged) {
+      List<RunReader> written = merged.runs();
+      written.subList(installedRuns, written.size()).forEach(LayerStack.this::preload);
+      var now = new ArrayList<>(rest);
+      if (!written.isEmpty()) {
+        now.add(merged);
+      }
+      var staying = new HashSet<>(new Layers(now).runs());
+      synchronized (LayerStack.this) {
+        int from = view.layers.list().indexOf(held.getFirst());
+        view = new View(replace(from, from + held.size(), now), view.flushes);
+        new Layers(held)
+            .runs().stream().filter(run -> !staying.contains(run)).forEach(replaced::add);
+        held = now;
+        installedRuns = written.size();
+        LayerStack.this.notifyAll();
+      }
+    }
+
+    private void release(boolean ended) {
+      synchronized (LayerStack.this) {
+        running.remove(this);
+        LayerStack.this.notifyAll();
+        if (ended) {
+          compactIfDue();
+        }
+      }
+    }
+  }
+
+  /**
+   * Holds back a task that makes layers faster than they are merged. The oldest merge may take
+   * minutes, and a barrier would wait with the task, so that merge's layers are not counted.
+   */
+  synchronized void awaitFewerLayers() throws InterruptedException {
+    while (!running.isEmpty()
+        && view.layers.list().size() - running.getFirst().held.size()
+            >= CompactionPolicy.STALL_LAYERS) {
+      wait();
+    }
+  }
+
+  /** Stops background work, and runs {@code then} once no generation is being read. */
+  void close(Runnable then) {
+    open.close();
+    var _ = tail.whenComplete((_, _) -> then.run());
+  }
+}

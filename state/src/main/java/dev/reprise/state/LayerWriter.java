@@ -1,0 +1,107 @@
+package dev.reprise.state;
+
+import dev.reprise.state.memory.PageBuffer;
+import dev.reprise.state.run.CellCursor;
+import dev.reprise.state.run.Layer;
+import dev.reprise.state.run.RunReader;
+import dev.reprise.state.run.RunWriter;
+import dev.reprise.state.upload.Uploads.Priority;
+import dev.reprise.store.Checked;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Run;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Writes cells as a layer: runs of bounded size whose ranges together cover the task's. */
+final class LayerWriter {
+  /** How to write a layer. {@code asOfMillis} is when its content was settled. */
+  record Order(Priority priority, long epoch, int filterBits, long asOfMillis) {}
+
+  private final StateEngine engine;
+  private final StateSpec spec;
+  private final OpenRuns open;
+  private final CellCursor cells;
+  private final Order order;
+  private final List<RunReader> runs = new ArrayList<>();
+  private final List<CompletableFuture<?>> uploads = new ArrayList<>();
+  private long nextHash;
+  private boolean more;
+
+  LayerWriter(StateEngine engine, StateSpec spec, OpenRuns open, CellCursor cells, Order order)
+      throws IOException {
+    this.engine = engine;
+    this.spec = spec;
+    this.open = open;
+    this.cells = cells;
+    this.order = order;
+    nextHash = spec.range().first();
+    more = cells.next();
+  }
+
+  /** Whether there is another run to write. If so, this waits until only one is uploading. */
+  boolean awaitNext() {
+    if (more && uploads.size() >= 2) {
+      uploads.get(uploads.size() - 2).join();
+    }
+    return more;
+  }
+
+  void writeRun() throws IOException {
+    if (open.isClosed()) {
+      throw new InterruptedIOException("the task was closed");
+    }
+    var buffer = new PageBuffer(engine.memory.shared());
+    CompletableFuture<?> upload = CompletableFuture.completedFuture(buffer);
+    try {
+      var writer = new RunWriter(buffer, spec.keyGroups(), order.filterBits);
+      fill(writer);
+      ByteBuffer[] content = buffer.content();
+      StoredObject object = Checked.describe(spec.nameInEpoch().apply(order.epoch), content);
+      long lastHash = more ? writer.lastHash() : spec.range().last();
+      var run =
+          new Run(
+              object,
+              spec.firstKeyGroup(),
+              spec.lastKeyGroup(),
+              nextHash,
+              lastHash,
+              writer.firstWake(),
+              order.asOfMillis);
+      nextHash = lastHash + 1;
+      upload = spec.uploads().put(order.priority, object, content);
+      DiskCache.Handle handle = engine.disk.open(object);
+      handle.put(buffer.content(), order.priority == Priority.CHECKPOINT);
+      runs.add(open.add(run, handle, false));
+    } finally {
+      uploads.add(upload.whenComplete((_, _) -> buffer.release()));
+    }
+  }
+
+  private void fill(RunWriter writer) throws IOException {
+    do {
+      writer.add(cells);
+      more = cells.next();
+    } while (more && (writer.bytes() < engine.runBytes || cells.hash == writer.lastHash()));
+    writer.finish();
+  }
+
+  /** The layer, once all of it is durable. */
+  CompletableFuture<Layer> durable() {
+    return CompletableFuture.allOf(uploads.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> new Layer(runs));
+  }
+
+  /** The runs so far. */
+  int count() {
+    return runs.size();
+  }
+
+  /** Removes what was written after the first {@code kept} runs, once it has landed. */
+  void abandon(int kept) {
+    var _ = durable().whenComplete((_, _) -> open.retire(runs.subList(kept, runs.size())));
+  }
+}

@@ -1,0 +1,159 @@
+package dev.reprise.state;
+
+import dev.reprise.state.run.RunReader;
+import dev.reprise.state.run.RunSource;
+import dev.reprise.store.Damaged;
+import dev.reprise.store.manifest.Run;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The runs that one task has open, with what must be given back for each. Thread-safe. */
+final class OpenRuns {
+  private static final Logger LOG = LoggerFactory.getLogger(OpenRuns.class);
+
+  /** How long a read waits out an outage before it fails the task, which then restarts. */
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+  private final StateEngine engine;
+  private final int keyGroups;
+  private final Map<RunReader, DiskCache.Handle> handles = new HashMap<>();
+
+  /** Runs made here that no snapshot has named. The collector does not know of these. */
+  private final Set<RunReader> unnamed = new HashSet<>();
+
+  private volatile boolean closed;
+
+  OpenRuns(StateEngine engine, int keyGroups) {
+    this.engine = engine;
+    this.keyGroups = keyGroups;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Opens the runs of the starting snapshot, and starts caching them if that is worth while. */
+  List<RunReader> restore(List<Run> runs) {
+    List<DiskCache.Handle> opened =
+        runs.stream().map(run -> engine.disk.open(run.object())).toList();
+    var readers = new ArrayList<RunReader>();
+    for (DiskCache.Handle handle : opened) {
+      readers.add(add(runs.get(readers.size()), handle, true));
+      if (!readers.getLast().range().isEmpty()) {
+        handle.downloadIfMostFits();
+      }
+    }
+    return readers;
+  }
+
+  synchronized RunReader add(Run run, DiskCache.Handle handle, boolean named) {
+    RunSource source = engine.disk.isEnabled() ? new Patient(handle) : handle;
+    var reader = new RunReader(run, keyGroups, source, engine.indexes);
+    if (closed) {
+      reader.close();
+      handle.release(true);
+    } else {
+      handles.put(reader, handle);
+      if (!named) {
+        unnamed.add(reader);
+      }
+    }
+    return reader;
+  }
+
+  synchronized void named(Collection<RunReader> runs) {
+    runs.forEach(unnamed::remove);
+  }
+
+  /** Lets go of runs that are in no layer and that the task no longer reads. */
+  synchronized void retire(Collection<RunReader> runs) {
+    for (RunReader run : runs) {
+      run.close();
+      DiskCache.Handle handle = handles.remove(run);
+      if (handle != null) {
+        handle.release(true);
+      }
+      if (unnamed.remove(run)) {
+        Thread.startVirtualThread(() -> delete(run.run().object().name()));
+      }
+    }
+  }
+
+  private void delete(String name) {
+    try {
+      patiently(() -> {
+        engine.store.delete(name);
+        return name;
+      });
+    } catch (IOException e) {
+      LOG.debug("{} stays until its attempt is over", name, e);
+    }
+  }
+
+  synchronized void close() {
+    closed = true;
+    handles.forEach((run, handle) -> {
+      run.close();
+      handle.release(unnamed.contains(run));
+    });
+    handles.clear();
+    unnamed.clear();
+  }
+
+  private interface Call<T> {
+    T call() throws IOException;
+  }
+
+  private <T> T patiently(Call<T> call) throws IOException {
+    long waitedMillis = 0;
+    while (true) {
+      try {
+        return call.call();
+      } catch (Damaged | NoSuchFileException e) {
+        throw e;
+      } catch (IOException e) {
+        if (closed || waitedMillis > PATIENCE.toMillis()) {
+          throw e;
+        }
+        long pause = Math.clamp(waitedMillis, 5, 1000);
+        waitedMillis += pause;
+        sleep(pause);
+      }
+    }
+  }
+
+  private static void sleep(long millis) throws InterruptedIOException {
+    try {
+      Thread.sleep(millis);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for the store");
+    }
+  }
+
+  private final class Patient implements RunSource {
+    private final RunSource source;
+
+    Patient(RunSource source) {
+      this.source = source;
+    }
+
+    @Override
+    public <T> T read(long offset, byte[] into, int length, Function<byte[], T> parser)
+        throws IOException {
+      return patiently(() -> source.read(offset, into, length, parser));
+    }
+  }
+}

@@ -1,0 +1,391 @@
+package dev.reprise.state;
+
+import static dev.reprise.state.KeyedState.NO_WAKE;
+
+import dev.reprise.state.memory.Generation;
+import dev.reprise.state.memory.MemoryBudget;
+import dev.reprise.state.memory.Table;
+import dev.reprise.state.memory.TimerWheel;
+import dev.reprise.state.run.HashRange;
+import dev.reprise.state.run.Layers;
+import dev.reprise.state.run.Lookups;
+import dev.reprise.state.run.PartKeys;
+import dev.reprise.state.run.RunReader;
+import dev.reprise.state.run.StoredCell;
+import dev.reprise.state.run.Timer;
+import dev.reprise.store.manifest.Run;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves one task's cells between its table and its runs, on the task's thread.
+ *
+ * <p>A key's entry in the table, if it has one, is its newest version. Every wake time is covered
+ * by a timer at or before it in the wheel, or by its exact timer in a run that is being followed.
+ *
+ * <pre>
+ * mode      a key with no entry    the wheel covers        runs' timers are followed
+ * COMPLETE  has no cell            every entry             no
+ * WARMING   is as the runs had it  every entry             yes
+ * SPILLED   is as the runs have it entries not yet flushed yes
+ * </pre>
+ */
+final class Residency {
+  private enum Mode {
+    COMPLETE,
+    WARMING,
+    SPILLED
+  }
+
+  private record Flush(Generation generation, CompletableFuture<?> done) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Residency.class);
+  private static final int GROWTH_BETWEEN_CHECKS = 128 * 1024;
+  private static final int PAGES_TIDIED_AT_ONCE = 8;
+
+  /** Sorting a generation takes up to half its size of heap. */
+  private static final long MAX_DIRTY_BYTES =
+      Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 4);
+
+  final Table table;
+  final TimerWheel wheel;
+  final ColdTimers coldTimers;
+
+  private final Executor loads;
+  private final DiskCache disk;
+  private final HashRange range;
+  private final MemoryBudget memory;
+  private final MemoryBudget.Account account;
+  private final LayerStack stack;
+  private final ArrayDeque<Flush> flushing = new ArrayDeque<>();
+  private final ReadTogether reads;
+  private final Lookups misses;
+  private LayerStack.View view;
+  private Mode mode = Mode.COMPLETE;
+  private @Nullable WarmUp warmUp;
+  private long nextCheck;
+
+  /** Counted up to the second, which shows that the runs' indexes are worth reading ahead. */
+  private int keysFetched;
+
+  Residency(StateEngine engine, StateSpec spec) {
+    loads = engine.loads;
+    disk = engine.disk;
+    range = spec.range();
+    memory = engine.memory;
+    account = memory.openAccount();
+    table = new Table(account);
+    wheel = new TimerWheel(account, table);
+    reads = new ReadTogether(engine.reads);
+    misses = new Lookups(reads);
+    coldTimers = new ColdTimers(reads, this::fetchTimers);
+    stack = new LayerStack(engine, spec);
+    view = stack.view();
+    Layers layers = view.layers();
+    if (!layers.list().isEmpty()) {
+      mode = Mode.SPILLED;
+      coldTimers.follow(layers, Timer.before(Long.MIN_VALUE, 0));
+      if (layers.list().getLast().bytes() < memory.limit() && mayFit()) {
+        startWarming();
+      }
+    }
+  }
+
+  /**
+   * Warming a task that can't stay in memory would read gigabytes for nothing. Runs may be mostly
+   * dead cells, and a node's tasks start one by one, so this is a guess and is made again.
+   */
+  private boolean mayFit() {
+    return view.layers().bytes() < memory.limit() / 4 || disk.usedBytes() / 4 < memory.limit();
+  }
+
+  private void startWarming() {
+    mode = Mode.WARMING;
+    warmUp = new WarmUp(loads, view.layers(), range);
+    requeue();
+  }
+
+  boolean isComplete() {
+    return mode == Mode.COMPLETE;
+  }
+
+  boolean isSpilled() {
+    return mode == Mode.SPILLED;
+  }
+
+  boolean readsSlowly() {
+    return mode != Mode.COMPLETE && reads.areSlow();
+  }
+
+  /** Notes a key that {@link #fetchWanted} should load, unless it has an entry. */
+  void want(byte[] key, int offset, int length, long hash) {
+    if (table.find(key, offset, length, hash) == Table.NONE) {
+      misses.add(key, offset, length, hash);
+    }
+  }
+
+  void fetchWanted() throws IOException {
+    if (misses.size() > 0) {
+      if (keysFetched < 2 && (keysFetched += misses.size()) >= 2) {
+        stack.setLookedUp(true);
+      }
+      misses.run(view.layers());
+      misses.forEach(this::loadIfAbsent);
+      misses.clear();
+    }
+  }
+
+  private void fetchTimers(List<Timer> timers) throws IOException {
+    long[] hashes = new long[timers.size()];
+    Arrays.setAll(hashes, i -> timers.get(i).hash());
+    table.touch(hashes, hashes.length);
+    timers.forEach(timer -> want(timer.key(), 0, timer.key().length, timer.hash()));
+    fetchWanted();
+  }
+
+  /** Reads a key that has no entry from the runs, and returns its new entry. */
+  int fetch(byte[] key, int offset, int length, long hash) throws IOException {
+    misses.add(key, offset, length, hash);
+    fetchWanted();
+    return table.find(key, offset, length, hash);
+  }
+
+  private void loadIfAbsent(
+      byte[] key, int offset, int length, long hash, @Nullable StoredCell cell) {
+    if (table.find(key, offset, length, hash) != Table.NONE) {
+      return;
+    }
+    if (cell == null) {
+      table.load(hash, key, offset, length, -1, NO_WAKE);
+    } else {
+      load(cell);
+    }
+  }
+
+  private void load(StoredCell cell) {
+    if (mode == Mode.WARMING && cell.wake() != NO_WAKE) {
+      wheel.add(cell.wake(), cell.hash());
+    }
+    table.load(cell.hash(), cell.bytes(), 0, cell.keyLength(), cell.valueLength(), cell.wake());
+  }
+
+  /** The parts of the key with this hash, and perhaps of others, up to about {@code maxBytes}. */
+  List<StoredCell> parts(long ownerHash, long maxBytes) throws IOException {
+    var parts = new ArrayList<StoredCell>();
+    long[] room = {maxBytes};
+    Predicate<StoredCell> take =
+        cell -> {
+          if (room[0] > 0 && !cell.isEmpty() && PartKeys.isPart(cell)) {
+            parts.add(cell);
+            room[0] -= cell.bytes().length;
+          }
+          return room[0] > 0;
+        };
+    table.forEach(
+        PartKeys.range(ownerHash),
+        entry -> {
+          var _ = take.test(table.copy(entry));
+        });
+    if (mode != Mode.COMPLETE) {
+      view.layers()
+          .parts(
+              ownerHash,
+              cell ->
+                  table.find(cell.bytes(), 0, cell.keyLength(), cell.hash()) != Table.NONE
+                      || take.test(cell));
+    }
+    return parts;
+  }
+
+  /** Whether {@link #maintain} should not wait for the next batch. */
+  boolean needsMaintenance() {
+    return table.bytesEverTaken() >= nextCheck;
+  }
+
+  /** Does a bounded amount of upkeep, and waits if the task is over its memory. Moves entries. */
+  void maintain() throws IOException {
+    boolean busy = upkeep();
+    long dirty = table.dirtyBytes();
+    if (dirty > MAX_DIRTY_BYTES
+        || (flushing.isEmpty()
+            && memory.isTight()
+            && dirty > Math.max(account.bytes() / 2, memory.limit() / 256))) {
+      spill();
+    }
+    while (!shed() && (!flushing.isEmpty() || table.dirtyBytes() > 0)) {
+      if (flushing.isEmpty()) {
+        spill();
+      }
+      awaitFlush();
+    }
+    nextCheck = busy ? 0 : table.bytesEverTaken() + GROWTH_BETWEEN_CHECKS;
+  }
+
+  /** Returns whether more is waiting. */
+  @SuppressWarnings("ReferenceEquality") // Each change makes a new view.
+  private boolean upkeep() throws IOException {
+    if (stack.view() != view) {
+      adopt();
+    }
+    if (warmUp != null && !mayFit()) {
+      giveUpResidence();
+    }
+    if (warmUp != null) {
+      warm(warmUp);
+    }
+    if (wheel.isBloated()) {
+      requeue();
+    }
+    return table.tidy(PAGES_TIDIED_AT_ONCE, mode == Mode.WARMING);
+  }
+
+  private void adopt() {
+    long flushesBefore = view.flushes();
+    view = stack.adopt();
+    for (long i = flushesBefore; i < view.flushes(); i++) {
+      table.written(flushing.remove().generation);
+    }
+    if (mode != Mode.COMPLETE) {
+      coldTimers.follow(view.layers(), floor());
+    }
+    if (mode == Mode.SPILLED && view.flushes() > flushesBefore) {
+      requeue();
+    }
+  }
+
+  private void requeue() {
+    wheel.clear();
+    table.queueWakes(wheel, mode != Mode.SPILLED);
+  }
+
+  /** No key wakes before this. */
+  private Timer floor() {
+    Timer queued = Timer.before(wheel.first(Long.MIN_VALUE), wheel.firstHash());
+    Timer cold = coldTimers.lowerBound();
+    return cold != null && cold.compareTo(queued) < 0 ? cold : queued;
+  }
+
+  private void warm(WarmUp source) throws IOException {
+    List<StoredCell> cells;
+    try {
+      cells = source.poll(view.layers());
+    } catch (CompletionException e) {
+      throw new IOException("could not restore state: " + e.getCause(), e.getCause());
+    }
+    if (cells == null) {
+      return;
+    }
+    table.touch(cells.stream().mapToLong(StoredCell::hash).toArray(), cells.size());
+    for (StoredCell cell : cells) {
+      if (table.find(cell.bytes(), 0, cell.keyLength(), cell.hash()) == Table.NONE) {
+        load(cell);
+      }
+    }
+    if (cells.isEmpty()) {
+      mode = Mode.COMPLETE;
+      warmUp = null;
+      coldTimers.clear();
+      keysFetched = 0;
+      stack.setLookedUp(false);
+      view.layers().runs().forEach(RunReader::dropIndexes);
+    }
+  }
+
+  /** Evicts clean pages until the task is within its allowance, and says whether it now is. */
+  private boolean shed() {
+    long allowance = Math.min(account.allowance(), Table.MAX_BYTES);
+    if (account.bytes() > allowance && mode != Mode.SPILLED) {
+      giveUpResidence();
+    }
+    while (account.bytes() > allowance) {
+      if (!table.evict()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void giveUpResidence() {
+    coldTimers.follow(view.layers(), floor());
+    mode = Mode.SPILLED;
+    warmUp = null;
+    requeue();
+  }
+
+  /** Flushes in the middle of an epoch. */
+  private void spill() throws IOException {
+    try {
+      stack.awaitFewerLayers();
+    } catch (InterruptedException e) {
+      throw interrupted();
+    }
+    flush();
+  }
+
+  private void flush() {
+    Generation generation = table.freeze();
+    flushing.add(new Flush(generation, stack.flush(generation)));
+  }
+
+  private void awaitFlush() throws IOException {
+    try {
+      flushing.element().done.get();
+    } catch (InterruptedException e) {
+      throw interrupted();
+    } catch (ExecutionException e) {
+      throw new IOException("could not write state: " + e.getCause(), e.getCause());
+    }
+    adopt();
+  }
+
+  private static InterruptedIOException interrupted() {
+    Thread.currentThread().interrupt();
+    return new InterruptedIOException("interrupted while waiting for state to be written");
+  }
+
+  CompletableFuture<List<Run>> snapshot(long epoch) throws IOException {
+    long start = System.nanoTime();
+    long dirty = table.dirtyBytes();
+    // A task with no input gets no other chance to give memory back.
+    upkeep();
+    shed();
+    // Cells take up to twice as much memory as they do in a run.
+    if (mode == Mode.SPILLED
+        && memory.used() - account.bytes() + 2 * view.layers().bytes() < memory.limit() / 2) {
+      startWarming();
+    }
+    stack.enter(epoch);
+    if (table.dirtyBytes() > 0) {
+      flush();
+    }
+    stack.enter(epoch + 1);
+    CompletableFuture<List<Run>> runs = stack.snapshot(floor().time());
+    LOG.debug(
+        "Barrier {} paused state for {} us: {}, {} bytes in memory, {} changed, {} layers",
+        epoch,
+        (System.nanoTime() - start) / 1000,
+        mode,
+        account.bytes(),
+        dirty,
+        view.layers().list().size());
+    return runs;
+  }
+
+  void close() {
+    wheel.clear();
+    account.close();
+    stack.close(table::release);
+  }
+}

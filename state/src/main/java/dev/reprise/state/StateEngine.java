@@ -1,0 +1,109 @@
+package dev.reprise.state;
+
+import dev.reprise.data.host.Threads;
+import dev.reprise.state.memory.MemoryBudget;
+import dev.reprise.state.run.IndexCache;
+import dev.reprise.store.Store;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** What the keyed tasks of a node share: memory, a disk cache, and background threads. */
+public final class StateEngine implements AutoCloseable {
+  private static final int CORES = Runtime.getRuntime().availableProcessors();
+  private static final int READ_THREADS = 64;
+
+  /** What a small node needs of its heap for the young generation and for all but state. */
+  private static final long OTHER_HEAP_BYTES = 56 << 20;
+
+  final Store store;
+  final InstantSource clock;
+  final MemoryBudget memory;
+  final IndexCache indexes;
+  final Sorting sorting;
+  final DiskCache disk;
+
+  /** The size at which a flush or compaction starts another object. */
+  final long runBytes;
+
+  // These are platform threads: they compute or read files, and must not hold up tasks' carriers.
+  final ExecutorService flushes = pool("state-flush", Math.max(2, CORES));
+  final ExecutorService reads = pool("state-read", READ_THREADS);
+  final ExecutorService preloads = pool("state-preload", 8);
+  final ExecutorService loads = pool("state-load", 4);
+  final ExecutorService compactions =
+      Executors.newCachedThreadPool(Threads.shared("state-compact"));
+
+  /** Taken for one object at a time, so that a long compaction can't hold up short ones. */
+  final Semaphore compactionTurns = new Semaphore(Math.max(2, CORES / 2), true);
+
+  /**
+   * Starts no thread and takes no memory until a task needs them.
+   *
+   * @param cacheDir null for no disk cache; a failed read is then not tried again
+   */
+  public StateEngine(Store store, @Nullable Path cacheDir, long memoryBytes, long diskBytes) {
+    this(store, cacheDir, memoryBytes, diskBytes, InstantSource.system());
+  }
+
+  StateEngine(
+      Store store, @Nullable Path cacheDir, long memoryBytes, long diskBytes, InstantSource clock) {
+    this.store = store;
+    this.clock = clock;
+    memory = new MemoryBudget(memoryBytes);
+    long heap = Runtime.getRuntime().maxMemory();
+    sorting = new Sorting(heap / 8, memory.shared());
+    long spareHeap = Math.clamp((heap - OTHER_HEAP_BYTES) / 2, heap / 8, heap / 3);
+    long indexBytes = Math.min(memoryBytes / 2, spareHeap);
+    indexes = new IndexCache(indexBytes, memory.shared()::charge);
+    disk = new DiskCache(store, cacheDir, diskBytes, pool("state-download", 2));
+    long roomy = Math.min(memoryBytes, heap) / 32;
+    runBytes = Math.clamp(roomy, 64 << 10, 32 << 20);
+  }
+
+  private static ExecutorService pool(String name, int threads) {
+    var pool =
+        new ThreadPoolExecutor(
+            threads,
+            threads,
+            30,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Threads.shared(name));
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
+  }
+
+  /** Returns at once: the runs are read as they are needed, and warmed up in the background. */
+  public KeyedState open(StateSpec spec) {
+    return new TaskState(this, spec);
+  }
+
+  /** Where runs are read from. */
+  public Store store() {
+    return store;
+  }
+
+  /** The memory that state holds now. */
+  public long memoryBytes() {
+    return memory.used();
+  }
+
+  /** Memory is freed once every task's state is closed too, and its uploads have ended. */
+  @Override
+  public void close() {
+    flushes.shutdown();
+    reads.shutdown();
+    preloads.shutdown();
+    loads.shutdown();
+    compactions.shutdownNow();
+    disk.close();
+    memory.close();
+  }
+}

@@ -1,0 +1,27 @@
+package dev.reprise.state;
+
+import dev.reprise.state.run.HashRange;
+import dev.reprise.state.upload.Uploads;
+import dev.reprise.store.manifest.Run;
+import java.util.List;
+import java.util.function.LongFunction;
+
+/**
+ * What one task's state starts from, and where its changes go.
+ *
+ * @param runs newest first
+ * @param uploads must write to the engine's store, since spilled state is read back from there
+ * @param nameInEpoch gives a fresh object name at each call, from any thread
+ */
+public record StateSpec(
+    int keyGroups,
+    int firstKeyGroup,
+    int lastKeyGroup,
+    List<Run> runs,
+    Uploads uploads,
+    LongFunction<String> nameInEpoch) {
+
+  HashRange range() {
+    return HashRange.ofGroups(firstKeyGroup, lastKeyGroup, keyGroups);
+  }
+}

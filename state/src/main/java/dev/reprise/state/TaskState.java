@@ -1,0 +1,294 @@
+package dev.reprise.state;
+
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.state.memory.Prefetched;
+import dev.reprise.state.memory.Table;
+import dev.reprise.state.memory.TimerWheel;
+import dev.reprise.state.run.PartKeys;
+import dev.reprise.state.run.StoredCell;
+import dev.reprise.state.run.Timer;
+import dev.reprise.store.manifest.Run;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A task's way to its cells. Timers are lazy: moving a wake time later changes only the cell, and
+ * its old timer is queued again when it comes up.
+ */
+final class TaskState implements KeyedState {
+  private static final byte[] NO_BYTES = {};
+
+  private final Residency residency;
+  private final Table table;
+  private final TimerWheel wheel;
+  private byte[] key = NO_BYTES;
+  private int keyOffset;
+  private int keyLength;
+  private long hash;
+  private int entry;
+  private boolean mayHaveParts;
+  private boolean closed;
+
+  TaskState(StateEngine engine, StateSpec spec) {
+    residency = new Residency(engine, spec);
+    table = residency.table;
+    wheel = residency.wheel;
+    mayHaveParts = !spec.runs().isEmpty();
+  }
+
+  @Override
+  public void prefetch(byte[] keys, int[] keyOffsets, int[] keyLengths, long[] hashes, int count) {
+    maintain();
+    table.prefetch(hashes, count);
+    if (!residency.isComplete()) {
+      for (int i = 0; i < count; i++) {
+        residency.want(keys, keyOffsets[i], keyLengths[i], hashes[i]);
+      }
+      try {
+        residency.fetchWanted();
+      } catch (IOException e) {
+        throw failure(e);
+      }
+    }
+  }
+
+  @Override
+  public boolean readsSlowly() {
+    return residency.readsSlowly();
+  }
+
+  @Override
+  public Prefetched prefetched() {
+    return table.prefetched();
+  }
+
+  private void maintain() {
+    if (closed) {
+      throw new IllegalStateException("the state is closed");
+    }
+    entry = Table.NONE;
+    try {
+      residency.maintain();
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  private static UncheckedIOException failure(IOException cause) {
+    return new UncheckedIOException(cause.getMessage(), cause);
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  public void select(byte[] newKey, int offset, int length, long newHash) {
+    if (residency.needsMaintenance() || closed) {
+      maintain();
+    }
+    if (key != newKey) { // Spares the collector's write barrier.
+      key = newKey;
+    }
+    keyOffset = offset;
+    keyLength = length;
+    hash = newHash;
+    entry = find(newKey, offset, length, newHash);
+  }
+
+  private int find(byte[] bytes, int offset, int length, long itsHash) {
+    int found = table.find(bytes, offset, length, itsHash);
+    if (found != Table.NONE || residency.isComplete()) {
+      return found;
+    }
+    try {
+      return residency.fetch(bytes, offset, length, itsHash);
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public boolean read(ByteReader value) {
+    return entry != Table.NONE && table.read(entry, value);
+  }
+
+  @Override
+  public void write(byte[] value, int offset, int length) {
+    KeyedState.checkSize(length);
+    if (entry == Table.NONE) {
+      entry = table.create(key, keyOffset, keyLength, hash, length, true);
+    } else {
+      coverWake();
+    }
+    entry = table.write(entry, value, offset, length);
+  }
+
+  /** The run that covers a clean entry's wake time can't be relied on once the entry changes. */
+  private void coverWake() {
+    if (residency.isSpilled() && !table.isDirty(entry) && table.wake(entry) != NO_WAKE) {
+      wheel.add(table.wake(entry), hash);
+    }
+  }
+
+  @Override
+  public void remove() {
+    if (entry != Table.NONE && table.hasValue(entry)) {
+      coverWake();
+      entry = table.emptied(table.write(entry, NO_BYTES, 0, -1), residency.isComplete());
+    }
+  }
+
+  @Override
+  public long wake() {
+    return entry == Table.NONE ? NO_WAKE : table.wake(entry);
+  }
+
+  @Override
+  public void wake(long time) {
+    long before = wake();
+    if (time == before) {
+      return;
+    }
+    if (entry == Table.NONE) {
+      entry = table.create(key, keyOffset, keyLength, hash, 0, true);
+    }
+    if (time < before || (residency.isSpilled() && !table.isDirty(entry) && time != NO_WAKE)) {
+      wheel.add(time, hash);
+    }
+    entry = table.wake(entry, time);
+    if (time == NO_WAKE) {
+      entry = table.emptied(entry, residency.isComplete());
+    }
+  }
+
+  @Override
+  public byte @Nullable [] readPart(long id) {
+    byte[] partKey = partKey(id);
+    int part = find(partKey, 0, partKey.length, PartKeys.hash(hash, partKey));
+    return part == Table.NONE ? null : table.copy(part).value();
+  }
+
+  @Override
+  public void writePart(long id, byte @Nullable [] bytes) {
+    int length = bytes == null ? 0 : bytes.length;
+    KeyedState.checkSize(length);
+    mayHaveParts = true;
+    byte[] partKey = partKey(id);
+    long partHash = PartKeys.hash(hash, partKey);
+    boolean complete = residency.isComplete();
+    int part = table.find(partKey, 0, partKey.length, partHash);
+    if (part == Table.NONE) {
+      part = table.create(partKey, 0, partKey.length, partHash, length, complete);
+    }
+    if (bytes == null) {
+      table.emptied(table.write(part, NO_BYTES, 0, -1), complete);
+    } else {
+      table.write(part, bytes, 0, length);
+    }
+  }
+
+  /** One event may go through more parts than memory holds, so this is a chance to evict. */
+  private byte[] partKey(long id) {
+    if (residency.needsMaintenance()) {
+      select(key, keyOffset, keyLength, hash);
+    }
+    return PartKeys.key(key, keyOffset, keyLength, id);
+  }
+
+  @Override
+  public Cell cell(long maxPartBytes) {
+    byte[] own = Arrays.copyOfRange(key, keyOffset, keyOffset + keyLength);
+    List<StoredCell> stored;
+    try {
+      stored = mayHaveParts ? residency.parts(hash, maxPartBytes) : new ArrayList<>();
+    } catch (IOException e) {
+      throw failure(e);
+    }
+    if (entry != Table.NONE) {
+      stored.add(table.copy(entry));
+    }
+    return Objects.requireNonNullElse(Cell.join(own, stored), new Cell(own, null, NO_WAKE));
+  }
+
+  @Override
+  public long firstDue(long upTo, ByteWriter out) {
+    if (residency.needsMaintenance() || closed) {
+      maintain();
+    }
+    entry = Table.NONE;
+    long limit = Math.min(upTo, NO_WAKE - 1);
+    out.clear();
+    if (residency.isComplete()) {
+      return firstQueued(limit, out);
+    }
+    try {
+      return firstOfBoth(limit, out);
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  private long firstQueued(long upTo, ByteWriter out) {
+    for (long time; (time = wheel.first(upTo)) <= upTo; ) {
+      long itsHash = wheel.firstHash();
+      int found = table.firstToWake(itsHash);
+      long wake = found == Table.NONE ? NO_WAKE : table.wake(found);
+      if (wake <= time) {
+        table.appendKey(found, out);
+        hash = itsHash;
+        return wake;
+      }
+      wheel.removeFirst();
+      if (wake != NO_WAKE) {
+        wheel.add(wake, itsHash);
+      }
+    }
+    return NO_WAKE;
+  }
+
+  private long firstOfBoth(long upTo, ByteWriter out) throws IOException {
+    Timer cold;
+    while ((cold = residency.coldTimers.first(upTo)) != null
+        && table.wake(find(cold.key(), 0, cold.key().length, cold.hash())) != cold.time()) {
+      residency.coldTimers.removeFirst();
+      if (residency.needsMaintenance()) {
+        maintain();
+        if (residency.isComplete()) {
+          return firstQueued(upTo, out);
+        }
+      }
+    }
+    long time = firstQueued(cold == null ? upTo : cold.time(), out);
+    if (cold == null
+        || (time != NO_WAKE && new Timer(time, hash, out.toArray()).compareTo(cold) <= 0)) {
+      return time;
+    }
+    out.clear();
+    out.write(cold.key());
+    return cold.time();
+  }
+
+  @Override
+  public CompletableFuture<List<Run>> snapshot(long epoch) {
+    entry = Table.NONE;
+    try {
+      return residency.snapshot(epoch);
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      closed = true;
+      entry = Table.NONE;
+      residency.close();
+    }
+  }
+}

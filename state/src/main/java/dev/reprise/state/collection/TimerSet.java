@@ -1,0 +1,130 @@
+package dev.reprise.state.collection;
+
+import dev.reprise.api.TimerState;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Malformed;
+import dev.reprise.data.codec.Codec;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shows a {@link PartTree} as timers. Each has two entries, so that both the earliest and the one
+ * with a given id are found without a search.
+ *
+ * <pre>
+ * 0 | time, as in a {@link Timeline} | id  ->  nothing
+ * 1 | id                             ->  time: zigzag
+ * </pre>
+ */
+public final class TimerSet<I> implements TimerState<I> {
+  /** What {@link #first} gives if no timer is set. */
+  public static final long NONE = Long.MAX_VALUE;
+
+  private static final byte[] NOTHING = {};
+  private static final int BY_TIME = 0;
+  static final int BY_ID = 1;
+  private static final int ID_OFFSET = 1 + Long.BYTES;
+
+  private final PartTree tree;
+  private final Codec<I> codec;
+  private final ByteWriter bytes = new ByteWriter();
+  private @Nullable I firing;
+
+  // The earliest timer, as of so many changes to the tree.
+  private byte[] firstKey = NOTHING;
+  private long changesSeen = -1;
+
+  public TimerSet(PartTree tree, Codec<I> codec) {
+    this.tree = tree;
+    this.codec = codec;
+    tree.useSmallNodes();
+  }
+
+  /** The earliest timer's time. */
+  public long first() {
+    return tree.size() == 0 ? NONE : Timeline.time(firstKey(), 1);
+  }
+
+  private byte[] firstKey() {
+    if (changesSeen != tree.changes()) {
+      firstKey = Objects.requireNonNull(tree.ceiling(NOTHING)).key();
+      changesSeen = tree.changes();
+    }
+    return firstKey;
+  }
+
+  /**
+   * Removes the earliest timer, and has it be the one that is firing while {@code handler} runs.
+   */
+  public void fireFirst(Runnable handler) {
+    byte[] key = firstKey();
+    byte[] byId = Arrays.copyOfRange(key, ID_OFFSET - 1, key.length);
+    byId[0] = BY_ID;
+    if (tree.remove(key) == null) { // It would fire for ever.
+      throw new Malformed("the key's timers are out of order");
+    }
+    tree.remove(byId);
+    firing = codec.read(new ByteReader().reset(byId, 1, byId.length));
+    handler.run();
+    firing = null;
+  }
+
+  @Override
+  public void set(I id, long timeMillis) {
+    // The two extreme values mean "no timer" and "no watermark yet".
+    long time = Math.clamp(timeMillis, Long.MIN_VALUE + 1, NONE - 1);
+    byte[] byId = byId(id);
+    bytes.clear();
+    bytes.writeZigzag(time);
+    ByteReader old = tree.put(byId, 0, bytes.toArray());
+    if (old != null) {
+      tree.remove(byTime(old.readZigzag(), byId));
+    }
+    tree.put(byTime(time, byId), 0, NOTHING);
+  }
+
+  @Override
+  public boolean cancel(I id) {
+    byte[] byId = byId(id);
+    ByteReader old = tree.remove(byId);
+    return old != null && tree.remove(byTime(old.readZigzag(), byId)) != null;
+  }
+
+  @Override
+  public @Nullable Long timeOf(I id) {
+    ByteReader time = tree.get(byId(id));
+    return time == null ? null : time.readZigzag();
+  }
+
+  @Override
+  public @Nullable I firing() {
+    return firing;
+  }
+
+  @Override
+  public long size() {
+    return tree.size() / 2;
+  }
+
+  @Override
+  public void clear() {
+    tree.clear();
+  }
+
+  private byte[] byId(I id) {
+    bytes.clear();
+    bytes.writeByte(BY_ID);
+    codec.write(Objects.requireNonNull(id, "a timer's id can't be null"), bytes);
+    return bytes.toArray();
+  }
+
+  private byte[] byTime(long time, byte[] byId) {
+    bytes.clear();
+    bytes.writeByte(BY_TIME);
+    bytes.write(Timeline.key(time));
+    bytes.write(byId, 1, byId.length - 1);
+    return bytes.toArray();
+  }
+}

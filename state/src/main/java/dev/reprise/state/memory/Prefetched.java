@@ -1,0 +1,70 @@
+package dev.reprise.state.memory;
+
+import dev.reprise.data.bytes.ByteReader;
+import java.util.Arrays;
+
+/**
+ * Where the entries of a batch's keys were when it was prefetched. Most events change a short value
+ * that has changed before in this epoch, and leave the timer or move it later. Those are handled
+ * here, in place, with no second lookup; for any other, a method declines and does nothing.
+ */
+public final class Prefetched {
+  /** For each key, what {@link EntryLog#locate} gives for the entry that is probably its own. */
+  long[] places = new long[0];
+
+  private final byte[] scratch = new byte[Entry.SHORT_BYTES + 32];
+  private long entry;
+  private long valueAddress;
+
+  /** Starts with no keys, and so declines everything. */
+  public Prefetched() {}
+
+  /** Entries are about to be moved or frozen. One that is merely replaced says so itself. */
+  void forget() {
+    Arrays.fill(places, 0);
+    entry = 0;
+  }
+
+  /** Points {@code value} at a copy of the value of the batch's {@code index}th key. */
+  public boolean open(int index, byte[] key, int offset, int length, long hash, ByteReader value) {
+    long place = index < places.length ? places[index] : 0;
+    if (!EntryLog.isDirtyAt(place)) {
+      return false;
+    }
+    long at = EntryLog.addressOf(place);
+    long layout = Entry.layout(at);
+    if (!Entry.isLiveAndShort(layout, length)
+        || Entry.hash(at) != hash
+        || !Native.matches(at + Entry.HEADER_BYTES, key, offset, length)) {
+      return false;
+    }
+    entry = at;
+    valueAddress = at + Entry.valueOffset(length);
+    Native.readWords(valueAddress, scratch, 0, Entry.valueLength(layout));
+    value.reset(scratch, 0, Entry.valueLength(layout));
+    return true;
+  }
+
+  /** The wake time of the key that has just been opened. */
+  public long wake() {
+    return Entry.wake(entry);
+  }
+
+  /** Changes the open key, unless that takes a new entry or a new timer. */
+  public boolean update(byte[] value, int length, long wake) {
+    long at = entry;
+    if (at == 0 || wake < Entry.wake(at)) {
+      return false;
+    }
+    long layout = Entry.layout(at);
+    if (length != Entry.valueLength(layout)) {
+      if (!Entry.fits(layout, length)) {
+        return false;
+      }
+      Entry.resize(at, layout, length);
+    }
+    Native.writeWords(valueAddress, value, 0, length);
+    Entry.wake(at, wake);
+    return true;
+  }
+}

@@ -1,0 +1,436 @@
+package dev.reprise.state.memory;
+
+import static dev.reprise.state.run.Timer.NO_WAKE;
+
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.state.memory.Page.Phase;
+import dev.reprise.state.run.HashRange;
+import dev.reprise.state.run.StoredCell;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.IntConsumer;
+
+/**
+ * The cells of one task that are in memory: a hash index over a log of entries. The first change to
+ * a key after a {@link #freeze} copies its entry to the log's tail, and later ones are made in
+ * place. So the changes of an epoch are a list of pages, which a barrier hands over without reading
+ * them, and the oldest pages hold the keys that changed least recently.
+ *
+ * <p>Entries are named by references, which last until the next call that changes the table.
+ */
+public final class Table {
+  /** The reference of no entry. */
+  public static final int NONE = 0;
+
+  /** References reach 32 GB of pages. */
+  public static final long MAX_BYTES = 28L << 30;
+
+  /** Fewer entries than this stay in the processor's cache without help. */
+  private static final int CACHED_ENTRIES = 4096;
+
+  private final SlotIndex index;
+  private final EntryLog log;
+  private final ArrayDeque<Page> sparse = new ArrayDeque<>();
+  private byte[] scratch = new byte[64];
+  private final Prefetched prefetched = new Prefetched();
+  private long[] touchedPlaces = new long[0];
+  private long nextSurvey;
+
+  /** Whether two keys may share a hash. A key is always looked for before it is added. */
+  private boolean collided;
+
+  @SuppressWarnings("UnusedVariable") // Keeps loads alive whose purpose is to fill the cache.
+  private long touched;
+
+  public Table(MemoryBudget.Account account) {
+    index = new SlotIndex(account);
+    log = new EntryLog(account);
+  }
+
+  public int entries() {
+    return index.size();
+  }
+
+  public long dirtyBytes() {
+    return log.dirtyBytes();
+  }
+
+  /** Rises as the table takes pages, whether or not it has given others back. */
+  public long bytesEverTaken() {
+    return log.bytesEverTaken();
+  }
+
+  public Prefetched prefetched() {
+    return prefetched;
+  }
+
+  /** As {@link #touch}, and notes where the entries are. */
+  public void prefetch(long[] hashes, int count) {
+    prefetched.places = locate(hashes, count, prefetched.places);
+  }
+
+  /** Brings the entries of these hashes into the processor's cache. */
+  public void touch(long[] hashes, int count) {
+    if (index.size() >= CACHED_ENTRIES) {
+      touchedPlaces = locate(hashes, count, touchedPlaces);
+    }
+  }
+
+  /** No load in a loop that touches depends on another, so their misses overlap. */
+  private long[] locate(long[] hashes, int count, long[] spare) {
+    long[] places = spare.length < count ? new long[count] : spare;
+    boolean large = index.size() >= CACHED_ENTRIES;
+    long sum = large ? index.touch(hashes, count) : 0;
+    for (int i = 0; i < count; i++) {
+      places[i] = log.locate(index.first((int) hashes[i]));
+    }
+    for (int i = 0; large && i < count; i++) {
+      sum += Entry.touch(EntryLog.addressOf(places[i]));
+    }
+    for (int i = 0; large && i < count; i++) {
+      sum += Entry.touchEnd(EntryLog.addressOf(places[i]));
+    }
+    touched = sum;
+    return places;
+  }
+
+  public int find(byte[] key, int offset, int length, long hash) {
+    long slot;
+    for (int at = index.home((int) hash); (slot = index.get(at)) != 0; at = index.next(at)) {
+      if (SlotIndex.tag(slot) == (int) hash) {
+        long entry = log.address((int) slot);
+        if (Entry.hash(entry) == hash) {
+          if (Entry.hasKey(entry, key, offset, length)) {
+            return (int) slot;
+          }
+          collided = true;
+        }
+      }
+    }
+    return NONE;
+  }
+
+  /** Of the entries with this hash, the first to wake, or the lowest key among those. */
+  public int firstToWake(long hash) {
+    int first = NONE;
+    long slot;
+    for (int at = index.home((int) hash); (slot = index.get(at)) != 0; at = index.next(at)) {
+      if (SlotIndex.tag(slot) == (int) hash
+          && Entry.hash(log.address((int) slot)) == hash
+          && (first == NONE || wakesBefore(log.address((int) slot), log.address(first)))) {
+        first = (int) slot;
+        if (!collided) {
+          break;
+        }
+      }
+    }
+    return first;
+  }
+
+  private static boolean wakesBefore(long entry, long other) {
+    return Entry.wake(entry) != Entry.wake(other)
+        ? Entry.wake(entry) < Entry.wake(other)
+        : Arrays.compareUnsigned(Entry.key(entry), Entry.key(other)) < 0;
+  }
+
+  public void appendKey(int reference, ByteWriter out) {
+    Entry.appendKey(log.address(reference), out);
+  }
+
+  public long wake(int reference) {
+    return Entry.wake(log.address(reference));
+  }
+
+  public boolean hasValue(int reference) {
+    return Entry.valueLength(Entry.layout(log.address(reference))) >= 0;
+  }
+
+  public boolean isDirty(int reference) {
+    return log.isDirty(reference);
+  }
+
+  /** Points {@code value} at a copy of the entry's value, if it has one. */
+  public boolean read(int reference, ByteReader value) {
+    long entry = log.address(reference);
+    long layout = Entry.layout(entry);
+    int length = Entry.valueLength(layout);
+    if (length < 0) {
+      return false;
+    }
+    if (length + 32 > scratch.length) {
+      scratch = new byte[length + 32 + length / 4];
+    }
+    Entry.readValue(entry, layout, scratch);
+    value.reset(scratch, 0, length);
+    return true;
+  }
+
+  public StoredCell copy(int reference) {
+    long entry = log.address(reference);
+    long layout = Entry.layout(entry);
+    var bytes = new byte[Entry.keyLength(layout) + Math.max(Entry.valueLength(layout), 0)];
+    Entry.read(entry, layout, bytes);
+    return new StoredCell(
+        Entry.hash(entry),
+        bytes,
+        Entry.keyLength(layout),
+        Entry.valueLength(layout),
+        Entry.wake(entry));
+  }
+
+  /** Adds a cell as the runs have it. Its value follows its key in {@code bytes}. */
+  public int load(long hash, byte[] bytes, int offset, int keyLength, int valueLength, long wake) {
+    int reference = append(hash, keyLength, valueLength, 0, wake, 0, false);
+    long entry = log.address(reference);
+    Native.writeWords(entry + Entry.HEADER_BYTES, bytes, offset, keyLength);
+    Native.writeWords(
+        entry + Entry.valueOffset(keyLength), bytes, offset + keyLength, Math.max(valueLength, 0));
+    index.add((int) hash, reference);
+    return reference;
+  }
+
+  /**
+   * Adds an empty, dirty entry with room for a value.
+   *
+   * @param fresh whether it is known that no run has a cell for the key
+   */
+  public int create(byte[] key, int offset, int length, long hash, int valueBytes, boolean fresh) {
+    int reference = append(hash, length, -1, valueBytes, NO_WAKE, fresh ? Entry.FRESH : 0, true);
+    Native.writeWords(log.address(reference) + Entry.HEADER_BYTES, key, offset, length);
+    index.add((int) hash, reference);
+    return reference;
+  }
+
+  /**
+   * Appends a header. Room beyond {@link Entry#MAX_SPARE} can't be spare, so it counts as a value,
+   * which the caller must then write.
+   */
+  private int append(
+      long hash, int keyLength, int valueLength, int room, long wake, int flags, boolean changed) {
+    int length = room > Entry.MAX_SPARE / 2 ? room : valueLength;
+    int needed = Math.max(room, Math.max(length, 0));
+    int slack = changed ? Math.min(1 + needed / 8, Entry.MAX_SPARE / 4) : 0;
+    int size = Math.max(32, (Entry.valueOffset(keyLength) + needed + slack + 7) & ~7);
+    int spare = size - Entry.valueOffset(keyLength) - Math.max(length, 0);
+    long layout = Entry.layout(keyLength, length, spare, flags);
+    int reference = log.append(size, changed);
+    long entry = log.address(reference);
+    Native.putLong(entry, hash);
+    Entry.wake(entry, wake);
+    Entry.layout(entry, layout);
+    if (!changed && length < 0 && wake == NO_WAKE) {
+      log.page(reference).emptyBytes += size;
+    }
+    return reference;
+  }
+
+  /** Sets the value, or with a length of -1 removes it. Returns the entry's new reference. */
+  public int write(int reference, byte[] value, int offset, int length) {
+    int current = reference;
+    if (!log.isDirty(reference) || !Entry.fits(Entry.layout(log.address(reference)), length)) {
+      current = copyToTail(reference, -1, Math.max(length, 0));
+    }
+    long entry = log.address(current);
+    Entry.writeValue(entry, Entry.layout(entry), value, offset, length);
+    return current;
+  }
+
+  /** Sets the wake time. Returns the entry's new reference. */
+  public int wake(int reference, long time) {
+    int current = reference;
+    if (!log.isDirty(reference)) {
+      current = copyToTail(reference, Entry.valueLength(Entry.layout(log.address(reference))), 0);
+    }
+    Entry.wake(log.address(current), time);
+    return current;
+  }
+
+  /** Makes a dirty copy of the key, the wake time, and {@code valueLength} bytes of the value. */
+  private int copyToTail(int reference, int valueLength, int room) {
+    long old = log.address(reference);
+    long layout = Entry.layout(old);
+    Page page = log.page(reference);
+    boolean fresh =
+        page.phase == Phase.DIRTY
+            ? Entry.has(layout, Entry.FRESH)
+            : page.phase == Phase.CLEAN && Entry.isEmpty(old, layout);
+    long hash = Entry.hash(old);
+    int keyLength = Entry.keyLength(layout);
+    int flags = fresh ? Entry.FRESH : 0;
+    int copy = append(hash, keyLength, valueLength, room, Entry.wake(old), flags, true);
+    int bytes = Entry.valueOffset(keyLength) - Entry.HEADER_BYTES + Math.max(valueLength, 0);
+    Native.copyWords(old + Entry.HEADER_BYTES, log.address(copy) + Entry.HEADER_BYTES, bytes);
+    index.replace((int) hash, reference, copy);
+    kill(page, old, layout);
+    return copy;
+  }
+
+  private static void kill(Page page, long entry, long layout) {
+    int flags = page.phase == Phase.DIRTY ? Entry.DEAD | Entry.UNWRITTEN : Entry.DEAD;
+    Entry.layout(entry, layout | (long) flags << 32);
+    page.deadBytes += Entry.size(layout);
+  }
+
+  /**
+   * Notes that a dirty entry has lost its value or its wake time.
+   *
+   * @param complete whether the table holds every cell, so that no entry means no cell
+   * @return its reference, or {@link #NONE} if nothing of it had to be kept
+   */
+  public int emptied(int reference, boolean complete) {
+    long entry = log.address(reference);
+    long layout = Entry.layout(entry);
+    if (!Entry.isEmpty(entry, layout)) {
+      return reference;
+    }
+    Page page = log.page(reference);
+    if (complete && Entry.has(layout, Entry.FRESH)) {
+      index.remove((int) Entry.hash(entry), reference);
+      kill(page, entry, layout);
+      return NONE;
+    }
+    page.emptyBytes = Math.min(page.size, page.emptyBytes + Entry.size(layout));
+    return reference;
+  }
+
+  /** Hands over the changes since the last freeze. They stay readable here. */
+  public Generation freeze() {
+    prefetched.forget();
+    return new Generation(log.freeze());
+  }
+
+  /** Says that the runs now hold a generation, and that no other thread reads it. */
+  public void written(Generation generation) {
+    log.written(generation.pages());
+    nextSurvey = 0;
+  }
+
+  /** Drops the oldest clean page and its entries, if there is one. */
+  public boolean evict() {
+    if (log.cleanPages().isEmpty()) {
+      return false;
+    }
+    vacate(log.cleanPages().getFirst(), false, false);
+    return true;
+  }
+
+  /**
+   * Frees up to {@code pages} pages that are mostly garbage, by moving what lives in them.
+   *
+   * @param keepEmpty whether clean, empty entries are still needed
+   * @return whether there is more to do
+   */
+  public boolean tidy(int pages, boolean keepEmpty) {
+    if (sparse.isEmpty() && log.bytesEverTaken() >= nextSurvey) {
+      survey(log.cleanPages(), !keepEmpty);
+      survey(log.dirtyPages(), false);
+      int count = log.cleanPages().size() + log.dirtyPages().size();
+      nextSurvey = log.bytesEverTaken() + (1L + count / 32) * PagePool.PAGE_BYTES;
+      index.shrinkIfSparse();
+    }
+    for (int done = 0; done < pages && !sparse.isEmpty(); done++) {
+      Page page = sparse.remove();
+      if (page.phase == Phase.CLEAN || page.phase == Phase.DIRTY) {
+        vacate(page, true, keepEmpty || page.phase == Phase.DIRTY);
+      }
+    }
+    return !sparse.isEmpty();
+  }
+
+  private void survey(Collection<Page> pages, boolean emptyIsGarbage) {
+    for (Page page : pages) {
+      int live = page.used - page.deadBytes - (emptyIsGarbage ? page.emptyBytes : 0);
+      if (live < page.size / 3 && !log.isTail(page)) {
+        sparse.add(page);
+      }
+    }
+  }
+
+  private void vacate(Page page, boolean keep, boolean keepEmpty) {
+    prefetched.forget();
+    if (page.deadBytes < page.used) {
+      touchSlots(page);
+      for (int offset = 0; offset < page.used; ) {
+        long entry = page.address + offset;
+        long layout = Entry.layout(entry);
+        if (!Entry.has(layout, Entry.DEAD)) {
+          boolean empty = Entry.isEmpty(entry, layout);
+          if (empty ? keepEmpty : keep) {
+            move(page, offset, Entry.size(layout), empty);
+          } else {
+            index.remove((int) Entry.hash(entry), page.reference(offset));
+          }
+        }
+        offset += Entry.size(layout);
+      }
+    }
+    log.release(page);
+  }
+
+  private void touchSlots(Page page) {
+    long sum = 0;
+    for (int offset = 0; offset < page.used; ) {
+      long layout = Entry.layout(page.address + offset);
+      if (!Entry.has(layout, Entry.DEAD)) {
+        sum += index.touch((int) Entry.hash(page.address + offset));
+      }
+      offset += Entry.size(layout);
+    }
+    touched = sum;
+  }
+
+  private void move(Page page, int offset, int size, boolean empty) {
+    int moved = log.append(size, page.phase == Phase.DIRTY);
+    Native.copyWords(page.address + offset, log.address(moved), size);
+    index.replace((int) Entry.hash(page.address + offset), page.reference(offset), moved);
+    log.page(moved).emptyBytes += empty ? size : 0;
+  }
+
+  /** Queues every entry's wake time, or only those that are in no run yet. */
+  public void queueWakes(TimerWheel timers, boolean cleanToo) {
+    for (Page page : log.allPages()) {
+      if (cleanToo || page.phase != Phase.CLEAN) {
+        forEach(
+            page,
+            reference -> {
+              long entry = log.address(reference);
+              if (Entry.wake(entry) != NO_WAKE) {
+                timers.add(Entry.wake(entry), Entry.hash(entry));
+              }
+            });
+      }
+    }
+  }
+
+  /** Gives each entry whose hash is in a range, by passing over all of them. */
+  public void forEach(HashRange range, IntConsumer action) {
+    for (Page page : log.allPages()) {
+      forEach(
+          page,
+          reference -> {
+            if (range.contains(Entry.hash(log.address(reference)))) {
+              action.accept(reference);
+            }
+          });
+    }
+  }
+
+  private static void forEach(Page page, IntConsumer action) {
+    for (int offset = 0; offset < page.used; ) {
+      long layout = Entry.layout(page.address + offset);
+      if (!Entry.has(layout, Entry.DEAD)) {
+        action.accept(page.reference(offset));
+      }
+      offset += Entry.size(layout);
+    }
+  }
+
+  /** Gives all memory back. No generation may still be being read. */
+  public void release() {
+    prefetched.forget();
+    log.allPages().forEach(log::release);
+    index.release();
+  }
+}

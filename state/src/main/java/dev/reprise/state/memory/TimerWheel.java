@@ -1,0 +1,287 @@
+package dev.reprise.state.memory;
+
+import static dev.reprise.state.memory.PagePool.PAGE_BYTES;
+import static dev.reprise.state.run.Timer.NO_WAKE;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/**
+ * A queue of (time, key hash) in exact order, which sorts only what is about to be due.
+ *
+ * <p>It is a radix heap on the pair as one 128-bit number, six bits a level. A timer lies in the
+ * bucket of the highest digit in which it differs from the <em>base</em>, which trails the
+ * watermark. The first bucket is spread over lower levels until it is small enough to sort. Going
+ * on into the hash keeps that cheap when a million windows close at one instant.
+ */
+public final class TimerWheel {
+  private static final int DIGITS = 11;
+  private static final int LEVELS = 2 * DIGITS;
+  private static final int SORTED_BUCKET = 24;
+  private static final int LOOK_AHEAD = 192;
+
+  /** A chunk is the address of the one before it, 8 unused bytes, and then timers of 16. */
+  private static final int CHUNK_BYTES = 512;
+
+  private record Late(long time, long hash) implements Comparable<Late> {
+    @Override
+    public int compareTo(Late other) {
+      return compare(time, hash, other.time, other.hash);
+    }
+  }
+
+  private final MemoryBudget.Account account;
+  private final Table table;
+  private final List<Long> pages = new ArrayList<>();
+  private long freeChunk;
+
+  private final long[] occupied = new long[LEVELS];
+  private int occupiedLevels;
+
+  /** For each bucket: where its next timer goes, how many it has, and its earliest time. */
+  private long[] buckets = new long[0];
+
+  private long baseTime = Long.MIN_VALUE;
+  private long baseHash;
+
+  /** Sorted timers, none above the base. */
+  private long[] times = new long[0];
+
+  private long[] hashes = new long[0];
+  private int head;
+  private int end;
+
+  /** Timers that were added below the base. */
+  private final PriorityQueue<Late> late = new PriorityQueue<>();
+
+  private long size;
+  private long firstHash;
+  private boolean firing;
+
+  @SuppressWarnings("UnusedVariable") // Keeps loads alive whose purpose is to fill the cache.
+  private long touched;
+
+  /** The table's entries are touched as their timers come near. */
+  public TimerWheel(MemoryBudget.Account account, Table table) {
+    this.account = account;
+    this.table = table;
+  }
+
+  private static int compare(long time, long hash, long otherTime, long otherHash) {
+    return time != otherTime
+        ? Long.compare(time, otherTime)
+        : Long.compareUnsigned(hash, otherHash);
+  }
+
+  /**
+   * Whether it holds far more timers, or far more memory, than the table's entries need. Memory can
+   * wait until those that are due have fired, which may leave nothing to queue again.
+   */
+  public boolean isBloated() {
+    return size > 3L * table.entries() + 4096 || (!firing && pages.size() > 32 + size / 512);
+  }
+
+  public void add(long time, long hash) {
+    size++;
+    if (time > baseTime || (time == baseTime && Long.compareUnsigned(hash, baseHash) >= 0)) {
+      place(time, hash);
+    } else {
+      late.add(new Late(time, hash));
+    }
+  }
+
+  private void place(long time, long hash) {
+    int level;
+    int digit;
+    if (time != baseTime) {
+      level = (63 - Long.numberOfLeadingZeros(time ^ baseTime)) / 6;
+      digit = (int) ((time ^ Long.MIN_VALUE) >>> (6 * level)) & 63;
+      level += DIGITS;
+    } else {
+      level = (63 - Long.numberOfLeadingZeros((hash ^ baseHash) | 1)) / 6;
+      digit = (int) (hash >>> (6 * level)) & 63;
+    }
+    int bucket = 3 * (level * 64 + digit);
+    if ((occupied[level] & 1L << digit) == 0) {
+      open(level, digit, bucket);
+    }
+    long at = buckets[bucket];
+    if ((at & (CHUNK_BYTES - 1)) == 0) {
+      at = addChunk(at);
+    }
+    Native.putLong(at, time);
+    Native.putLong(at + 8, hash);
+    buckets[bucket] = at + 16;
+    buckets[bucket + 1]++;
+    buckets[bucket + 2] = Math.min(time, buckets[bucket + 2]);
+  }
+
+  private void open(int level, int digit, int bucket) {
+    if (buckets.length == 0) {
+      buckets = new long[3 * 64 * LEVELS];
+    }
+    occupied[level] |= 1L << digit;
+    occupiedLevels |= 1 << level;
+    buckets[bucket] = 0;
+    buckets[bucket + 1] = 0;
+    buckets[bucket + 2] = NO_WAKE;
+  }
+
+  /** Links a chunk to the one that ends at {@code previousEnd}; returns its first place. */
+  private long addChunk(long previousEnd) {
+    if (freeChunk == 0) {
+      long page = account.take(PAGE_BYTES);
+      pages.add(page);
+      for (long chunk = page; chunk < page + PAGE_BYTES; chunk += CHUNK_BYTES) {
+        free(chunk);
+      }
+    }
+    long chunk = freeChunk;
+    freeChunk = Native.getLong(chunk);
+    Native.putLong(chunk, previousEnd);
+    return chunk + 16;
+  }
+
+  private void free(long chunk) {
+    Native.putLong(chunk, freeChunk);
+    freeChunk = chunk;
+  }
+
+  /**
+   * The time of the first timer, whose hash is then {@link #firstHash}. If that time is after
+   * {@code upTo}, the hash is only a lower bound. An empty queue gives {@code NO_WAKE}.
+   */
+  public long first(long upTo) {
+    long time = findFirst(upTo);
+    firing = time <= upTo;
+    return time;
+  }
+
+  private long findFirst(long upTo) {
+    if (head == end && occupiedLevels != 0 && buckets[firstBucket() + 2] <= upTo) {
+      sortAhead(upTo);
+    }
+    if (lateIsFirst()) {
+      firstHash = late.element().hash();
+      return late.element().time();
+    }
+    if (head < end) {
+      firstHash = hashes[head];
+      return times[head];
+    }
+    long time = occupiedLevels == 0 ? NO_WAKE : buckets[firstBucket() + 2];
+    firstHash = time == baseTime ? baseHash : 0;
+    return time;
+  }
+
+  public long firstHash() {
+    return firstHash;
+  }
+
+  private boolean lateIsFirst() {
+    Late first = late.peek();
+    return first != null
+        && (head == end || compare(first.time(), first.hash(), times[head], hashes[head]) < 0);
+  }
+
+  /** Removes the timer that {@link #first} found due. */
+  public void removeFirst() {
+    size--;
+    if (lateIsFirst()) {
+      late.remove();
+    } else {
+      head++;
+    }
+  }
+
+  private int firstBucket() {
+    int level = Integer.numberOfTrailingZeros(occupiedLevels);
+    return 3 * (level * 64 + Long.numberOfTrailingZeros(occupied[level]));
+  }
+
+  private void sortAhead(long upTo) {
+    head = 0;
+    end = 0;
+    while (end < LOOK_AHEAD && occupiedLevels != 0) {
+      int bucket = firstBucket();
+      long earliest = buckets[bucket + 2];
+      if (earliest > upTo) {
+        break;
+      }
+      int level = bucket / (3 * 64);
+      int digit = bucket / 3 % 64;
+      occupied[level] &= ~(1L << digit);
+      if (occupied[level] == 0) {
+        occupiedLevels &= ~(1 << level);
+      }
+      long latest = level < DIGITS ? earliest : earliest | ((1L << (6 * (level - DIGITS))) - 1);
+      if (level == 0 || (buckets[bucket + 1] <= SORTED_BUCKET && latest <= upTo)) {
+        drain(buckets[bucket], true);
+        baseTime = times[end - 1];
+        baseHash = hashes[end - 1];
+      } else {
+        baseTime = earliest;
+        baseHash =
+            level < DIGITS ? (((baseHash >>> (6 * level)) & ~63L) | digit) << (6 * level) : 0;
+        drain(buckets[bucket], false);
+      }
+    }
+    table.touch(hashes, end);
+  }
+
+  private void drain(long lastEnd, boolean sort) {
+    for (long chunkEnd = lastEnd; chunkEnd != 0; ) {
+      long chunk = (chunkEnd - 1) & -CHUNK_BYTES;
+      touch(chunk);
+      for (long at = chunk + 16; at < chunkEnd; at += 16) {
+        if (sort) {
+          insert(Native.getLong(at), Native.getLong(at + 8));
+        } else {
+          place(Native.getLong(at), Native.getLong(at + 8));
+        }
+      }
+      chunkEnd = Native.getLong(chunk);
+      free(chunk);
+    }
+  }
+
+  /** A chunk was written long ago. This lets the misses of its lines overlap. */
+  private void touch(long chunk) {
+    long sum = 0;
+    for (int line = 0; line < CHUNK_BYTES; line += 64) {
+      sum += Native.getLong(chunk + line);
+    }
+    touched = sum;
+  }
+
+  private void insert(long time, long hash) {
+    if (end == times.length) {
+      times = Arrays.copyOf(times, Math.max(2 * end, 32));
+      hashes = Arrays.copyOf(hashes, times.length);
+    }
+    int at = end++;
+    for (; at > 0 && compare(time, hash, times[at - 1], hashes[at - 1]) < 0; at--) {
+      times[at] = times[at - 1];
+      hashes[at] = hashes[at - 1];
+    }
+    times[at] = time;
+    hashes[at] = hash;
+  }
+
+  /** Empties the queue and gives its memory back. */
+  public void clear() {
+    pages.forEach(page -> account.giveBack(page, PAGE_BYTES));
+    pages.clear();
+    freeChunk = 0;
+    Arrays.fill(occupied, 0);
+    occupiedLevels = 0;
+    baseTime = Long.MIN_VALUE;
+    baseHash = 0;
+    head = 0;
+    end = 0;
+    late.clear();
+    size = 0;
+  }
+}

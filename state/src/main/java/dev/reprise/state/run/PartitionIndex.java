@@ -1,0 +1,62 @@
+package dev.reprise.state.run;
+
+import dev.reprise.data.bytes.LittleEndian;
+import dev.reprise.data.bytes.Malformed;
+
+/** Reads a partition's index where it lies. See {@link RunFormat}. */
+final class PartitionIndex {
+  private PartitionIndex() {}
+
+  /** Checks an index, so that the other methods can trust it. */
+  static byte[] verify(byte[] index, long offsetInRun, long cellBytes) {
+    RunFormat.verify(index, 0, index.length, offsetInRun);
+    if (index.length < 4 + RunFormat.CHECK_BYTES
+        || blocks(index) < 1
+        || blocks(index) > (index.length - 16) / RunFormat.INDEX_ROW_BYTES
+        || distance(index, 0) != cellBytes) {
+      throw new Malformed("the index at byte " + offsetInRun + " does not fit its partition");
+    }
+    for (int block = 0; block < blocks(index); block++) {
+      if (distance(index, block) <= distance(index, block + 1)) {
+        throw new Malformed("the index at byte " + offsetInRun + " is out of order");
+      }
+    }
+    return index;
+  }
+
+  static int blocks(byte[] index) {
+    return LittleEndian.getInt(index, 0);
+  }
+
+  static boolean mayHold(byte[] index, long hash) {
+    return passes(index, filterOffset(index, hash), hash);
+  }
+
+  /** Where the filter's word for a hash is. */
+  static int filterOffset(byte[] index, long hash) {
+    int filter = 4 + blocks(index) * RunFormat.INDEX_ROW_BYTES;
+    int words = (index.length - RunFormat.CHECK_BYTES - filter) >> 3;
+    return filter + 8 * RunFormat.filterWord(hash, words);
+  }
+
+  static boolean passes(byte[] index, int filterOffset, long hash) {
+    return (RunFormat.filterBits(hash) & ~LittleEndian.getLong(index, filterOffset)) == 0;
+  }
+
+  /** The last block that starts at or before the hash, or else the first. */
+  static int blockOf(byte[] index, long hash) {
+    int low = 0;
+    for (int span = blocks(index); span > 1; span -= span >> 1) {
+      long first = LittleEndian.getLong(index, 4 + (low + (span >> 1)) * RunFormat.INDEX_ROW_BYTES);
+      low += (span >> 1) & HashRange.atOrBefore(first, hash);
+    }
+    return low;
+  }
+
+  /** How far before the index a block starts, and the one before it ends. */
+  static int distance(byte[] index, int block) {
+    return block == blocks(index)
+        ? 0
+        : LittleEndian.getInt(index, 12 + block * RunFormat.INDEX_ROW_BYTES);
+  }
+}

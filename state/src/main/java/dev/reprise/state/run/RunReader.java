@@ -1,0 +1,294 @@
+package dev.reprise.state.run;
+
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.record.Keys;
+import dev.reprise.store.manifest.Run;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The part of one run that a snapshot uses, read lazily and by ranges. Thread-safe. */
+public final class RunReader {
+
+  private final Run run;
+  private final int keyGroups;
+  private final HashRange range;
+  private final RunSource source;
+  private final IndexCache indexes;
+  private volatile @Nullable OpenRun opened;
+  private volatile boolean closed;
+
+  public RunReader(Run run, int keyGroups, RunSource source, IndexCache indexes) {
+    this.run = run;
+    this.keyGroups = keyGroups;
+    this.source = source;
+    this.indexes = indexes;
+    range =
+        HashRange.ofGroups(run.firstKeyGroup(), run.lastKeyGroup(), keyGroups)
+            .intersect(new HashRange(run.firstHash(), run.lastHash()));
+  }
+
+  public Run run() {
+    return run;
+  }
+
+  public HashRange range() {
+    return range;
+  }
+
+  /** Whether the object also holds keys that a rescale gave to another task. */
+  public boolean isShared() {
+    return range.first() != run.firstHash() || range.last() != run.lastHash();
+  }
+
+  /** About how many of the object's bytes are in its range. */
+  public long bytes() {
+    double used = ((range.last() - range.first()) >>> 1) + 1.0;
+    return (long)
+        (run.object().length() * used / (((run.lastHash() - run.firstHash()) >>> 1) + 1.0));
+  }
+
+  /** Reads the directory, unless that has been done. */
+  OpenRun open() throws IOException {
+    OpenRun known = opened;
+    if (known != null) {
+      return known;
+    }
+    synchronized (this) {
+      known = opened;
+      if (known == null) {
+        known =
+            new OpenRun(source, Directory.read(source, run.object().length(), keyGroups), indexes);
+        indexes.opened(known);
+        opened = known;
+        if (closed) {
+          close();
+        }
+      }
+      return known;
+    }
+  }
+
+  /** Reads what lookups will need, so that each then takes one read, if that is cheap to keep. */
+  public void preload() throws IOException {
+    if (!closed && !range.isEmpty()) {
+      open().readSummary(0);
+    }
+  }
+
+  /** Gives back the memory of its cached indexes for good, even if it is still being read. */
+  public void close() {
+    closed = true;
+    OpenRun known = opened;
+    if (known != null) {
+      indexes.close(known);
+    }
+  }
+
+  /** Gives back the memory of its cached indexes. */
+  public void dropIndexes() {
+    OpenRun known = opened;
+    if (known != null) {
+      indexes.drop(known);
+    }
+  }
+
+  /** False only if the run has no part, nor removal of one, for the key with this hash. */
+  boolean mayHaveParts(long ownerHash) throws IOException {
+    HashRange wanted = PartKeys.range(ownerHash);
+    if (!range.overlaps(wanted)) {
+      return false;
+    }
+    OpenRun run = open();
+    int last = run.directory.partitionOf(wanted.last());
+    for (int i = Math.max(0, run.directory.partitionOf(wanted.first())); i <= last; i++) {
+      if (PartitionIndex.mayHold(run.index(i), PartKeys.filterMark(ownerHash))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The cells in a range, removals included. */
+  CellCursor cells(HashRange wanted, int maxReadBytes) throws IOException {
+    return new Cells(open(), range.intersect(wanted), maxReadBytes);
+  }
+
+  private final class Cells extends CellCursor {
+    private final Directory directory;
+    private final HashRange wanted;
+    private final BlockCursor block = new BlockCursor();
+    private final int lastPartition;
+    private final int maxReadBytes;
+    private int nextPartition;
+    private int readAhead;
+
+    /** The bytes last read, and the start and length of each cell block in them. */
+    private byte[] buffer = new byte[0];
+
+    private List<int[]> blocks = List.of();
+    private int nextBlock;
+
+    Cells(OpenRun run, HashRange wanted, int maxReadBytes) throws IOException {
+      this.maxReadBytes = maxReadBytes;
+      this.directory = run.directory;
+      this.wanted = wanted;
+      nextPartition = Math.max(0, directory.partitionOf(wanted.first()));
+      lastPartition = wanted.isEmpty() ? -1 : directory.partitionOf(wanted.last());
+      if (nextPartition == lastPartition) {
+        readBlocks(run.index(lastPartition), directory.indexStart(nextPartition++));
+      }
+    }
+
+    /** Reads only the blocks that a narrow range needs. */
+    private void readBlocks(byte[] index, long indexStart) throws IOException {
+      int first = PartitionIndex.blockOf(index, wanted.first());
+      int end = PartitionIndex.blockOf(index, wanted.last()) + 1;
+      int distance = PartitionIndex.distance(index, first);
+      blocks =
+          source.read(
+              indexStart - distance,
+              distance - PartitionIndex.distance(index, end),
+              read -> {
+                buffer = read;
+                return verify(index, first, end, indexStart, indexStart - distance);
+              });
+    }
+
+    private void readPartitions() throws IOException {
+      int first = nextPartition;
+      long start = directory.start(first);
+      do {
+        nextPartition++;
+      } while (nextPartition <= lastPartition && directory.end(nextPartition) - start <= readAhead);
+      int length = (int) (directory.end(nextPartition - 1) - start);
+      readAhead = (int) Math.min(maxReadBytes, 4L * length);
+      nextBlock = 0;
+      blocks =
+          source.read(
+              start,
+              length,
+              read -> {
+                buffer = read;
+                var found = new ArrayList<int[]>();
+                for (int partition = first; partition < nextPartition; partition++) {
+                  long indexStart = directory.indexStart(partition);
+                  int end = (int) (directory.end(partition) - start);
+                  byte[] index = Arrays.copyOfRange(read, (int) (indexStart - start), end);
+                  PartitionIndex.verify(index, indexStart, indexStart - directory.start(partition));
+                  found.addAll(verify(index, 0, PartitionIndex.blocks(index), indexStart, start));
+                }
+                return found;
+              });
+    }
+
+    private List<int[]> verify(byte[] index, int first, int end, long indexStart, long readStart) {
+      var found = new ArrayList<int[]>();
+      for (int i = first; i < end; i++) {
+        long start = indexStart - PartitionIndex.distance(index, i);
+        int length = PartitionIndex.distance(index, i) - PartitionIndex.distance(index, i + 1);
+        RunFormat.verify(buffer, (int) (start - readStart), length, start);
+        found.add(new int[] {(int) (start - readStart), length});
+      }
+      return found;
+    }
+
+    @Override
+    public boolean next() throws IOException {
+      while (true) {
+        if (block.next()) {
+          if (wanted.contains(block.hash)) {
+            pointAt(block);
+            return true;
+          }
+        } else if (nextBlock < blocks.size()) {
+          int[] place = blocks.get(nextBlock++);
+          block.reset(buffer, place[0], place[1]);
+        } else if (nextPartition <= lastPartition) {
+          readPartitions();
+        } else {
+          return false;
+        }
+      }
+    }
+  }
+
+  /** The timers from {@code from} on. Nothing is read until the cursor first moves. */
+  public TimerCursor timers(Timer from) {
+    return new TimerCursor(from.time() < run.wakesFrom() ? Timer.before(run.wakesFrom(), 0) : from);
+  }
+
+  /** A run's timers in order. A move that throws can be tried again. */
+  public final class TimerCursor implements Comparable<TimerCursor> {
+    private final ByteReader in = new ByteReader();
+    private Timer head;
+    private boolean started;
+    private int nextBlock = -1;
+    private long time;
+
+    private TimerCursor(Timer from) {
+      head = from;
+    }
+
+    public RunReader run() {
+      return RunReader.this;
+    }
+
+    /** The current timer; before the first move, a lower bound. */
+    public Timer head() {
+      return head;
+    }
+
+    @Override
+    public int compareTo(TimerCursor other) {
+      return head.compareTo(other.head);
+    }
+
+    public boolean isStarted() {
+      return started;
+    }
+
+    /** Moves to the next timer, if there is one. */
+    public boolean next() throws IOException {
+      while (in.remaining() > 0 || readBlock()) {
+        time += in.readVarint();
+        int from = in.skip(in.readVarint());
+        if (time >= head.time()) {
+          long hash = Keys.hash(in.array(), from, in.position() - from);
+          var timer = new Timer(time, hash, Arrays.copyOfRange(in.array(), from, in.position()));
+          if (range.contains(hash) && (started || timer.compareTo(head) >= 0)) {
+            head = timer;
+            started = true;
+            return true;
+          }
+        }
+      }
+      return false;
+    }
+
+    private boolean readBlock() throws IOException {
+      Directory directory = open().directory;
+      if (nextBlock < 0) {
+        nextBlock = directory.timerBlockOf(head);
+      }
+      if (nextBlock == directory.timerBlocks()) {
+        return false;
+      }
+      long start = directory.timerStart(nextBlock);
+      byte[] block =
+          source.read(
+              start,
+              (int) (directory.timerStart(nextBlock + 1) - start),
+              bytes -> {
+                RunFormat.verify(bytes, 0, bytes.length, start);
+                return bytes;
+              });
+      in.reset(block, 0, block.length - RunFormat.CHECK_BYTES);
+      time = 0;
+      nextBlock++;
+      return true;
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package dev.reprise.state.run;
+
+import dev.reprise.data.bytes.Malformed;
+import dev.reprise.store.Damaged;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.function.Function;
+
+/** Ranged reads of one run's object. Thread-safe. */
+public interface RunSource {
+  /**
+   * Reads a range and gives it to {@code parser}, which throws {@link Malformed} if it is damaged.
+   * A source that has another copy then tries that.
+   *
+   * @throws Damaged if no copy is sound
+   */
+  <T> T read(long offset, byte[] into, int length, Function<byte[], T> parser) throws IOException;
+
+  /** The same, into a new array of just that length. */
+  default <T> T read(long offset, int length, Function<byte[], T> parser) throws IOException {
+    return read(offset, new byte[length], length, parser);
+  }
+
+  /** Reads straight from a store. */
+  static RunSource of(Store store, StoredObject object) {
+    return new RunSource() {
+      @Override
+      public <T> T read(long offset, byte[] into, int length, Function<byte[], T> parser)
+          throws IOException {
+        try {
+          if (store.read(object.name(), offset, ByteBuffer.wrap(into, 0, length)) < length) {
+            throw new Malformed("it ends before byte " + (offset + length));
+          }
+          return parser.apply(into);
+        } catch (Malformed e) {
+          throw new Damaged("the state in " + object.name() + " is damaged: " + e.getMessage());
+        }
+      }
+    };
+  }
+}

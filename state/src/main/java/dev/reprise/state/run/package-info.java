@@ -1,0 +1,2 @@
+/** Sorted runs, which are the layers of state in the store. */
+package dev.reprise.state.run;

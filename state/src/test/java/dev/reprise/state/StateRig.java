@@ -1,0 +1,80 @@
+package dev.reprise.state;
+
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.state.upload.Uploads;
+import dev.reprise.store.Checked;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Run;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Opens and drives state in tests. */
+final class StateRig {
+  static final int KEY_GROUPS = 12;
+
+  private static final AtomicLong NAMES = new AtomicLong();
+
+  private StateRig() {}
+
+  static Uploads uploadsTo(Store store) {
+    return (_, name, content) ->
+        CompletableFuture.supplyAsync(
+            () -> {
+              try {
+                store.put(name, content);
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+              return Checked.describe(name, content);
+            },
+            Thread::startVirtualThread);
+  }
+
+  static StateSpec spec(Uploads uploads, int firstGroup, int lastGroup, List<Run> runs) {
+    return new StateSpec(
+        KEY_GROUPS, firstGroup, lastGroup, runs, uploads, _ -> "run-" + NAMES.incrementAndGet());
+  }
+
+  static KeyedState open(StateEngine engine, List<Run> runs) {
+    return engine.open(spec(uploadsTo(engine.store), 0, KEY_GROUPS - 1, runs));
+  }
+
+  static void prefetch(KeyedState state, List<byte[]> keys) {
+    var bytes = new ByteWriter();
+    int[] offsets = new int[keys.size()];
+    for (int i = 0; i < offsets.length; i++) {
+      offsets[i] = bytes.size();
+      bytes.write(keys.get(i));
+    }
+    int[] lengths = keys.stream().mapToInt(key -> key.length).toArray();
+    long[] hashes = keys.stream().mapToLong(Runs::hash).toArray();
+    state.prefetch(bytes.array(), offsets, lengths, hashes, offsets.length);
+  }
+
+  static void select(KeyedState state, byte[] key) {
+    state.select(key, 0, key.length, Runs.hash(key));
+  }
+
+  static void put(KeyedState state, Cell cell) {
+    select(state, cell.key());
+    if (cell.value() == null) {
+      state.remove();
+    } else {
+      state.write(cell.value(), 0, cell.value().length);
+    }
+    state.wake(cell.wake());
+  }
+
+  static Cell get(KeyedState state, byte[] key) {
+    select(state, key);
+    var in = new ByteReader();
+    byte[] value =
+        state.read(in) ? Arrays.copyOfRange(in.array(), in.position(), in.limit()) : null;
+    return new Cell(key, value, state.wake());
+  }
+}

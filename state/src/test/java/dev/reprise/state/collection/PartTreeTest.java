@@ -1,0 +1,133 @@
+package dev.reprise.state.collection;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PartTreeTest {
+  private static final class CountedParts implements Parts {
+    final Map<Long, byte[]> parts = new HashMap<>();
+    long nextId;
+    long bytesMoved;
+
+    @Override
+    public byte[] read(long id) {
+      bytesMoved += parts.get(id).length;
+      return parts.get(id);
+    }
+
+    @Override
+    public void write(long id, byte[] bytes) {
+      bytesMoved += bytes.length;
+      parts.put(id, bytes);
+    }
+
+    @Override
+    public void remove(long id) {
+      assertNotNull(parts.remove(id));
+    }
+
+    @Override
+    public long newId() {
+      return nextId++;
+    }
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Written(long time, byte[] value) {}
+
+  private final CountedParts parts = new CountedParts();
+  private final PartTree tree = new PartTree(parts);
+
+  private static byte[] rest(ByteReader in) {
+    return in == null ? null : Arrays.copyOfRange(in.array(), in.position(), in.limit());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,30,3,8", "2,20000,4,20", "3,3000,1200,10", "4,3000,6,3000", "5,50000,3,1"})
+  void matchesASortedMap(long seed, int keys, int keyBytes, int valueBytes) {
+    var random = new Random(seed);
+    var model = new TreeMap<byte[], Written>(Arrays::compareUnsigned);
+    PartTree.Cursor cursor = tree.new Cursor();
+    byte[] last = null;
+    for (int step = 0; step < 40_000; step++) {
+      var source = new Random(random.nextInt(keys) * 0x9E3779B97F4A7C15L);
+      var key = new byte[source.nextInt(keyBytes + 1)];
+      source.nextBytes(key);
+      Written before = model.get(key);
+      assertArrayEquals(before == null ? null : before.value, rest(tree.get(key)));
+      int choice = random.nextInt(20_000);
+      if (choice < (step / 10_000 % 2 == 0 ? 14_000 : 4_000)) {
+        var value = new byte[random.nextInt(valueBytes + 1)];
+        random.nextBytes(value);
+        long time = step - random.nextLong(3000);
+        tree.put(key, time, value);
+        model.put(key, new Written(before == null ? time : Math.max(time, before.time), value));
+      } else if (choice < 17_000) {
+        assertArrayEquals(before == null ? null : before.value, rest(tree.remove(key)));
+        model.remove(key);
+      } else if (choice < 19_900) {
+        PartTree.Found found = cursor.next();
+        var expected = last == null ? model.firstEntry() : model.higherEntry(last);
+        assertArrayEquals(
+            expected == null ? null : expected.getKey(), found == null ? null : found.key());
+        last = found == null ? null : found.key();
+        cursor = found == null ? tree.new Cursor() : cursor;
+      } else if (choice < 19_960) {
+        var stored = new ByteWriter();
+        tree.write(stored);
+        assertThat(stored.size()).isLessThan(600);
+        tree.load(new ByteReader(stored.toArray()));
+      } else if (choice < 19_999) {
+        long upTo = step - 8000L;
+        tree.expire(upTo);
+        model.values().removeIf(written -> written.time <= upTo);
+        assertThat(tree.earliestTime()).isGreaterThan(upTo);
+      } else {
+        tree.clear();
+        model.clear();
+        assertThat(parts.parts).isEmpty();
+      }
+      assertEquals(model.size(), tree.size());
+    }
+    model.keySet().forEach(key -> assertNotNull(tree.remove(key)));
+    assertNull(tree.ceiling(new byte[0]));
+    assertThat(parts.parts).isEmpty();
+  }
+
+  @Test
+  void appendingToAHugeListTouchesAFewKilobytesAndLeavesFullNodes() {
+    for (int i = 0; i < 300_000; i++) {
+      parts.bytesMoved = 0;
+      tree.append(new byte[0], i, new byte[20]);
+      assertThat(parts.bytesMoved).isLessThan(12_000);
+    }
+    assertThat(parts.parts.values().stream().mapToInt(part -> part.length).average().orElseThrow())
+        .isGreaterThan(1400);
+  }
+
+  @Test
+  void longKeysLeaveTheTreeShallow() {
+    var random = new Random(1);
+    for (int i = 0; i < 2000; i++) {
+      var key = new byte[2000];
+      random.nextBytes(key);
+      parts.bytesMoved = 0;
+      tree.put(key, 0, new byte[1]);
+      assertThat(parts.bytesMoved).isLessThan(200_000);
+    }
+  }
+}

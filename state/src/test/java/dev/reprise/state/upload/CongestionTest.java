@@ -1,0 +1,65 @@
+package dev.reprise.state.upload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class CongestionTest {
+  private static final long MILLI = 1_000_000;
+  private static final long BYTES = 8 << 20;
+
+  private final Congestion congestion = new Congestion(0);
+  private long now;
+
+  @Test
+  void aStoreThatHasAlwaysBeenSlowIsNotCongested() {
+    upload(10, 2000);
+    assertThat(congestion.captures()).isEqualTo(Congestion.MOST_CAPTURES);
+  }
+
+  @Test
+  void aLargeUploadMayTakeLong() {
+    upload(1, 100);
+    assertThat(congestion.slow(BYTES, 1100 * MILLI)).isTrue();
+    assertThat(congestion.slow(50 * BYTES, 6000 * MILLI)).isFalse();
+  }
+
+  @Test
+  void captureBacksOffWhenUploadsSlowDownAndReturnsWhenTheyRecover() {
+    upload(1, 20);
+    upload(3, 1100);
+    assertThat(congestion.captures()).isOne();
+    upload(40, 20);
+    assertThat(congestion.captures()).isEqualTo(Congestion.MOST_CAPTURES);
+  }
+
+  @Test
+  void slowSyncsAreNotCongestion() {
+    upload(1, 5);
+    upload(10, 600);
+    assertThat(congestion.captures()).isEqualTo(Congestion.MOST_CAPTURES);
+  }
+
+  @Test
+  void oneStallCountsOnceHoweverManyUploadsItHits() {
+    upload(1, 20);
+    for (int i = 0; i < 8; i++) {
+      congestion.landed(BYTES, now, now + 2000 * MILLI);
+    }
+    assertThat(congestion.captures()).isEqualTo(Congestion.MOST_CAPTURES / 2);
+  }
+
+  @Test
+  void aStoreThatStaysSlowIsRelearnt() {
+    upload(1, 20);
+    upload(70, 1100);
+    assertThat(congestion.captures()).isEqualTo(Congestion.MOST_CAPTURES);
+  }
+
+  private void upload(int count, long millis) {
+    for (int i = 0; i < count; i++) {
+      congestion.landed(BYTES, now, now + millis * MILLI);
+      now += millis * MILLI;
+    }
+  }
+}

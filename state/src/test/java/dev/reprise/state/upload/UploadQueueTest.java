@@ -1,0 +1,156 @@
+package dev.reprise.state.upload;
+
+import static dev.reprise.state.upload.Uploads.Priority.CAPTURE;
+import static dev.reprise.state.upload.Uploads.Priority.CHECKPOINT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.reprise.state.upload.UploadQueue.Pressure;
+import dev.reprise.state.upload.Uploads.Priority;
+import dev.reprise.store.Checked;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoreFull;
+import dev.reprise.store.StoredObject;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(30)
+class UploadQueueTest {
+  /** A write that has reached the store, and waits there for the test to decide its fate. */
+  private record Write(CompletableFuture<Optional<Exception>> fate) {
+    void land() {
+      fate.complete(Optional.empty());
+    }
+
+    void fail(Exception e) {
+      fate.complete(Optional.of(e));
+    }
+  }
+
+  private final ByteBuffer content = ByteBuffer.wrap(new byte[] {1, 2, 3});
+  private final BlockingQueue<Write> writes = new LinkedBlockingQueue<>();
+  private final UploadQueue queue = new UploadQueue(heldStore());
+  private final UploadQueue.Session session = queue.open();
+
+  @AfterEach
+  void close() {
+    queue.close();
+    writes.forEach(Write::land);
+  }
+
+  @Test
+  void retriesThroughAnOutageAndAFullStore() throws Exception {
+    var result = put(CHECKPOINT, "state");
+    writes.take().fail(new IOException("down"));
+    writes.take().fail(new StoreFull("test", "no space"));
+    Write last = writes.take();
+    assertThat(queue.pressure()).isEqualTo(Pressure.FULL);
+    last.land();
+    assertThat(result.get()).isEqualTo(Checked.describe("state", content));
+  }
+
+  @Test
+  void aCaptureGivesUpOnAFullStore() throws Exception {
+    var result = put(CAPTURE, "log");
+    writes.take().fail(new IOException("down"));
+    writes.take().fail(new StoreFull("test", "no space"));
+    assertThatThrownBy(result::get).hasCauseInstanceOf(StoreFull.class);
+  }
+
+  @Test
+  void aBugIsNotRetried() throws Exception {
+    var result = put(CHECKPOINT, "state");
+    writes.take().fail(new IllegalStateException());
+    assertThatThrownBy(result::get).hasCauseInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void stuckCapturesShowAsPressureAndHoldUpNoCheckpoint() throws Exception {
+    for (int i = 0; i < 50; i++) {
+      assertThat(put(CAPTURE, "log" + i)).isNotDone();
+    }
+    for (int i = 0; i < Congestion.MOST_CAPTURES; i++) {
+      writes.take();
+    }
+    var state = put(CHECKPOINT, "state");
+    writes.take().land();
+    assertThat(state.get().name()).isEqualTo("state");
+    while (queue.pressure() != Pressure.SLOW) {
+      Thread.sleep(50);
+    }
+  }
+
+  @Test
+  void capturesWaitForAnOverdueCheckpoint() throws Exception {
+    var state = put(CHECKPOINT, "state");
+    Write slow = writes.take();
+    Thread.sleep(1100);
+    var log = put(CAPTURE, "log");
+    assertThat(writes.poll(100, TimeUnit.MILLISECONDS)).isNull();
+    slow.land();
+    writes.take().land();
+    assertThat(log.get().name()).isEqualTo("log");
+    assertThat(state).isCompleted();
+  }
+
+  @Test
+  void capturesWaitForALargeCheckpointFromTheStart() throws Exception {
+    var state = session.put(CHECKPOINT, "state", ByteBuffer.allocate(4 << 20));
+    var log = put(CAPTURE, "log");
+    Write first = writes.take();
+    assertThat(writes.poll(100, TimeUnit.MILLISECONDS)).isNull();
+    first.land();
+    writes.take().land();
+    assertThat(log.get().name()).isEqualTo("log");
+    assertThat(state).isCompleted();
+  }
+
+  @Test
+  void aWithdrawnUploadCompletesOnlyWhenItsBuffersAreFree() throws Exception {
+    var running = put(CHECKPOINT, "state");
+    Write write = writes.take();
+    Thread.sleep(1100);
+    var waiting = put(CAPTURE, "log");
+    assertThat(waiting.cancel(false)).isTrue();
+    assertThat(running.cancel(false)).isFalse();
+    session.close();
+    assertThat(running).isNotDone();
+    write.fail(new IOException("down"));
+    assertThatThrownBy(running::get).isInstanceOf(CancellationException.class);
+    assertThat(put(CHECKPOINT, "too late")).isCancelled();
+
+    var other = queue.open().put(CHECKPOINT, "other", content);
+    writes.take().land();
+    assertThat(other.get().name()).isEqualTo("other");
+  }
+
+  private CompletableFuture<StoredObject> put(Priority priority, String name) {
+    return session.put(priority, name, content);
+  }
+
+  private Store heldStore() {
+    return (Store)
+        Proxy.newProxyInstance(
+            Store.class.getClassLoader(),
+            new Class<?>[] {Store.class},
+            (_, _, _) -> {
+              var write = new Write(new CompletableFuture<>());
+              writes.add(write);
+              Optional<Exception> failure = write.fate().join();
+              if (failure.isPresent()) {
+                throw failure.get();
+              }
+              return null;
+            });
+  }
+}

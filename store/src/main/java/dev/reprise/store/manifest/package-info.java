@@ -1,0 +1,2 @@
+/** A pipeline's manifest: its entries, summaries and the names of its objects. */
+package dev.reprise.store.manifest;
