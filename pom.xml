@@ -32,6 +32,7 @@
     <module>console</module>
     <module>examples/parcel-eta</module>
     <module>examples/parcel-eta-bug</module>
+    <module>examples/order-ledger</module>
     <module>examples/checkouts</module>
     <module>examples/screening</module>
     <module>bench/referee</module>

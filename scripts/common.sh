@@ -91,7 +91,7 @@ build_reprise() {
   if is_release; then
     echo "reprise: preparing to start quickly on this JDK, which is needed only once..."
   else
-    package -pl cli,bench/runner,bench/profiles,bench/nexmark
+    package -pl cli,bench/runner,bench/profiles,bench/nexmark,examples/order-ledger
     jar=$root/cli/target/reprise.jar
   fi
   # Programs run from a copy that is replaced, never rewritten, so a build leaves running nodes alone.

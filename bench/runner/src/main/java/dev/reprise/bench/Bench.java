@@ -1,6 +1,7 @@
 package dev.reprise.bench;
 
 import dev.reprise.bench.referee.Folders;
+import dev.reprise.bench.referee.Reference;
 import dev.reprise.store.Json;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -50,7 +51,13 @@ public final class Bench implements Callable<Integer> {
   private static final Pattern TIMERS = Pattern.compile("([0-9]+) of ([0-9]+) due timers");
   private static final long CHECKER_BYTES_A_SCAN = 340;
 
-  @Option(names = "--scans", paramLabel = "N", description = "How many scans to make.")
+  @Option(
+      names = "--pipeline",
+      paramLabel = "NAME",
+      description = "parcel-eta or order-ledger. With --in, it is the input's.")
+  Reference pipeline = Reference.PARCEL_ETA;
+
+  @Option(names = "--scans", paramLabel = "N", description = "How many events to make.")
   long scans = 30_000_000;
 
   @Option(
@@ -126,6 +133,7 @@ public final class Bench implements Callable<Integer> {
     }
     var work = new Workspace(run.parent, keep);
     Path in = input == null ? generate(work.dir().resolve("in")) : input.toAbsolutePath();
+    pipeline = Reference.of(in);
     long events = Json.MAPPER.readTree(Folders.meta(in).toFile()).path("scans").asLong();
     int tasks = run.tasks();
     System.out.printf(
@@ -158,7 +166,9 @@ public final class Bench implements Callable<Integer> {
     System.out.printf(
         Locale.ROOT,
         "%sevents_per_s=%.0f events_per_cpu_s=%.0f gaps=%d%n",
-        engine == Engine.REPRISE && run.capture.equals("all") ? "recorded_" : "",
+        engine == Engine.REPRISE && run.capture.equals("all") && figures.gaps() == 0
+            ? "recorded_"
+            : "",
         events / figures.wallSeconds(),
         events / figures.cpuSeconds(),
         figures.gaps());
@@ -173,6 +183,8 @@ public final class Bench implements Callable<Integer> {
         Programs.command(
             "bench/yardstick",
             "gen",
+            "--pipeline",
+            pipeline,
             "--out",
             in,
             "--scans",

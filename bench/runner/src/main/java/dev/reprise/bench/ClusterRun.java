@@ -101,14 +101,17 @@ final class ClusterRun {
   }
 
   private Job job(Path in) throws IOException {
-    boolean eta = options.nexmark == null;
+    boolean reference = options.nexmark == null;
     return options.run.job(
         Programs.inHome(
-            eta ? "examples/parcel-eta/target/parcel-eta.jar" : "bench/nexmark/target/nexmark.jar"),
-        eta ? Map.of() : Map.of("query", String.valueOf(options.nexmark)),
+            reference
+                ? "examples/%1$s/target/%1$s.jar".formatted(options.pipeline)
+                : "bench/nexmark/target/nexmark.jar"),
+        reference ? Map.of() : Map.of("query", String.valueOf(options.nexmark)),
         Map.of(
-            eta ? "scans" : "events", in + (options.rate == null ? "" : "?rate=" + options.rate)),
-        eta ? RunOptions.OUTPUTS : List.of("results"),
+            reference ? options.pipeline.input() : "events",
+            in + (options.rate == null ? "" : "?rate=" + options.rate)),
+        reference ? options.pipeline.outputs() : List.of("results"),
         work);
   }
 

@@ -2,6 +2,7 @@ package dev.reprise.bench;
 
 import static java.util.stream.Collectors.toMap;
 
+import dev.reprise.bench.referee.Reference;
 import dev.reprise.cli.operate.SubmitCommand;
 import dev.reprise.cli.terminal.Units;
 import dev.reprise.cluster.client.Job;
@@ -76,6 +77,7 @@ final class RunOptions {
         new CommandLine(command)
             .setCaseInsensitiveEnumValuesAllowed(true)
             .registerConverter(Duration.class, Units::duration)
+            .registerConverter(Reference.class, Reference::named)
             .setExecutionExceptionHandler((e, line, _) -> {
               boolean plain = e instanceof IOException || e instanceof IllegalArgumentException;
               System.err.println(line.getCommandName() + ": " + (plain ? e.getMessage() : e));

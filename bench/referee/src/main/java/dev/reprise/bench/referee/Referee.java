@@ -11,6 +11,8 @@ public final class Referee {
       usage: yardstick gen --out DIR --scans N [--seed 1] [--depots 500] [--zipf 1.0]
                            [--scans-per-event-second 10000] [--hot-parcels 0.01] [--stalled-parcels 0.02]
                            [--ids short|long|unicode] [--fields fixed|reordered|shuffled]
+             yardstick gen --pipeline order-ledger --out DIR --scans N [--seed 1] [--merchants 20000]
+                           [--zipf 1.0] [--scans-per-event-second 5000]
              yardstick check --in DIR --out DIR [--prefix]
              yardstick flink --in DIR --out DIR [--parallelism CORES] [--state heap|rocksdb] [--epoch 10s]
                              [--plain] [--restart-after 15s] [--set KEY=VALUE,...] [--nexmark QUERY]
