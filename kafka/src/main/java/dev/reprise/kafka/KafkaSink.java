@@ -9,6 +9,7 @@ import dev.reprise.api.connect.Sink;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,10 @@ final class KafkaSink implements Sink {
   /** It can never change: each lane's marker is about the tasks in that lane. */
   private static final int LANES = 4;
 
-  /** Tells an offset that is an epoch from one that somebody has reset. */
+  /**
+   * Tells an offset that is an epoch from one that somebody has reset. After a space comes the time
+   * of the epoch's commit, unless release 0.2.0 wrote it.
+   */
   private static final String EPOCH = "epoch";
 
   /** The producer's whole buffer. Left alone, it refuses 1 MiB whatever the topic takes. */
@@ -73,17 +77,30 @@ final class KafkaSink implements Sink {
     var first = new TopicPartition(topic, 0);
     String doneGroup = id(output, "done");
     if (done < 0) {
-      OffsetAndMetadata stored = topics.offsetsOf(doneGroup).get(first);
-      done = stored != null && stored.metadata().equals(EPOCH) ? stored.offset() : 0;
+      done = done(topics.offsetsOf(doneGroup).get(first), output.commits());
     }
     if (output.epoch() > done) {
       publish(output, places);
       // It only spares a successor from reading back, so a stale leader may lower it.
       topics.await(
           topics.setOffsets(
-              doneGroup, Map.of(first, new OffsetAndMetadata(output.epoch(), EPOCH))));
+              doneGroup,
+              Map.of(
+                  first,
+                  new OffsetAndMetadata(
+                      output.epoch(), EPOCH + " " + output.committed().toEpochMilli()))));
       done = output.epoch();
     }
+  }
+
+  private static long done(@Nullable OffsetAndMetadata stored, Commits commits) throws IOException {
+    if (stored == null || !stored.metadata().matches(EPOCH + "( \\d{1,18})?")) {
+      return 0;
+    }
+    String millis = stored.metadata().substring(EPOCH.length()).strip();
+    commits.check(
+        stored.offset(), millis.isEmpty() ? null : Instant.ofEpochMilli(Long.parseLong(millis)));
+    return stored.offset();
   }
 
   private void publish(Output output, Map<TopicPartition, Topics.Place> places) throws IOException {
@@ -96,7 +113,12 @@ final class KafkaSink implements Sink {
                   .computeIfAbsent(
                       number, _ -> new Lane(settings, options, topics, id(output, "" + number)))
                   .publish(
-                      new Output(output.publisher(), output.epoch(), output.committed(), parts),
+                      new Output(
+                          output.publisher(),
+                          output.epoch(),
+                          output.committed(),
+                          parts,
+                          output.commits()),
                       places);
               return true;
             }));

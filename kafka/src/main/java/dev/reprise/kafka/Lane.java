@@ -8,6 +8,7 @@ import dev.reprise.api.Message;
 import dev.reprise.api.connect.Sink;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -85,7 +86,7 @@ final class Lane implements AutoCloseable {
       }
       producer = found.producer();
     }
-    new Sending(producer, output.epoch(), held, places).send(output.parts());
+    new Sending(producer, output, held, places).send(output.parts());
     finished = output.epoch();
   }
 
@@ -103,6 +104,7 @@ final class Lane implements AutoCloseable {
   private final class Sending {
     private final Transactions producer;
     private final long epoch;
+    private final Instant committed;
     private final long[] held;
     private final Map<TopicPartition, Topics.Place> places;
 
@@ -112,9 +114,13 @@ final class Lane implements AutoCloseable {
     private long openedAt;
 
     Sending(
-        Transactions producer, long epoch, long[] held, Map<TopicPartition, Topics.Place> places) {
+        Transactions producer,
+        Sink.Output output,
+        long[] held,
+        Map<TopicPartition, Topics.Place> places) {
       this.producer = producer;
-      this.epoch = epoch;
+      this.epoch = output.epoch();
+      this.committed = output.committed();
       this.held = held;
       this.places = places;
     }
@@ -192,7 +198,8 @@ final class Lane implements AutoCloseable {
                 producer.producerEpoch,
                 producer.sequence(partition.partition()),
                 held[partition.partition()],
-                System.currentTimeMillis());
+                System.currentTimeMillis(),
+                committed);
         markers.put(partition, marker.stored());
       }
       producer.sendOffsets(markers);

@@ -1,8 +1,10 @@
 package dev.reprise.kafka;
 
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Locale;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says of one partition that a lane is about to write an epoch, and so has finished all earlier
@@ -14,6 +16,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
  * @param sequence the number that the producer's next record in the partition has
  * @param held how many of the epoch's records earlier producers got into the partition
  * @param millis when it was written
+ * @param committed when the epoch committed; null if release 0.2.0 wrote the marker
  */
 record Marker(
     long offset,
@@ -23,7 +26,8 @@ record Marker(
     short producerEpoch,
     int sequence,
     long held,
-    long millis) {
+    long millis,
+    @Nullable Instant committed) {
   static Marker of(OffsetAndMetadata stored, String group) throws IOException {
     String[] words = stored.metadata().split(" ", -1);
     try {
@@ -35,7 +39,8 @@ record Marker(
           Short.parseShort(words[3]),
           Integer.parseInt(words[4]),
           Long.parseLong(words[5]),
-          Long.parseLong(words[6]));
+          Long.parseLong(words[6]),
+          words.length > 7 ? Instant.ofEpochMilli(Long.parseLong(words[7])) : null);
     } catch (NumberFormatException | IndexOutOfBoundsException e) {
       throw new IOException("group " + group + " has offsets that Reprise did not write", e);
     }
@@ -45,14 +50,15 @@ record Marker(
     return new OffsetAndMetadata(
         offset,
         String.format(
-            Locale.ROOT,
-            "%d %d %d %d %d %d %d",
-            epoch,
-            partitions,
-            producerId,
-            producerEpoch,
-            sequence,
-            held,
-            millis));
+                Locale.ROOT,
+                "%d %d %d %d %d %d %d",
+                epoch,
+                partitions,
+                producerId,
+                producerEpoch,
+                sequence,
+                held,
+                millis)
+            + (committed == null ? "" : " " + committed.toEpochMilli()));
   }
 }

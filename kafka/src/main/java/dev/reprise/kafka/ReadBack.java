@@ -28,6 +28,11 @@ final class ReadBack {
   private static final int MAX_BYTES = 2 << 20;
   private static final int WAIT_MILLIS = 20;
 
+  /** Most often all that is wanted is the next batch or so. */
+  private static final int LEAST_BYTES = 4 << 10;
+
+  private record Fetched(Map<TopicPartition, PartitionData> partitions, boolean throttled) {}
+
   private final Wire wire;
   private final Map<TopicPartition, Topics.Place> places;
 
@@ -40,10 +45,10 @@ final class ReadBack {
   void read(Map<TopicPartition, Trail> trails, Predicate<Trail> enough) throws IOException {
     Map<TopicPartition, Trail> left = new HashMap<>(trails);
     Map<TopicPartition, Long> stops = new HashMap<>();
-    // Most often all that is wanted is the next batch or so.
-    for (int bytes = 4 << 10; !left.isEmpty(); bytes = Math.min(8 * bytes, MAX_BYTES)) {
+    for (int bytes = LEAST_BYTES; !left.isEmpty(); ) {
+      Fetched fetched = fetch(left, bytes);
       boolean moved = false;
-      for (var each : fetch(left, bytes).entrySet()) {
+      for (var each : fetched.partitions.entrySet()) {
         Trail trail = Objects.requireNonNull(left.get(each.getKey()));
         long stop = stops.computeIfAbsent(each.getKey(), _ -> each.getValue().highWatermark());
         for (RecordBatch batch : FetchResponse.recordsOrFail(each.getValue()).batches()) {
@@ -58,14 +63,15 @@ final class ReadBack {
           moved = true;
         }
       }
-      if (!moved) {
+      if (!moved && !fetched.throttled) {
         throw new IOException("can't read to the end of " + left.keySet());
       }
+      // A broker sends nothing for a fetch that would pass a quota, so a smaller one goes sooner.
+      bytes = Math.clamp(fetched.throttled ? bytes / 8 : 8L * bytes, LEAST_BYTES, MAX_BYTES);
     }
   }
 
-  private Map<TopicPartition, PartitionData> fetch(Map<TopicPartition, Trail> trails, int bytes)
-      throws IOException {
+  private Fetched fetch(Map<TopicPartition, Trail> trails, int bytes) throws IOException {
     Map<Node, Map<TopicPartition, FetchRequest.PartitionData>> byLeader = new HashMap<>();
     for (var each : trails.entrySet()) {
       byLeader
@@ -86,7 +92,9 @@ final class ReadBack {
             FetchRequest.Builder.forConsumer(VERSION, WAIT_MILLIS, 1, from)
                 .setMaxBytes(MAX_BYTES)));
     Map<TopicPartition, PartitionData> fetched = new HashMap<>();
+    boolean throttled = false;
     for (AbstractResponse answer : wire.ask(requests)) {
+      throttled |= answer.throttleTimeMs() > 0;
       fetched.putAll(((FetchResponse) answer).responseData(Map.of(), VERSION));
     }
     for (var each : fetched.entrySet()) {
@@ -95,6 +103,6 @@ final class ReadBack {
         throw new IOException("reading back " + each.getKey(), error.exception());
       }
     }
-    return fetched;
+    return new Fetched(fetched, throttled);
   }
 }

@@ -118,6 +118,7 @@ final class Takeover {
       return nothing;
     }
     Marker marker = Marker.of(first, id);
+    output.commits().check(marker.epoch(), marker.committed());
     if (marker.epoch() != output.epoch()) {
       return marker.epoch() < output.epoch() ? nothing : new Found(producer, null, Set.of());
     }

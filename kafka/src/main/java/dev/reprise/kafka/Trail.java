@@ -53,7 +53,7 @@ final class Trail {
 
   /** Starts just after a batch whose transaction is open. Only that batch's last record counts. */
   static Trail after(long producerId, short producerEpoch, long offset) {
-    var start = new Marker(offset, 0, 0, producerId, producerEpoch, 0, 0, 0);
+    var start = new Marker(offset, 0, 0, producerId, producerEpoch, 0, 0, 0, null);
     var trail = new Trail(start, producerId, false);
     trail.seen = 1;
     trail.open = true;

@@ -95,6 +95,8 @@ final class Wire implements AutoCloseable {
       for (Node broker : List.copyOf(unsent.keySet())) {
         if (ready(broker)) {
           send(broker, Objects.requireNonNull(unsent.remove(broker)));
+        } else if (client.throttleDelayMs(broker, Time.SYSTEM.milliseconds()) > 0) {
+          start = Time.SYSTEM.hiResClockMs(); // It has answered, and asked for this wait.
         } else if (Time.SYSTEM.hiResClockMs() - start
             > (client.connectionFailed(broker) ? REFUSED_MILLIS : timeoutMillis)) {
           throw new IOException("can't reach the broker " + broker);

@@ -43,7 +43,8 @@ class TrailTest {
   }
 
   private static Trail trail(int sequence, boolean commitsMayBeGone, RecordBatch... log) {
-    var trail = new Trail(new Marker(0, 1, 1, OWN, EPOCH, sequence, 0, 0), NEXT, commitsMayBeGone);
+    var trail =
+        new Trail(new Marker(0, 1, 1, OWN, EPOCH, sequence, 0, 0, null), NEXT, commitsMayBeGone);
     Arrays.stream(log).forEach(trail::take);
     return trail;
   }

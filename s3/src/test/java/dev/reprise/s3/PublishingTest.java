@@ -2,6 +2,7 @@ package dev.reprise.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.reprise.fixtures.Minio;
 import dev.reprise.fixtures.NeedsMinio;
@@ -19,6 +20,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An output folder on S3, whose reader moves files away. */
 @NeedsMinio
@@ -125,12 +128,13 @@ class PublishingTest {
     }
   }
 
-  @Test
-  void uploadsThatExpiredWhileNoLeaderRanAreMadeAgain() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void uploadsThatMayHaveExpiredStopTheOutputUntilSomeoneSays(boolean seen) throws IOException {
     try (var folder = (Deferring) newFolder()) {
       Interruption death =
           call -> {
-            if (call.getName().equals("redeem")) {
+            if (call.getName().equals("redeem") && folder.has(".reprise/p/out/.0000000001")) {
               throw new IOException("died");
             }
           };
@@ -141,11 +145,43 @@ class PublishingTest {
       folder.discard("p-1-put");
 
       for (int leader = 0; leader < 2; leader++) {
+        assertThatIOException()
+            .isThrownBy(() -> publish(folder, 1))
+            .withMessageContainingAll("can't tell whether p-1-put in", mark);
+      }
+      assertThat(folder.list("p-", "")).map(Store.Listed::name).containsExactly("p-1-copy");
+      if (seen) {
+        folder.put(mark);
+      } else {
+        folder.delete(mark);
+      }
+      for (int leader = 0; leader < 2; leader++) {
         publish(folder, 1);
         takeFiles(folder);
       }
+      assertThat(taken).isEqualTo(seen ? List.of("p-1-copy") : List.of("p-1-copy", "p-1-put"));
+    }
+  }
 
-      assertThat(taken).containsExactly("p-1-copy", "p-1-put");
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aServerMayAcceptASecondCompletionOnlyIfThatDoesNothing(boolean revives) throws IOException {
+    try (var folder = (Deferring) newFolder()) {
+      var lenient =
+          (Store)
+              Proxy.newProxyInstance(
+                  Store.class.getClassLoader(),
+                  new Class<?>[] {Deferring.class},
+                  (_, method, arguments) -> {
+                    Object result = method.invoke(folder, arguments);
+                    boolean again = method.getName().equals("redeem") && result.equals(false);
+                    if (again && revives) {
+                      folder.put((String) arguments[0], bytes("again"));
+                    }
+                    return again ? true : result;
+                  });
+      assertThat(succeeds(lenient)).isEqualTo(!revives);
+      assertThat(folder.list("p-", "")).hasSize(revives ? 0 : 2);
     }
   }
 
@@ -175,7 +211,8 @@ class PublishingTest {
         Map.of(
             copied, target -> target.copy(staging, Checked.describe(staged, bytes(copied))),
             put, target -> target.put(bytes(put)));
-    OutputFolder.claim(store, "p", "out", folder).publish(epoch, files, Runnable::run);
+    OutputFolder.claim(store, "p", "out", folder)
+        .publish(epoch, Instant.ofEpochMilli(epoch), files, (_, _) -> {}, Runnable::run);
   }
 
   private void takeFiles(Store folder) throws IOException {

@@ -10,7 +10,19 @@ import java.util.UUID;
 public final class Identity {
   private static final String NAME = "cluster/identity";
 
+  private static final int SHORT_CHARS = 13;
+
   private Identity() {}
+
+  /** A new short id, for a pipeline. */
+  public static String fresh() {
+    return UUID.randomUUID().toString().substring(0, SHORT_CHARS);
+  }
+
+  /** What stands in for the id of a pipeline that has none. */
+  public static String shortOf(Store store) throws IOException {
+    return of(store).substring(0, SHORT_CHARS);
+  }
 
   /** A UUID, which the first to ask makes. */
   public static String of(Store store) throws IOException {

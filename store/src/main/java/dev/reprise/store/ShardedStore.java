@@ -25,7 +25,11 @@ import java.util.stream.IntStream;
  * to it. With another list, a leader would find no manifest, or a stale one.
  */
 public final class ShardedStore implements Deferring {
-  static final String LABEL = "shard";
+  /** Hidden, so that the readers of an output folder pass it over. */
+  private static final String LABEL = ".shard";
+
+  /** Where release 0.2.0 kept the label. The first write to a server moves it. */
+  private static final String OLD_LABEL = "shard";
 
   /** Folders that are listed in every epoch or election stay whole, so that takes one request. */
   private static final Pattern WHOLE =
@@ -83,9 +87,14 @@ public final class ShardedStore implements Deferring {
             Thread::startVirtualThread, holders(prefix), i -> shard(i).list(prefix, startAfter))
         .stream()
         .flatMap(List::stream)
-        .filter(object -> !object.name().equals(LABEL))
+        .filter(object -> !object.name().equals(LABEL) && !object.name().equals(OLD_LABEL))
         .sorted(Comparator.comparing(Listed::name))
         .toList();
+  }
+
+  @Override
+  public boolean has(String name) throws IOException {
+    return holder(name).has(name);
   }
 
   /** Keeps to one server, and so to one connection, for as long as that answers. */
@@ -180,21 +189,34 @@ public final class ShardedStore implements Deferring {
             "%s is %s in this URL, but it is labelled '%s'; a store's servers and their order can't change"
                 .formatted(shard.url(), expected, found));
       }
+      if (shard.has(OLD_LABEL)) {
+        shard.delete(OLD_LABEL);
+      }
       labelled.add(place);
     }
     return shard;
   }
 
+  /** Whether it is one server of several. */
+  static boolean isLabelled(Store server) throws IOException {
+    return server.has(OLD_LABEL) || server.has(LABEL);
+  }
+
   private static String label(Store shard, String ifUnused) throws IOException {
+    if (!shard.has(LABEL)) {
+      try {
+        shard.create(LABEL, shard.read(OLD_LABEL));
+      } catch (NoSuchFileException _) {
+        if (shard.folders("").isEmpty()) {
+          shard.create(LABEL, ifUnused.getBytes(UTF_8));
+        }
+      }
+    }
+    // Another node may have labelled and used it meanwhile, and then its label stands.
     try {
       return new String(shard.read(LABEL), UTF_8);
     } catch (NoSuchFileException _) {
-      // Another node may have labelled and used it since, and then its label stands.
-      String label = shard.folders("").isEmpty() ? ifUnused : "a store of its own";
-      if (label.equals(ifUnused)) {
-        shard.create(LABEL, label.getBytes(UTF_8));
-      }
-      return shard.list(LABEL, "").isEmpty() ? label : new String(shard.read(LABEL), UTF_8);
+      return "a store of its own";
     }
   }
 }

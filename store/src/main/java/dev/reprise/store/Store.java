@@ -53,6 +53,11 @@ public interface Store extends AutoCloseable {
    */
   List<Listed> list(String prefix, String startAfter) throws IOException;
 
+  /** Whether the object exists. */
+  default boolean has(String name) throws IOException {
+    return list(name, "").stream().anyMatch(object -> object.name().equals(name));
+  }
+
   /**
    * Text that differs once the object has been written to. A store that can't tell never repeats.
    */

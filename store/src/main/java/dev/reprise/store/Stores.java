@@ -61,7 +61,20 @@ public final class Stores {
 
   /** Checks that the store takes writes and honours create-if-absent, which fencing rests on. */
   public static void probe(Store store) throws IOException {
-    String name = "probes/" + UUID.randomUUID();
+    probeCreate(store, "probes/" + UUID.randomUUID(), "commit an epoch");
+    if (!(store instanceof ShardedStore) && ShardedStore.isLabelled(store)) {
+      throw new IOException(
+          store.url() + " is one of several servers of a store; give the URL that names them all");
+    }
+  }
+
+  /**
+   * Checks that a store honours create-if-absent.
+   *
+   * @param name of no other object
+   * @param harm what two leaders could otherwise both do
+   */
+  public static void probeCreate(Store store, String name, String harm) throws IOException {
     boolean honoured =
         store.create(name, "first".getBytes(UTF_8))
             && !store.create(name, "second".getBytes(UTF_8))
@@ -69,15 +82,8 @@ public final class Stores {
     store.delete(name);
     if (!honoured) {
       throw new IOException(
-          store.url()
-              + " ignores create-if-absent, so two leaders could both commit an epoch;"
-              + " use a store that honours If-None-Match, or a directory");
-    }
-    if (!(store instanceof ShardedStore)
-        && store.list(ShardedStore.LABEL, "").stream()
-            .anyMatch(object -> object.name().equals(ShardedStore.LABEL))) {
-      throw new IOException(
-          store.url() + " is one of several servers of a store; give the URL that names them all");
+          "%s ignores create-if-absent, so two leaders could both %s; use a store that honours If-None-Match, or a directory"
+              .formatted(store.url(), harm));
     }
   }
 

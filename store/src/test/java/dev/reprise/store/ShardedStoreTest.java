@@ -1,5 +1,6 @@
 package dev.reprise.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
@@ -59,6 +60,27 @@ class ShardedStoreTest {
         .hasMessageContaining("can't change");
     assertThatThrownBy(() -> Stores.probe(servers.getFirst()))
         .hasMessageContaining("one of several servers");
+  }
+
+  @Test
+  void labelsAreHiddenAndThoseOfRelease020AreMoved() throws IOException {
+    for (int i = 0; i < 2; i++) {
+      servers
+          .get(i)
+          .put("shard", ByteBuffer.wrap("server %d of 4".formatted(i + 1).getBytes(UTF_8)));
+      servers.get(i).put(".reprise/p/.owner");
+    }
+    assertThatThrownBy(() -> Stores.probe(servers.getFirst())).hasMessageContaining("of several");
+    assertThatThrownBy(() -> new ShardedStore("two", 2, servers::get).put("p-e0"))
+        .hasMessageContaining("of 4'");
+    for (int i = 0; i < 50; i++) {
+      store.put("p-e" + i);
+    }
+    for (Store server : servers.subList(0, 4)) {
+      assertThat(server.list("", ""))
+          .map(Store.Listed::name)
+          .allMatch(it -> it.matches("(\\.|p-e).*"));
+    }
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes committed output. Calls may block, and are made one at a time. If one throws, the sink
@@ -14,11 +15,29 @@ public interface Sink extends Closeable {
   /**
    * An epoch's output, which is the same whenever it is given.
    *
-   * @param publisher tells this pipeline from every other, even one of its name on another cluster
+   * @param publisher tells this pipeline from every other, even one that has or had its name
    * @param committed when the epoch committed, before which nobody can have published any of it
    * @param parts task by task, and each task's in order
+   * @param commits checks an epoch that the sink already has
    */
-  record Output(String publisher, long epoch, Instant committed, List<Part> parts) {}
+  record Output(
+      String publisher, long epoch, Instant committed, List<Part> parts, Commits commits) {
+    /** For a test of a sink, in which every epoch is the pipeline's own. */
+    public Output(String publisher, long epoch, Instant committed, List<Part> parts) {
+      this(publisher, epoch, committed, parts, (_, _) -> {});
+    }
+  }
+
+  /**
+   * The pipeline's committed epochs. A store that is restored from a backup uses their numbers
+   * again, for other records. So a sink that skips what it has should keep each epoch's {@code
+   * committed} with its number, and check the newest before it skips anything.
+   */
+  @FunctionalInterface
+  interface Commits {
+    /** Throws if the pipeline has yet to commit that epoch, or committed it at another time. */
+    void check(long epoch, @Nullable Instant committed) throws IOException;
+  }
 
   /** Some consecutive records of one task. Any thread may read them. */
   interface Part {

@@ -9,6 +9,7 @@ import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.runtime.Planner;
 import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.store.Checked;
+import dev.reprise.store.Identity;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
@@ -39,6 +40,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -109,7 +111,8 @@ public final class ClusterClient implements AutoCloseable {
     if (!overview().leaders().containsKey(job.name())) {
       Folders.claim(job, store, _ -> true);
     }
-    Submission submission = submission(job, storeJar(job, ""), captured, Map.of());
+    Submission submission =
+        submission(job, storeJar(job, ""), captured, Map.of(), Identity.fresh());
     return new Request.Submit(UUID.randomUUID().toString(), submission, plan);
   }
 
@@ -122,7 +125,11 @@ public final class ClusterClient implements AutoCloseable {
   }
 
   static Submission submission(
-      Job job, StoredObject code, List<String> captured, Map<String, Long> redirected) {
+      Job job,
+      StoredObject code,
+      List<String> captured,
+      Map<String, Long> redirected,
+      @Nullable String id) {
     return new Submission(
         job.name(),
         code,
@@ -133,7 +140,8 @@ public final class ClusterClient implements AutoCloseable {
         captured,
         job.retention(),
         job.capture() == null,
-        redirected.isEmpty() ? null : redirected);
+        redirected.isEmpty() ? null : redirected,
+        id);
   }
 
   /** Returns once the new version has started, or at once if the pipeline is stopped. */

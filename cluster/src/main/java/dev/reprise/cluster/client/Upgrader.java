@@ -6,6 +6,7 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.runtime.Succession;
 import dev.reprise.store.Checked;
+import dev.reprise.store.Identity;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.History;
@@ -81,7 +82,12 @@ final class Upgrader {
     try {
       Plan plan = client.plan(job, job.parallelism(), () -> code, knownPartitions(job, start));
       Submission submission =
-          ClusterClient.submission(job, code, ClusterClient.captured(job, plan), redirected(job));
+          ClusterClient.submission(
+              job,
+              code,
+              ClusterClient.captured(job, plan),
+              redirected(job),
+              forks ? Identity.fresh() : current.submission().id());
       String refusal =
           start.snapshots().isEmpty()
               ? null

@@ -41,8 +41,6 @@ final class Publisher {
   /** A full backlog that does not move for this long stops the tasks, which go on staging. */
   private static final long STALL_MILLIS = 30_000;
 
-  private static final int IDENTITY_CHARS = 13;
-
   /** A sink may come from the pipeline's jar, so an upgrade opens it again. */
   private record Target(String output, String url, StoredObject code) {}
 
@@ -131,7 +129,7 @@ final class Publisher {
     Submission submission = history.version(epoch.attempt()).submission();
     Store store = context.env.store();
     if (identity == null) {
-      identity = Identity.of(store).substring(0, IDENTITY_CHARS);
+      identity = submission.id() != null ? submission.id() : Identity.shortOf(store);
     }
     String publisher = submission.name() + "-" + identity;
     Map<String, List<Sink.Part>> parts =
@@ -169,8 +167,25 @@ final class Publisher {
                     publisher,
                     epoch.number(),
                     Instant.ofEpochMilli(epoch.commitMillis()),
-                    requireNonNull(parts.get(target.output)))));
+                    requireNonNull(parts.get(target.output)),
+                    (number, committed) -> checkOwn(history, target.output, number, committed))));
     return epoch.number();
+  }
+
+  /** A leader that has been replaced may be refused here too, until it finds that out. */
+  private static void checkOwn(
+      History history, String output, long epoch, @Nullable Instant committed) throws IOException {
+    if (epoch > history.lastEpoch()
+        || (committed != null
+            && history.epoch(epoch).stream()
+                .anyMatch(own -> own.commitMillis() != committed.toEpochMilli()))) {
+      throw new IOException(
+          ("the output '%s' already has an epoch %d that this store did not commit, as when a store"
+                  + " is restored from a backup. To go on, which repeats what was published since"
+                  + " the backup, give it another place: `reprise upgrade %s --out %s=URL"
+                  + " --redirect %s`")
+              .formatted(output, epoch, history.version().submission().name(), output, output));
+    }
   }
 
   /** A sink that fails is opened again, with its secrets as they then are. */

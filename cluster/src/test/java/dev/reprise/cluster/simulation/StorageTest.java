@@ -40,6 +40,7 @@ class StorageTest {
             was.capture(),
             was.retention(),
             true,
+            null,
             null);
     rig.status(new Request.Submit("submit-p", submission, plain.plan()));
     rig.world.loads.putAll(Map.of("p", 0.1, "insists", 0.1));

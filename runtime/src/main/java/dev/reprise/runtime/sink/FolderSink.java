@@ -35,7 +35,7 @@ public final class FolderSink implements Sink {
     }
     Map<String, Content> files = new HashMap<>();
     output.parts().forEach(part -> files.put(part.name(), ((StagedOutput) part)::writeTo));
-    claimed.publish(output.epoch(), files, threads);
+    claimed.publish(output.epoch(), output.committed(), files, output.commits()::check, threads);
   }
 
   @Override

@@ -5,14 +5,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.reprise.store.Content;
 import dev.reprise.store.Deferring;
 import dev.reprise.store.Identity;
+import dev.reprise.store.Json;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Renaming;
 import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The folder of one output. Its reader may move files away, so what has been published is noted in
@@ -21,7 +29,7 @@ import java.util.concurrent.Executor;
  * <pre>
  * .owner                     which pipeline of that name may publish here
  * OUTPUT/.EPOCH              the mark: earlier epochs are out, and this one needs no more copying
- * OUTPUT/.EPOCH-BATCH-PART   in a directory, a part that waits to be renamed into view
+ * OUTPUT/.EPOCH-ID           in a directory, a part that waits to be renamed into view
  * OUTPUT/.last               instead of those two, in a store that has no batches: the last epoch out
  * </pre>
  *
@@ -32,29 +40,44 @@ import java.util.concurrent.Executor;
  */
 public final class OutputFolder {
   private final Store folder;
+  private final @Nullable Hiding hiding;
   private final String marks;
   private boolean markRead;
   private long marked;
 
-  /** Whether this instance's own batch counted last time, so that no other try is likely. */
+  /** Whether this instance's own mark counted last time, so that no other try is likely. */
   private boolean alone;
 
   private OutputFolder(Store folder, String marks) {
     this.folder = folder;
     this.marks = marks;
+    hiding =
+        switch (folder) {
+          case Renaming renaming -> new HiddenCopies(renaming);
+          case Deferring deferring -> new Tickets(deferring);
+          default -> null;
+        };
   }
 
-  /** A way to write an epoch's files unseen, so that each can then come into view only once. */
-  interface Batches {
-    /** Writes a new batch, and returns what a mark must hold to name it. */
-    byte[] hide(String mark, Map<String, Content> files, Executor threads) throws IOException;
+  /** A way to write files unseen, so that each copy can then come into view only once. */
+  interface Hiding {
+    /** Throws if the server would show a copy twice. No other object has that hidden name. */
+    default void probe(String name) throws IOException {}
 
-    /** Shows whatever is still in the batch that the mark names. */
-    void show(String mark, byte[] marked, Map<String, Content> files, Executor threads)
-        throws IOException;
+    /** Writes a new copy, and returns its ticket. */
+    String hide(String mark, String file, Content content) throws IOException;
 
-    /** Once the files are out, clears away other tries' batches that are not among the marks. */
-    default void discardOthers(Map<String, Content> files, Executor threads) {}
+    /** Shows whichever of the mark's copies are still hidden. */
+    void show(String mark, EpochMark marked, Executor threads) throws IOException;
+
+    /** Once the files are out, clears away other copies that are not among the marks. */
+    default void discardOthers(Collection<String> files, Executor threads) {}
+  }
+
+  /** The pipeline's committed epochs. */
+  public interface Commits {
+    /** Throws if an epoch that the folder has is not one of them. */
+    void check(long epoch, @Nullable Instant committed) throws IOException;
   }
 
   /** The folder belongs to a pipeline of the same name on another store. */
@@ -71,10 +94,16 @@ public final class OutputFolder {
   /** Takes the folder for the pipeline of that name in {@code store}. It may be repeated. */
   public static OutputFolder claim(Store store, String pipeline, String output, Store folder)
       throws IOException {
+    var claimed = new OutputFolder(folder, hidden(pipeline) + output + "/.");
+    String probe = hidden(pipeline) + ".probe-" + UUID.randomUUID();
+    Stores.probeCreate(folder, probe, "publish an epoch");
+    if (claimed.hiding != null) {
+      claimed.hiding.probe(probe);
+    }
     if (!folder.create(hidden(pipeline) + ".owner", Identity.of(store).getBytes(UTF_8))) {
       throw new Taken(folder, pipeline);
     }
-    return new OutputFolder(folder, hidden(pipeline) + output + "/.");
+    return claimed;
   }
 
   /** Whether anything has been published here, even if it has been moved away. */
@@ -87,47 +116,61 @@ public final class OutputFolder {
    *
    * @param files by name
    */
-  public void publish(long epoch, Map<String, Content> files, Executor threads) throws IOException {
-    String mark = marks + Layout.number(epoch);
-    switch (folder) {
-      case Renaming renaming -> publish(new HiddenCopies(renaming), mark, files, threads);
-      case Deferring deferring -> publish(new Tickets(deferring), mark, files, threads);
-      default -> copyThenMark(epoch, files, threads);
-    }
-  }
-
-  private void publish(Batches batches, String mark, Map<String, Content> files, Executor threads)
+  public void publish(
+      long epoch, Instant committed, Map<String, Content> files, Commits commits, Executor threads)
       throws IOException {
+    if (hiding == null) {
+      copyThenMark(epoch, files, threads);
+      return;
+    }
+    String mark = marks + Layout.number(epoch);
     List<String> notes = notes();
-    byte[] own = null;
-    if (newestMark(notes).compareTo(mark) < 0) {
-      byte[] batch = batches.hide(mark, files, threads);
-      own = folder.create(mark, batch) ? batch : null;
+    String newest = newestMark(notes);
+    if (!newest.isEmpty() && (!alone || newest.compareTo(mark) >= 0)) {
+      commits.check(
+          Long.parseLong(newest.substring(marks.length())), read(newest, Set.of()).committed());
+    }
+    EpochMark own = null;
+    if (newest.compareTo(mark) < 0) {
+      var made =
+          new EpochMark(
+              committed.toEpochMilli(), System.currentTimeMillis(), new ConcurrentHashMap<>());
+      Parallel.forEach(
+          threads,
+          List.copyOf(files.entrySet()),
+          file ->
+              made.tickets().put(file.getKey(), hiding.hide(mark, file.getKey(), file.getValue())));
+      own = folder.create(mark, Json.bytes(made)) ? made : null;
     } else if (!notes.contains(mark)) {
       return;
     }
-    byte[] named = own != null ? own : folder.read(mark);
+    EpochMark named = own != null ? own : read(mark, files.keySet());
+    commits.check(epoch, named.committed());
     // A slow leader may have re-created a deleted mark, so look for a later one after reading.
     notes = notes();
-    String newest = newestMark(notes);
+    newest = newestMark(notes);
     if (newest.compareTo(mark) < 0) {
       throw new IOException(
           "a listing of " + folder.url() + " lacks " + mark + " and any later mark");
     }
     boolean counts = newest.equals(mark);
     if (counts) {
-      batches.show(mark, named, files, threads);
+      hiding.show(mark, named, threads);
     }
     boolean wasAlone = alone;
     alone = own != null && counts;
     if (!(wasAlone && alone)) {
-      batches.discardOthers(files, threads);
+      hiding.discardOthers(files.keySet(), threads);
     }
     for (String name : notes) {
       if (name.compareTo(newest) < 0 || name.startsWith(mark + "-")) {
         folder.delete(name);
       }
     }
+  }
+
+  private EpochMark read(String mark, Set<String> files) throws IOException {
+    return EpochMark.parse(mark, folder.read(mark), files);
   }
 
   private void copyThenMark(long epoch, Map<String, Content> files, Executor threads)

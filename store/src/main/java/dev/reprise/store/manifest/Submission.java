@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param shedsWhenBehind whether sources go unrecorded while that would add to a lasting backlog
  * @param redirected for some outputs, the last attempt whose version's sink is given up. What those
  *     versions left unpublished goes where this one publishes
+ * @param id tells the pipeline from any other that had its name, and is the same in all its
+ *     versions. One that release 0.2.0 or earlier first submitted has none
  */
 public record Submission(
     String name,
@@ -28,7 +30,8 @@ public record Submission(
     List<String> capture,
     Retention retention,
     boolean shedsWhenBehind,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, Long> redirected) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, Long> redirected,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String id) {
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
@@ -50,7 +53,18 @@ public record Submission(
       long epochMillis,
       List<String> capture,
       Retention retention) {
-    this(name, code, parameters, inputs, outputs, epochMillis, capture, retention, false, null);
+    this(
+        name,
+        code,
+        parameters,
+        inputs,
+        outputs,
+        epochMillis,
+        capture,
+        retention,
+        false,
+        null,
+        null);
   }
 
   /** The same, with the default retention. */

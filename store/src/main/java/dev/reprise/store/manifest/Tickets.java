@@ -4,20 +4,19 @@ import dev.reprise.store.Content;
 import dev.reprise.store.Deferring;
 import dev.reprise.store.Json;
 import dev.reprise.store.Parallel;
-import dev.reprise.store.Store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Batches of deferred objects. A mark holds their tickets, and is emptied once all are used. */
-final class Tickets implements OutputFolder.Batches {
+/** Deferred objects. A mark holds their tickets, and gives them up once all are used. */
+record Tickets(Deferring folder) implements OutputFolder.Hiding {
   private static final Logger LOG = LoggerFactory.getLogger(Tickets.class);
 
   /**
@@ -25,55 +24,57 @@ final class Tickets implements OutputFolder.Batches {
    */
   private static final long TRUSTED_MILLIS = Duration.ofHours(20).toMillis();
 
-  private record Batch(long madeMillis, Map<String, String> tickets) {}
-
-  private final Deferring folder;
-
-  Tickets(Deferring folder) {
-    this.folder = folder;
+  /** Amazon answers a second completion with success, which must not bring the file back. */
+  @Override
+  public void probe(String name) throws IOException {
+    String ticket = folder.defer(name, target -> target.put(ByteBuffer.allocate(1)));
+    folder.redeem(name, ticket);
+    folder.delete(name);
+    if (folder.redeem(name, ticket) && folder.has(name)) {
+      folder.delete(name);
+      throw new IOException(
+          folder.url()
+              + " brings a deleted file back when its upload is completed again, so a file that"
+              + " was moved away could appear twice; use another server, or a directory");
+    }
   }
 
   @Override
-  public byte[] hide(String mark, Map<String, Content> files, Executor threads) throws IOException {
-    var batch = new Batch(System.currentTimeMillis(), new ConcurrentHashMap<>());
-    Parallel.forEach(
-        threads,
-        List.copyOf(files.entrySet()),
-        file -> batch.tickets.put(file.getKey(), folder.defer(file.getKey(), file.getValue())));
-    return Json.bytes(batch);
+  public String hide(String mark, String file, Content content) throws IOException {
+    return folder.defer(file, content);
   }
 
   @Override
-  public void show(String mark, byte[] marked, Map<String, Content> files, Executor threads)
-      throws IOException {
-    if (marked.length == 0) {
+  public void show(String mark, EpochMark marked, Executor threads) throws IOException {
+    if (marked.tickets().isEmpty()) {
       return;
     }
-    Batch batch = Json.parse(marked, Batch.class);
+    Set<String> doubtful = new ConcurrentSkipListSet<>();
     Parallel.forEach(
         threads,
-        List.copyOf(batch.tickets.entrySet()),
+        List.copyOf(marked.tickets().entrySet()),
         ticket -> {
-          String name = ticket.getKey();
-          if (!folder.redeem(name, ticket.getValue())
-              && System.currentTimeMillis() - batch.madeMillis > TRUSTED_MILLIS
-              && folder.list(name, "").stream().map(Store.Listed::name).noneMatch(name::equals)
-              && folder.read(mark).length > 0) {
-            LOG.warn(
-                "Publishing {} in {}, perhaps again: its upload may have expired",
-                name,
-                folder.url());
-            Objects.requireNonNull(files.get(name)).writeTo(folder, name);
+          if (!folder.redeem(ticket.getKey(), ticket.getValue())
+              && System.currentTimeMillis() - marked.madeMillis() > TRUSTED_MILLIS
+              && !folder.has(ticket.getKey())) {
+            doubtful.add(ticket.getKey());
           }
         });
-    folder.put(mark, ByteBuffer.allocate(0));
+    if (!doubtful.isEmpty()) {
+      throw new IOException(
+          ("can't tell whether %s in %s appeared and moved away, or expired unseen. If a reader has"
+                  + " had each, replace %s there with an empty object. If not, delete that, and"
+                  + " all the files of its epoch are written again")
+              .formatted(String.join(", ", doubtful), folder.url(), mark));
+    }
+    folder.put(mark, ByteBuffer.wrap(Json.bytes(marked.spent())));
   }
 
   /** Nobody sees what is left, so a folder that refuses this must not stop the output. */
   @Override
-  public void discardOthers(Map<String, Content> files, Executor threads) {
+  public void discardOthers(Collection<String> files, Executor threads) {
     try {
-      Parallel.forEach(threads, List.copyOf(files.keySet()), folder::discard);
+      Parallel.forEach(threads, List.copyOf(files), folder::discard);
     } catch (IOException e) {
       LOG.warn("Can't abort unfinished uploads in {}: {}", folder.url(), e.toString());
     }

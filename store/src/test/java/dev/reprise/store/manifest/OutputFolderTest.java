@@ -3,6 +3,7 @@ package dev.reprise.store.manifest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.reprise.store.Checked;
 import dev.reprise.store.Content;
@@ -16,6 +17,7 @@ import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +35,7 @@ class OutputFolderTest {
 
   private final Store store = new MemoryStore();
   private final List<String> taken = new ArrayList<>();
+  private OutputFolder.Commits commits = (_, _) -> {};
 
   @Test
   void ofTwoStoresThatClaimOneNameInOneFolderOnlyTheFirstHasIt() throws IOException {
@@ -100,6 +103,57 @@ class OutputFolderTest {
     assertThat(taken).containsExactly("p-a-1-0", "p-a-1-1", "p-b-1-0", "p-b-1-1");
   }
 
+  @Test
+  void aFolderThatIgnoresCreateIfAbsentIsRefusedAndKeepsItsOwner() throws IOException {
+    Store folder = new MemoryStore();
+    OutputFolder.claim(store, "p", "out", folder);
+    byte[] owner = folder.read(".reprise/p/.owner");
+    var careless =
+        (Store)
+            Proxy.newProxyInstance(
+                Store.class.getClassLoader(),
+                new Class<?>[] {Store.class},
+                (_, method, arguments) -> {
+                  if (!method.getName().equals("create")) {
+                    return method.invoke(folder, arguments);
+                  }
+                  folder.put((String) arguments[0], ByteBuffer.wrap((byte[]) arguments[1]));
+                  return true;
+                });
+    assertThatIOException()
+        .isThrownBy(() -> OutputFolder.claim(new MemoryStore(), "p", "out", careless))
+        .withMessageContaining("ignores create-if-absent");
+    assertThat(folder.read(".reprise/p/.owner")).isEqualTo(owner);
+    assertThat(folder.list("", "")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void nothingIsSkippedOrAddedAfterAnEpochThatThePipelineDisowns(int epoch, @TempDir Path dir)
+      throws IOException {
+    Store folder = new DirectoryStore(dir);
+    publish(folder, "out", 1);
+    publish(folder, "out", 2);
+    commits =
+        (number, committed) -> {
+          throw new IOException(number + " at " + committed.toEpochMilli());
+        };
+    assertThatIOException().isThrownBy(() -> publish(folder, "out", epoch)).withMessage("2 at 2");
+    assertThat(folder.list("p-", "")).hasSize(4);
+  }
+
+  @Test
+  void anEpochThatRelease020LeftHalfShownIsFinished(@TempDir Path dir) throws IOException {
+    Store folder = new DirectoryStore(dir);
+    String mark = ".reprise/p/out/.0000000001";
+    String batch = "3f2a8c1e-0000-4000-8000-000000000000";
+    folder.put(mark, ByteBuffer.wrap(batch.getBytes(UTF_8)));
+    folder.put(mark + "-" + batch + "-0000000001", ByteBuffer.wrap("p-out-1-1".getBytes(UTF_8)));
+    publish(folder, "out", 1);
+    takeFiles(folder);
+    assertThat(taken).containsExactly("p-out-1-1");
+  }
+
   private void publish(Store folder, String output, int epoch) throws IOException {
     Map<String, Content> files = new HashMap<>();
     for (int part = 0; part < 2; part++) {
@@ -108,7 +162,8 @@ class OutputFolderTest {
       store.put(name, bytes);
       files.put(name, target -> target.copy(store, Checked.describe(name, bytes)));
     }
-    OutputFolder.claim(store, "p", output, folder).publish(epoch, files, Runnable::run);
+    OutputFolder.claim(store, "p", output, folder)
+        .publish(epoch, Instant.ofEpochMilli(epoch), files, commits, Runnable::run);
   }
 
   /** As a reader that moves files away. */

@@ -35,6 +35,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -533,5 +535,77 @@ class KafkaIT {
     List<String> all = items(1000, epoch * 1000);
     eventually(() -> rig.values("sunk").size() >= all.size());
     assertThat(rig.values("sunk")).isEqualTo(all);
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void markersOfEpochsThatThePipelineDisownsStopTheOutput() throws Exception {
+    rig.kafka.create("disowned", 1);
+    Sink.Output second = new Part(2, -1, null).output();
+    eventually(() -> {
+      try (Sink sink = sink("disowned", 60_000)) {
+        return catchIOException(() -> sink.publish(second)) == null; // The broker may be new.
+      }
+    });
+    Sink.Commits none =
+        (epoch, committed) -> {
+          throw new IOException(epoch + " at " + committed.toEpochMilli());
+        };
+    for (boolean onlyTheLanes : new boolean[] {false, true}) {
+      if (onlyTheLanes) {
+        rig.kafka.admin().deleteConsumerGroups(List.of("reprise-test-disowned-done")).all().get();
+      }
+      for (long epoch = 1; epoch <= 3; epoch++) {
+        var output =
+            new Sink.Output("test", epoch, Instant.now(), List.of(new Part(epoch, -1, null)), none);
+        try (Sink sink = sink("disowned", 60_000)) {
+          assertThatThrownBy(() -> sink.publish(output))
+              .hasStackTraceContaining("2 at " + second.committed().toEpochMilli());
+        }
+      }
+    }
+    assertThat(rig.values("disowned")).isEqualTo(items(2000, 3000));
+  }
+
+  @Test
+  @ResourceLock(UP)
+  void aPipelineThatTakesTheNameOfADeletedOnePublishesAllItsOutput() throws Exception {
+    rig.topics("reused", 1);
+    rig.send("reused", 0, 0, 10);
+    rig.submit("reused", "copy", "?follow=false", "");
+    rig.client.await("reused");
+    rig.cluster.killNodes();
+    for (var object : rig.cluster.store().list("pipelines/reused/", "")) {
+      rig.cluster.store().delete(object.name());
+    }
+    rig.restartNode();
+    rig.submit("reused", "copy", "?follow=false", "");
+    rig.client.await("reused");
+    assertThat(rig.values("reused-out")).hasSize(20);
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void aFetchQuotaOnlySlowsARecovery() throws Exception {
+    rig.kafka.create("quota", 1);
+    rig.kafka.admin().fenceProducers(List.of("reprise-test-quota-0")).all().get();
+    rig.kafka.admin().listConsumerGroupOffsets("reprise-test-quota-0").all().get();
+    var client = new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, "rationed"));
+    var rate = new ClientQuotaAlteration.Op("consumer_byte_rate", 4_000.0);
+    var quota = new ClientQuotaAlteration(client, List.of(rate));
+    rig.kafka.admin().alterClientQuotas(List.of(quota)).all().get();
+    var options = Map.of("client.id", "rationed", "batch.size", "2000");
+    var address = new Address(rig.broker.address() + "/quota", options, "test", "quota");
+    Sink.Part whole = new Part(1, -1, null);
+    Sink.Part failing = new Part(3, 900, () -> Files.size(dir.resolve("absent")));
+    try (Sink sink = new KafkaConnector().sink(address)) {
+      var output = new Sink.Output("test", 1, Instant.now(), List.of(whole, failing));
+      assertThatThrownBy(() -> sink.publish(output)).isInstanceOf(IOException.class);
+    }
+    try (Sink sink = new KafkaConnector().sink(address)) {
+      sink.publish(
+          new Sink.Output("test", 1, Instant.now(), List.of(whole, new Part(2, -1, null))));
+    }
+    assertThat(rig.values("quota")).isEqualTo(items(1000, 3000));
   }
 }

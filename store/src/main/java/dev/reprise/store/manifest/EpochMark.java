@@ -1,0 +1,46 @@
+package dev.reprise.store.manifest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.store.Damaged;
+import dev.reprise.store.Json;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an output folder's mark holds, as JSON: which hidden copies of an epoch's files count.
+ * Release 0.2.0 left out {@code committedMillis}, wrote only a batch's id in a directory, and
+ * emptied a mark whose tickets were used.
+ *
+ * @param committedMillis when the epoch committed, or 0 if that is not known
+ * @param madeMillis when the oldest copy was begun
+ * @param tickets by each file's name, what brings its copy into view
+ */
+record EpochMark(long committedMillis, long madeMillis, Map<String, String> tickets) {
+  /** {@code files} are the epoch's, if its tickets are wanted. */
+  static EpochMark parse(String name, byte[] bytes, Collection<String> files) throws Damaged {
+    String text = new String(bytes, UTF_8).strip();
+    if (text.startsWith("{")) {
+      return Json.parse(bytes, EpochMark.class);
+    }
+    Map<String, String> tickets = new TreeMap<>();
+    for (String file : text.isEmpty() ? Set.<String>of() : new TreeSet<>(files)) {
+      tickets.put(file, name + "-" + text + "-" + Layout.number(tickets.size()));
+    }
+    return new EpochMark(0, 0, tickets);
+  }
+
+  @Nullable Instant committed() {
+    return committedMillis == 0 ? null : Instant.ofEpochMilli(committedMillis);
+  }
+
+  /** The same, once every file has been shown. */
+  EpochMark spent() {
+    return new EpochMark(committedMillis, madeMillis, Map.of());
+  }
+}
