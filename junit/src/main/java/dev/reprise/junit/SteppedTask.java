@@ -117,6 +117,7 @@ abstract sealed class SteppedTask permits SteppedSource, SteppedKeyed {
         positions,
         Set.of(),
         Map.of(),
-        stepper.outside.origin());
+        stepper.outside.origin(),
+        LogHeader.RULES);
   }
 }

@@ -307,7 +307,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
         positions,
         captured,
         Environment.current(),
-        surroundings.origin);
+        surroundings.origin,
+        LogHeader.RULES);
   }
 
   /** The last committed snapshots of this task's operator. */

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param captured the operators recorded in this epoch; this log holds its own output to any other
  * @param environment the engine's version and the JVM's settings that could change a result
  * @param origin null in a log of release 0.1.0
+ * @param rules the version of the rules by which the task ran, which a replay must follow too; 0 up
+ *     to release 0.2.0
  */
 public record LogHeader(
     String pipeline,
@@ -31,4 +33,13 @@ public record LogHeader(
     List<Position> positions,
     Set<String> captured,
     Map<String, String> environment,
-    @Nullable Origin origin) {}
+    @Nullable Origin origin,
+    int rules) {
+  /** The rules of this release. */
+  public static final int RULES = 3;
+
+  /** Whether release 0.2.0 or an earlier one ran the task. */
+  public boolean hasOldRules() {
+    return rules < RULES;
+  }
+}

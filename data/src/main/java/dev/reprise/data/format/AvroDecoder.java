@@ -29,13 +29,15 @@ final class AvroDecoder<T> implements Decoder<T> {
   private final Codec<T> codec;
   private final Shape shape;
   private final boolean registry;
+  private final boolean oldRules;
   private final ByteReader in = new ByteReader();
   private final ByteWriter encoded = new ByteWriter();
   private final Map<String, Copier> bySchema = new HashMap<>();
   private final Map<Integer, Copier> byId = new HashMap<>();
   private Bytes context = Bytes.EMPTY;
 
-  AvroDecoder(Codec<T> codec, boolean registry) {
+  AvroDecoder(Codec<T> codec, boolean registry, boolean oldRules) {
+    this.oldRules = oldRules;
     this.codec = codec;
     this.shape = Shape.of(codec.schema());
     this.registry = registry;
@@ -95,7 +97,8 @@ final class AvroDecoder<T> implements Decoder<T> {
                   schema.isEmpty()
                       ? codec.schema()
                       : AvroSkip.checked(new Schema.Parser().parse(schema)),
-                  shape));
+                  shape,
+                  oldRules));
     } catch (AvroRuntimeException e) {
       throw new BadLine("its schema is not valid Avro: " + e.getMessage(), e);
     }

@@ -26,21 +26,21 @@ final class CsvColumn {
   private final AsText text;
   private final Map<String, Integer> constants = new HashMap<>();
 
-  private CsvColumn(Shape.Member field) {
+  private CsvColumn(Shape.Member field, boolean oldRules) {
     this.field = field;
     this.held = nullable() ? field.shape().element() : field.shape();
-    this.text = new AsText(held);
+    this.text = new AsText(held, oldRules);
     for (int i = 0; held.kind() == Kind.ENUM && i < held.memberCount(); i++) {
       constants.put(held.member(i).jsonName(), i);
     }
   }
 
-  static List<CsvColumn> of(Codec<?> codec) {
+  static List<CsvColumn> of(Codec<?> codec, boolean oldRules) {
     Shape shape = Shape.of(codec.schema());
     if (shape.kind() != Kind.RECORD || shape.memberCount() == 0) {
       throw new IllegalArgumentException("CSV needs a record with fields, not " + shape);
     }
-    return shape.members().stream().map(CsvColumn::new).toList();
+    return shape.members().stream().map(field -> new CsvColumn(field, oldRules)).toList();
   }
 
   boolean nullable() {

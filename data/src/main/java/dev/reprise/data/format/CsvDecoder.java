@@ -35,9 +35,9 @@ final class CsvDecoder<T> implements Decoder<T> {
   private int[] starts = {};
   private @Nullable String header;
 
-  CsvDecoder(Format.Csv format, Codec<T> codec) {
+  CsvDecoder(Format.Csv format, Codec<T> codec, boolean oldRules) {
     this.codec = codec;
-    this.columns = CsvColumn.of(codec);
+    this.columns = CsvColumn.of(codec, oldRules);
     this.emptyRowIsRecord = columns.stream().allMatch(CsvColumn::mayBeEmpty);
     this.separator = format.separator();
     this.rows = new CsvRows(format.separator());

@@ -19,7 +19,7 @@ final class CsvEncoder<T> implements Encoder<T> {
   CsvEncoder(Format.Csv format, Codec<T> codec) {
     this.codec = codec;
     this.separator = format.separator();
-    this.columns = CsvColumn.of(codec);
+    this.columns = CsvColumn.of(codec, false);
   }
 
   String header() {

@@ -8,15 +8,20 @@ import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.codec.Shape;
 import dev.reprise.data.json.BadLine;
+import dev.reprise.data.json.Spelling;
+import dev.reprise.data.json.Wrappers;
 import dev.reprise.data.record.Records;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites Avro that anyone wrote as a shape's own bytes. Names match as they do in JSON. What does
@@ -28,11 +33,15 @@ final class ForeignAvro {
   /** The items of the value in hand that took no bytes, of which it can claim any number. */
   private int weightless;
 
-  private ForeignAvro() {}
+  private final boolean oldRules;
 
-  static Copier of(Schema written, Shape wanted) {
-    var copier = new ForeignAvro();
-    Copier whole = copier.step(written, wanted);
+  private ForeignAvro(boolean oldRules) {
+    this.oldRules = oldRules;
+  }
+
+  static Copier of(Schema written, Shape wanted, boolean oldRules) {
+    var copier = new ForeignAvro(oldRules);
+    Copier whole = copier.step(written, wanted, "value");
     return (in, out, depth) -> {
       copier.weightless = 0;
       whole.copy(in, out, depth);
@@ -52,10 +61,10 @@ final class ForeignAvro {
             .formatted(wanted, logical == null ? written.getName() : logical));
   }
 
-  private Copier step(Schema written, Shape wanted) {
+  private Copier step(Schema written, Shape wanted, String field) {
     if (written.isUnion()) {
       return Copier.union(
-          written.getTypes().stream().map(it -> step(it, wanted)).toArray(Copier[]::new));
+          written.getTypes().stream().map(it -> step(it, wanted, field)).toArray(Copier[]::new));
     }
     Schema.Type type = written.getType();
     return switch (wanted.kind()) {
@@ -63,23 +72,34 @@ final class ForeignAvro {
         if (type == Schema.Type.NULL) {
           yield (_, out, _) -> Scalars.writeIndex(wanted.nullBranch(), out);
         }
-        Copier held = step(written, wanted.element());
+        Copier held = step(written, wanted.element(), field);
         yield wanted.nullBranch() == 0 ? held.asBranch(1) : held;
       }
       case SEALED -> {
         int index = indexOf(written.getName(), wanted);
         yield index < 0
             ? mismatch(written, wanted)
-            : step(written, wanted.member(index).shape()).asBranch(index);
+            : step(written, wanted.member(index).shape(), field).asBranch(index);
       }
       case RECORD ->
           type == Schema.Type.RECORD ? record(written, wanted) : mismatch(written, wanted);
       case LIST, SET ->
           type == Schema.Type.ARRAY
-              ? items(wanted, step(written.getElementType(), wanted.element()), Copier.NOTHING)
+              ? items(
+                  wanted, step(written.getElementType(), wanted.element(), field), Copier.NOTHING)
               : mismatch(written, wanted);
-      case MAP -> map(written, wanted);
-      default -> ForeignScalars.of(written, wanted);
+      case MAP -> map(written, wanted, field);
+      default -> scalar(written, wanted, field);
+    };
+  }
+
+  private Copier scalar(Schema written, Shape wanted, String field) {
+    String misreading = oldRules ? null : ForeignUnits.misreading(written, wanted, field);
+    if (misreading == null) {
+      return ForeignScalars.of(written, wanted, oldRules);
+    }
+    return (_, _, _) -> {
+      throw new IllegalArgumentException(misreading); // No dead letter: the record is good.
     };
   }
 
@@ -88,10 +108,10 @@ final class ForeignAvro {
     return of.indexOf(name, name);
   }
 
-  private Copier map(Schema written, Shape wanted) {
+  private Copier map(Schema written, Shape wanted, String field) {
     if (written.getType() == Schema.Type.MAP) {
-      Copier key = step(Schema.create(Schema.Type.STRING), wanted.key());
-      return items(wanted, key, step(written.getValueType(), wanted.element()));
+      Copier key = step(Schema.create(Schema.Type.STRING), wanted.key(), field);
+      return items(wanted, key, step(written.getValueType(), wanted.element(), field));
     }
     Schema entry = written.getType() == Schema.Type.ARRAY ? written.getElementType() : written;
     if (entry.equals(written)
@@ -104,8 +124,8 @@ final class ForeignAvro {
     }
     return items(
         wanted,
-        step(entry.getField("key").schema(), wanted.key()),
-        step(entry.getField("value").schema(), wanted.element()));
+        step(entry.getField("key").schema(), wanted.key(), field),
+        step(entry.getField("value").schema(), wanted.element(), field));
   }
 
   private Copier items(Shape wanted, Copier key, Copier value) {
@@ -127,17 +147,77 @@ final class ForeignAvro {
   private Copier record(Schema written, Shape wanted) {
     Map<Schema, Copier> known = records.computeIfAbsent(wanted, _ -> new IdentityHashMap<>());
     if (!known.containsKey(written)) {
-      var fields = new Fields(written, wanted);
+      int[] targets = targets(written, wanted);
+      Copier refusal = oldRules ? null : refusalOf(written, wanted, targets);
+      if (refusal != null) {
+        return refusal;
+      }
+      var fields = new Fields(written, wanted, targets);
       known.put(written, fields); // Before its fields, which may hold another.
       for (Schema.Field field : written.getFields()) {
-        int index = indexOf(field.name(), wanted);
+        int index = targets[field.pos()];
         fields.steps.add(
             index < 0
                 ? (in, _, depth) -> AvroSkip.skip(field.schema(), in, depth)
-                : step(field.schema(), wanted.member(index).shape()));
+                : step(field.schema(), wanted.member(index).shape(), wanted.member(index).name()));
       }
     }
     return Objects.requireNonNull(known.get(written));
+  }
+
+  /** For each written field, the wanted one, or -1. A field's own name comes before any other. */
+  private int[] targets(Schema written, Shape wanted) {
+    int[] exact = written.getFields().stream().mapToInt(it -> indexOf(it.name(), wanted)).toArray();
+    int[] targets = exact.clone();
+    var spelling = new Spelling(wanted);
+    for (int i = 0; i < exact.length && !oldRules; i++) {
+      int alike = spelling.find(written.getFields().get(i).name());
+      if (exact[i] < 0 && Arrays.stream(exact).noneMatch(it -> it == alike)) {
+        targets[i] = alike;
+      }
+    }
+    return targets;
+  }
+
+  /** Refuses a schema that has a field twice, or that is a wrapper around the record. */
+  private static @Nullable Copier refusalOf(Schema written, Shape wanted, int[] targets) {
+    Set<Integer> taken = new HashSet<>();
+    for (int target : targets) {
+      if (target >= 0 && !taken.add(target)) {
+        return refusal("its schema has two spellings of the field " + wanted.member(target).name());
+      }
+    }
+    for (Schema.Field outer : taken.isEmpty() ? written.getFields() : List.<Schema.Field>of()) {
+      String inner = knownInside(outer.schema(), wanted, new HashSet<>());
+      if (inner != null) {
+        return (_, _, _) -> {
+          throw Wrappers.found(outer.name(), inner);
+        };
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable String knownInside(Schema written, Shape wanted, Set<String> visited) {
+    List<Schema> inside = List.of();
+    if (written.isUnion()) {
+      inside = written.getTypes();
+    } else if (written.getType() == Schema.Type.ARRAY) {
+      inside = List.of(written.getElementType());
+    } else if (written.getType() == Schema.Type.RECORD && visited.add(written.getFullName())) {
+      var spelling = new Spelling(wanted);
+      for (Schema.Field field : written.getFields()) {
+        if (indexOf(field.name(), wanted) >= 0 || spelling.find(field.name()) != Spelling.NONE) {
+          return field.name();
+        }
+      }
+      inside = written.getFields().stream().map(Schema.Field::schema).toList();
+    }
+    return inside.stream()
+        .map(it -> knownInside(it, wanted, visited))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   private static final class Fields implements Copier {
@@ -152,7 +232,7 @@ final class ForeignAvro {
 
     private final boolean inOrder;
 
-    Fields(Schema written, Shape wanted) {
+    Fields(Schema written, Shape wanted, int[] targets) {
       this.written = written;
       this.wanted = wanted;
       sources = new int[wanted.memberCount()];
@@ -160,7 +240,7 @@ final class ForeignAvro {
       int next = 0;
       boolean sorted = true;
       for (Schema.Field field : written.getFields()) {
-        int index = indexOf(field.name(), wanted);
+        int index = targets[field.pos()];
         if (index >= 0) {
           sources[index] = field.pos();
           sorted &= index == next++;

@@ -13,7 +13,6 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.function.Function;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ForeignScalars {
   private ForeignScalars() {}
 
-  static Copier of(Schema written, Shape wanted) {
+  static Copier of(Schema written, Shape wanted, boolean oldRules) {
     Kind kind = wanted.kind();
     if (written.getType() == Schema.Type.NULL) {
       return ForeignAvro.refusal("it is null; if it may be, declare it @Nullable or Optional");
@@ -38,7 +37,7 @@ final class ForeignScalars {
     if (kind == Kind.ENUM && written.getType() == Schema.Type.ENUM) {
       return constants(written, wanted);
     }
-    Function<ByteReader, Object> read = reader(written, kind);
+    Function<ByteReader, Object> read = reader(written, kind, oldRules);
     if (read != null) {
       return (in, out, _) -> Scalars.write(kind, read.apply(in), out);
     }
@@ -75,16 +74,12 @@ final class ForeignScalars {
     };
   }
 
-  private static @Nullable Function<ByteReader, Object> reader(Schema written, Kind kind) {
+  private static @Nullable Function<ByteReader, Object> reader(
+      Schema written, Kind kind, boolean oldRules) {
     Schema.Type type = written.getType();
     boolean whole = type == Schema.Type.INT || type == Schema.Type.LONG;
     ChronoUnit unit =
-        switch (Objects.requireNonNullElse(written.getProp("logicalType"), "")) {
-          case "timestamp-millis" -> ChronoUnit.MILLIS;
-          case "timestamp-micros" -> ChronoUnit.MICROS;
-          case "timestamp-nanos" -> ChronoUnit.NANOS;
-          default -> null;
-        };
+        oldRules && written.getProp("logicalType") == null ? null : ForeignUnits.ofInstant(written);
     return switch (kind) {
       case FLOAT -> whole ? in -> (float) in.readZigzag() : null;
       case DOUBLE ->

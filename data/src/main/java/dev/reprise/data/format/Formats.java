@@ -17,14 +17,19 @@ public final class Formats {
   private Formats() {}
 
   public static <T> Decoder<T> decoder(Format<? super T> format, Class<T> type) {
+    return decoder(format, type, false);
+  }
+
+  /** With {@code oldRules}, it reads as release 0.2.0 did, so that its captures replay. */
+  public static <T> Decoder<T> decoder(Format<? super T> format, Class<T> type, boolean oldRules) {
     return switch ((Format<?>) format) {
-      case Format.Json _ -> new JsonDecoder<>(JsonLines.reader(type));
+      case Format.Json _ -> new JsonDecoder<>(JsonLines.reader(type, oldRules));
       case Format.Text _ -> bytes -> type.cast(Texts.line(bytes));
-      case Format.Csv csv -> new CsvDecoder<>(csv, Codecs.of(type));
-      case Format.Avro _ -> new AvroDecoder<>(Codecs.of(type), false);
-      case Format.RegistryAvro _ -> new AvroDecoder<>(Codecs.of(type), true);
+      case Format.Csv csv -> new CsvDecoder<>(csv, Codecs.of(type), oldRules);
+      case Format.Avro _ -> new AvroDecoder<>(Codecs.of(type), false, oldRules);
+      case Format.RegistryAvro _ -> new AvroDecoder<>(Codecs.of(type), true, oldRules);
       case Format.Custom<?> custom -> new CustomFormat<>(custom, type);
-      case Format.Messages<?, ?> messages -> new MessageDecoder<>(messages, type);
+      case Format.Messages<?, ?> messages -> new MessageDecoder<>(messages, type, oldRules);
       case Format.Enveloped<?> _ ->
           throw new IllegalArgumentException("an input takes Format.messages, not Format.envelope");
     };

@@ -11,9 +11,9 @@ final class MessageDecoder<V, T> implements Decoder<T> {
   private final Decoder<V> values;
   private final Class<T> type;
 
-  MessageDecoder(Format.Messages<V, ?> format, Class<T> type) {
+  MessageDecoder(Format.Messages<V, ?> format, Class<T> type, boolean oldRules) {
     this.format = format;
-    this.values = Formats.decoder(format.value(), format.valueType());
+    this.values = Formats.decoder(format.value(), format.valueType(), oldRules);
     this.type = type;
   }
 

@@ -17,16 +17,22 @@ import java.util.Base64;
 public final class AsText {
   private final Shape shape;
   private final JsonToAvro.Step step;
-  private final JsonInput input = new JsonInput();
+  private final JsonInput input;
 
   public AsText(Shape shape) {
+    this(shape, false);
+  }
+
+  /** See {@link JsonLines#reader(Class, boolean)} for the old rules. */
+  public AsText(Shape shape, boolean oldRules) {
+    this.input = new JsonInput(oldRules);
     this.shape = shape;
     this.step = JsonToAvro.of(shape);
   }
 
   /** Throws {@link BadLine} if the text does not fit the shape. */
   public void parse(String text, ByteWriter out) {
-    JsonToAvro.copyText(shape, step, text.replace('\n', '\r'), out);
+    JsonToAvro.copyText(shape, step, text.replace('\n', '\r'), out, input.hasOldRules());
   }
 
   /** Encodes a line of JSON that Reprise wrote. */

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.data.bytes.Unchecked;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ final class JsonInput {
   /** What {@link #nextField} returns at the end of the object. */
   static final int END = -2;
 
+  /** A lead names field {@code ALIKE - n} in another spelling. */
+  private static final int ALIKE = -3;
+
   private static final int MAX_NESTING = 1000;
   private static final Pattern TOKEN = Pattern.compile("\"[^\"\\\\]*\"|[-+.\\w]+");
   private static final String FIELD_NAME = "a field name in quotes";
@@ -36,10 +40,25 @@ final class JsonInput {
   /** Leads by a hash of their first word, for producers that don't. */
   private final @Nullable Lead[] byStart = new Lead[256];
 
+  private final boolean oldRules;
+
+  /** The fields that the object at {@link #surveyed} has by their own names. */
+  private final BitSet exact = new BitSet();
+
+  private int surveyed;
   private int nextLead;
   private byte[] array = new byte[0];
   private int position;
   private char[] chars = new char[64];
+
+  /** See {@link JsonLines#reader(Class, boolean)} for the old rules. */
+  JsonInput(boolean oldRules) {
+    this.oldRules = oldRules;
+  }
+
+  boolean hasOldRules() {
+    return oldRules;
+  }
 
   @SuppressWarnings("ReferenceEquality")
   void reset(byte[] newArray, int newPosition) {
@@ -48,6 +67,7 @@ final class JsonInput {
     }
     position = newPosition;
     nextLead = 0;
+    surveyed = -1;
   }
 
   /** Moves to a copy of a line, to which it adds the line feed and the padding. */
@@ -157,6 +177,11 @@ final class JsonInput {
     return !take('}');
   }
 
+  /** As {@link #openObject}, but it may also start after a member. */
+  boolean reopenObject() {
+    return peek() == '{' ? openObject() : moreInObject();
+  }
+
   /** After a member, returns whether the object has another. */
   boolean moreInObject() {
     if (take(',')) {
@@ -180,16 +205,20 @@ final class JsonInput {
   }
 
   /** Enters an object, and goes on as {@link #nextField}. */
-  int firstField(Names names) {
+  int firstField(int object, Names names) {
     if (peek() != '{') {
       throw expected("an object");
     }
-    return knownField(names);
+    return knownField(object, names);
   }
 
-  /** Moves to the value of the next field that has one of the names, and returns its index. */
-  int nextField(Names names) {
-    return moreFields() ? knownField(names) : END;
+  /**
+   * Moves to the value of the next field that has one of the names, and returns its index.
+   *
+   * @param object where the cursor was before the first field
+   */
+  int nextField(int object, Names names) {
+    return moreFields() ? knownField(object, names) : END;
   }
 
   /** Passes over the end of the object, or stops at the comma. */
@@ -202,16 +231,42 @@ final class JsonInput {
   }
 
   /** Starts at an opening brace or a comma. */
-  private int knownField(Names names) {
+  private int knownField(int object, Names names) {
     do {
       int start = position;
       int field = readLead(names);
-      if (field != Names.UNKNOWN) {
+      if (field >= 0 || field == END) {
         return field;
+      }
+      if (field <= ALIKE && !exactFields(object, names).get(ALIKE - field)) {
+        return ALIKE - field;
       }
       skipField(start);
     } while (moreFields());
     return END;
+  }
+
+  private BitSet exactFields(int object, Names names) {
+    if (surveyed != object) {
+      surveyed = object;
+      exact.clear();
+      int back = position;
+      position = object;
+      try {
+        for (boolean more = reopenObject(); more; more = moreInObject()) {
+          int field = JsonStrings.readName(this, names, FIELD_NAME);
+          if (field >= 0) {
+            exact.set(field);
+          }
+          expect(':', "':'");
+          skipValue();
+        }
+      } catch (BadLine _) {
+        // The reader will come to this place itself, and say which field it is in.
+      }
+      position = back;
+    }
+    return exact;
   }
 
   private int readLead(Names names) {
@@ -245,10 +300,26 @@ final class JsonInput {
     if (array[position++] == '{' && take('}')) {
       return END;
     }
+    peek();
+    int start = position;
     int field = JsonStrings.readName(this, names, FIELD_NAME);
+    if (field == Names.UNKNOWN && !oldRules) {
+      field = spelledOtherwise(start, names.spelling());
+    }
     expect(':', "':'");
     peek();
     return field;
+  }
+
+  /** Looks again at the unknown name that the cursor has just passed. */
+  private int spelledOtherwise(int start, Spelling spelling) {
+    boolean plain = JsonStrings.plainEnd(array, start + 1) == position - 1;
+    if (plain && !spelling.mayFind(array, start + 1, position - 1)) {
+      return Names.UNKNOWN;
+    }
+    position = start;
+    int field = spelling.find(JsonStrings.readString(this));
+    return field == Spelling.NONE ? Names.UNKNOWN : ALIKE - field;
   }
 
   private static Lead leadAt(@Nullable Lead[] leads, int index) {
@@ -270,7 +341,16 @@ final class JsonInput {
     }
   }
 
+  /** The text between an earlier position and the cursor. */
+  String textFrom(int start) {
+    return new String(array, start, position - start, UTF_8);
+  }
+
   /** Checks a value and passes over it. */
+  void skipValue() {
+    skipValue(0);
+  }
+
   private void skipValue(int nesting) {
     int next = peek();
     if (next == '"') {

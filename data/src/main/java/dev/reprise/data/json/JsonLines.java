@@ -42,7 +42,17 @@ public final class JsonLines {
 
   /** Returns a new reader, or refuses the type as {@link Codecs#of} does. */
   public static <T> LineReader<T> reader(Class<T> type) {
-    return new Reader<>(PARSERS.get(type));
+    return reader(type, false);
+  }
+
+  /**
+   * As {@link #reader(Class)}, for input that may have been captured by an earlier release.
+   *
+   * @param oldRules whether to read as 0.2.0 did, which knew no other {@link Spelling} of a field
+   *     and refused no {@link Wrappers}
+   */
+  public static <T> LineReader<T> reader(Class<T> type, boolean oldRules) {
+    return new Reader<>(PARSERS.get(type), oldRules);
   }
 
   /** Returns a new writer, or refuses the type as {@link Codecs#of} does. */
@@ -67,13 +77,14 @@ public final class JsonLines {
 
   private static final class Reader<T> implements LineReader<T> {
     private final RecordReader.Parser parser;
-    private final JsonInput json = new JsonInput();
+    private final JsonInput json;
     private final ByteWriter scratch = new ByteWriter();
 
     /** Where the input's last line feed with padding after it was. Checked before each use. */
     private int lastFeed = -1;
 
-    Reader(RecordReader.Parser parser) {
+    Reader(RecordReader.Parser parser, boolean oldRules) {
+      this.json = new JsonInput(oldRules);
       this.parser = parser;
     }
 

@@ -112,7 +112,7 @@ final class JsonStrings {
   }
 
   /** Finds the first quote, backslash, control character or byte that is not ASCII. */
-  private static int plainEnd(byte[] array, int from) {
+  static int plainEnd(byte[] array, int from) {
     // Two words before the loop, since the JIT's loops are dear to enter.
     long special = specialInJson(getLong(array, from));
     if (special != 0) {

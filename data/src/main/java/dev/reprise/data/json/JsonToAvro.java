@@ -168,7 +168,12 @@ final class JsonToAvro {
       int[] to = new int[steps.size()];
       Arrays.fill(from, -1);
       int inOrder = 0;
-      for (int i = in.firstField(names); i != JsonInput.END; i = in.nextField(names)) {
+      int object = in.position();
+      int first = in.firstField(object, names);
+      if (first == JsonInput.END) {
+        Wrappers.refuse(in, object, names);
+      }
+      for (int i = first; i != JsonInput.END; i = in.nextField(object, names)) {
         try {
           if (from[i] >= 0) {
             throw repeated();
@@ -220,7 +225,7 @@ final class JsonToAvro {
   private static int findCase(JsonInput in, Names cases) {
     int start = in.position();
     int branch = -1;
-    for (int i = in.firstField(CASE); i != JsonInput.END; i = in.nextField(CASE)) {
+    for (int i = in.firstField(start, CASE); i != JsonInput.END; i = in.nextField(start, CASE)) {
       try {
         if (branch >= 0) {
           throw repeated();
@@ -281,7 +286,7 @@ final class JsonToAvro {
         String name = JsonStrings.readString(in);
         try {
           items.beginKey();
-          copyText(map.key(), key, name, out);
+          copyText(map.key(), key, name, out, false);
           items.endKey(out.size());
           in.expect(':', "':'");
           value.copy(in, out, depth);
@@ -302,7 +307,7 @@ final class JsonToAvro {
   }
 
   /** Converts a value that is given as text: a string without its quotes, or any other JSON. */
-  static void copyText(Shape shape, Step step, String text, ByteWriter out) {
+  static void copyText(Shape shape, Step step, String text, ByteWriter out, boolean oldRules) {
     if (shape.kind() == Kind.STRING) {
       Scalars.write(Kind.STRING, text, out);
       return;
@@ -313,12 +318,12 @@ final class JsonToAvro {
     } else {
       Utf8.encode(text, json);
     }
-    copyAll(step, json, out);
+    copyAll(step, json, out, oldRules);
   }
 
   /** Converts a JSON text that must hold one value and nothing else. */
-  static void copyAll(Step step, ByteWriter json, ByteWriter out) {
-    var in = new JsonInput();
+  static void copyAll(Step step, ByteWriter json, ByteWriter out, boolean oldRules) {
+    var in = new JsonInput(oldRules);
     in.resetToCopy(json.array(), 0, json.size());
     step.copy(in, out, 0);
     if (in.peek() != '\n' || in.position() != json.size()) {

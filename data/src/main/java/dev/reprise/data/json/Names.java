@@ -2,6 +2,7 @@ package dev.reprise.data.json;
 
 import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.bytes.Unchecked;
+import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Shape;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -20,19 +21,26 @@ final class Names {
   private final List<String> names;
   private final Map<String, Integer> members = new HashMap<>();
   private final Entry[] table;
+  private final Spelling spelling;
 
   Names(List<String> names) {
-    this(names, names);
+    this(names, Spelling.EXACT);
+  }
+
+  Names(List<String> names, Spelling spelling) {
+    this(names, names, spelling);
   }
 
   /** A member answers to its JSON name and, unless that was chosen, to its Java name. */
   Names(Shape shape) {
     this(
         shape.members().stream().map(Shape.Member::jsonName).toList(),
-        shape.members().stream().map(m -> m.jsonNameIsChosen() ? m.jsonName() : m.name()).toList());
+        shape.members().stream().map(m -> m.jsonNameIsChosen() ? m.jsonName() : m.name()).toList(),
+        shape.kind() == Kind.RECORD ? new Spelling(shape) : Spelling.EXACT);
   }
 
-  private Names(List<String> names, List<String> otherSpellings) {
+  private Names(List<String> names, List<String> otherSpellings, Spelling spelling) {
+    this.spelling = spelling;
     this.names = names;
     for (int i = 0; i < names.size(); i++) {
       members.put(names.get(i), i);
@@ -56,6 +64,11 @@ final class Names {
       slot = (slot + 1) & (table.length - 1);
     }
     table[slot] = entry;
+  }
+
+  /** The other names that a record's fields go by in an object that lacks their own. */
+  Spelling spelling() {
+    return spelling;
   }
 
   String get(int member) {

@@ -26,14 +26,14 @@ import org.jspecify.annotations.Nullable;
  * white space, cost one comparison each; after any other, the next name is looked up.
  *
  * <pre>
- * field = in.takeExactly('{"a":') ? 0 : in.firstField(names);
+ * field = in.takeExactly('{"a":') ? 0 : in.firstField(object, names);
  * while (true) {
  *   switch (field) {
  *     case 0: seen = mark(seen, 0); a = in.readLong(); if (!in.takeExactly(',"b":')) break;
  *     case 1: seen = mark(seen, 1); b = in.readString(); break;
  *     default: require(seen); return new R(a, b);
  *   }
- *   field = in.nextField(names);
+ *   field = in.nextField(object, names);
  * }
  * </pre>
  */
@@ -69,7 +69,7 @@ final class RecordReader {
     shape.members().forEach(member -> all.add(member.jsonName()));
     shape.members().forEach(member -> all.add(member.name()));
     all.add(AvroToJson.CASE_FIELD);
-    return new Names(List.copyOf(all));
+    return new Names(List.copyOf(all), new Spelling(shape));
   }
 
   static boolean suits(Shape shape) {
@@ -96,7 +96,9 @@ final class RecordReader {
   private void parse(CodeBuilder code) {
     int seen = code.allocateLocal(TypeKind.LONG);
     int field = code.allocateLocal(TypeKind.INT);
-    code.lconst_0().lstore(seen).iconst_0().istore(field);
+    int object = code.allocateLocal(TypeKind.INT);
+    call(code.aload(IN), RecordReader.class, "start");
+    code.istore(object).lconst_0().lstore(seen).iconst_0().istore(field);
     int[] slots = new int[components.length];
     var cases = new ArrayList<SwitchCase>();
     long required = 0;
@@ -114,7 +116,8 @@ final class RecordReader {
 
     takeName(code, 0);
     code.ifne(dispatch);
-    callWithNames(code.aload(IN), JsonInput.class, opened ? "nextField" : "firstField");
+    callWithNames(
+        code.aload(IN).iload(object), JsonInput.class, opened ? "nextField" : "firstField");
     code.istore(field).labelBinding(dispatch).iload(field).tableswitch(end, cases);
     for (int i = 0; i < components.length; i++) {
       code.labelBinding(cases.get(i).target()).loadConstant(i).istore(field);
@@ -127,7 +130,7 @@ final class RecordReader {
         code.ifeq(lookUp);
       }
     }
-    callWithNames(code.labelBinding(lookUp).aload(IN), JsonInput.class, "nextField");
+    callWithNames(code.labelBinding(lookUp).aload(IN).iload(object), JsonInput.class, "nextField");
     code.istore(field).goto_(dispatch);
 
     code.exceptionCatch(
@@ -139,7 +142,10 @@ final class RecordReader {
     if (opened) {
       call(code.iload(field), RecordReader.class, "requireEnd");
     }
-    callWithNames(code.lload(seen).loadConstant(required), RecordReader.class, "require");
+    callWithNames(
+        code.aload(IN).iload(object).lload(seen).loadConstant(required),
+        RecordReader.class,
+        "require");
     maker.construct(code, shape, i -> code.loadLocal(carrier(i), slots[i]));
     code.areturn();
   }
@@ -219,6 +225,10 @@ final class RecordReader {
 
   // Called by the generated code.
 
+  static int start(JsonInput in) {
+    return in.position();
+  }
+
   static long mark(long seen, long bit) {
     if ((seen & bit) != 0) {
       throw JsonToAvro.repeated();
@@ -232,7 +242,10 @@ final class RecordReader {
     }
   }
 
-  static void require(long seen, long required, Names names) {
+  static void require(JsonInput in, int object, long seen, long required, Names names) {
+    if (seen == 0) {
+      Wrappers.refuse(in, object, names);
+    }
     if ((required & ~seen) != 0) {
       throw blame(BadLine.missing(), Long.numberOfTrailingZeros(required & ~seen), names);
     }

@@ -29,11 +29,11 @@ public final class SchemaJson {
     var out = new ByteWriter();
     try {
       if (JsonToAvro.isText(shape) && !text.startsWith("\"")) {
-        JsonToAvro.copyText(shape, step, text, out);
+        JsonToAvro.copyText(shape, step, text, out, false);
       } else {
         var json = new ByteWriter();
         Utf8.encode(text.replace('\n', '\r'), json); // The same to JSON, but it ends no line.
-        JsonToAvro.copyAll(step, json, out);
+        JsonToAvro.copyAll(step, json, out, false);
       }
     } catch (BadLine e) {
       throw new IllegalArgumentException(

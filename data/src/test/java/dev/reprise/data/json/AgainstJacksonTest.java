@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import dev.reprise.data.bytes.ByteReader;
@@ -43,6 +44,8 @@ class AgainstJacksonTest {
   record Wrapped(@Nullable Row row) {}
 
   private static final String LONG_NAME = "a_name_that_is_longer_than_any_words";
+  private static final List<String> FIELDS =
+      List.of("scan_id", "parcel", "n", "ratio", "ok", "status", LONG_NAME);
   private static final ObjectMapper JACKSON =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
@@ -182,12 +185,12 @@ class AgainstJacksonTest {
   }
 
   private static Optional<Row> byJackson(byte[] line) {
-    // Jackson lets some invalid UTF-8 through, so the JDK decodes it.
-    try (JsonParser json =
-        JACKSON.createParser(UTF_8.newDecoder().decode(ByteBuffer.wrap(line)).toString())) {
+    try (JsonParser json = JACKSON.createParser(text(line))) {
+      JsonNode whole = JACKSON.readTree(text(line));
       var values = new HashMap<String, Object>();
       require(json.nextToken() == JsonToken.START_OBJECT);
-      for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {
+      for (String spelt = json.nextFieldName(); spelt != null; spelt = json.nextFieldName()) {
+        String name = fieldOf(spelt, whole);
         JsonToken token = json.nextToken();
         Object value = token == JsonToken.VALUE_STRING ? json.getText() : token;
         if (List.of("scan_id", "n").contains(name)) {
@@ -198,9 +201,7 @@ class AgainstJacksonTest {
           value = json.getBooleanValue();
         }
         json.skipChildren();
-        boolean known =
-            List.of("scan_id", "parcel", "n", "ratio", "ok", "status", LONG_NAME).contains(name);
-        require(!known || values.put(name, value) == null);
+        require(!FIELDS.contains(name) || values.put(name, value) == null);
       }
       require(
           json.nextToken() == null
@@ -218,6 +219,20 @@ class AgainstJacksonTest {
     } catch (IOException | ArithmeticException | ClassCastException | IllegalArgumentException e) {
       return Optional.empty();
     }
+  }
+
+  /** Jackson lets some invalid UTF-8 through, so the JDK decodes it. */
+  private static String text(byte[] line) throws IOException {
+    return UTF_8.newDecoder().decode(ByteBuffer.wrap(line)).toString();
+  }
+
+  /** Another spelling stands for a field that the line lacks. */
+  private static String fieldOf(String spelt, JsonNode whole) {
+    String plain = spelt.replaceAll("(?<=[^-_ ])[-_ ]+(?=[^-_ ])", "");
+    return FIELDS.stream()
+        .filter(field -> !whole.has(field) && field.replace("_", "").equalsIgnoreCase(plain))
+        .findFirst()
+        .orElse(spelt);
   }
 
   private static void require(boolean condition) throws IOException {

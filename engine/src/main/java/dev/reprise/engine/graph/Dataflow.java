@@ -1,6 +1,7 @@
 package dev.reprise.engine.graph;
 
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.data.format.ForeignAnnotations;
 import dev.reprise.store.manifest.Plan;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,32 @@ public final class Dataflow {
       throw new IllegalArgumentException("the pipeline's define threw " + e + where, e);
     }
     return new Dataflow(definition.getClass(), builder.finish(), builder.hasLookups());
+  }
+
+  /**
+   * Refuses new code whose inputs or outputs rely on another library's annotations. Code that has
+   * already run is not asked, so that it restarts and replays as it was.
+   */
+  public void checkAnnotations() {
+    for (Stage stage : stages) {
+      if (stage.logic() instanceof Logic.Source<?> source) {
+        ForeignAnnotations.refuse(source.format(), source.inputType(), false, stage.name());
+      }
+      checkOutputs(stage, stage.steps());
+    }
+  }
+
+  private static void checkOutputs(Stage stage, List<Step> steps) {
+    for (Step step : steps) {
+      switch (step) {
+        case Step.Mapped<?, ?> it -> checkOutputs(stage, it.next());
+        case Step.Filtered<?> it -> checkOutputs(stage, it.next());
+        case Step.FlatMapped<?, ?> it -> checkOutputs(stage, it.next());
+        case Step.ToSink<?> it ->
+            ForeignAnnotations.refuse(it.format(), it.type(), true, stage.target(it.port()));
+        case Step.ToEdge _, Step.Forwarded<?> _ -> {}
+      }
+    }
   }
 
   public Class<?> definedBy() {

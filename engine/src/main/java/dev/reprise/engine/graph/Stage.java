@@ -49,6 +49,11 @@ public final class Stage {
     return ports.size() - 1;
   }
 
+  /** The output or operator that a port leads to. */
+  String target(int port) {
+    return ports.get(port).target();
+  }
+
   /** The port to an operator. All that a stage sends to one shares it, and so stays in order. */
   int portTo(String operator) {
     int port = ports.indexOf(new Plan.Port(false, operator));

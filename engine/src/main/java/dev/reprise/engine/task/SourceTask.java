@@ -56,11 +56,13 @@ public final class SourceTask implements Task {
     }
     this.operator = plan.operator(start.operator());
     this.outbox = chain.outbox;
-    this.decoder = decoder(source);
+    this.decoder = decoder(source, start.hasOldRules());
     this.handler =
         chain.specialized.create(
             LineLogic.class,
-            source.format() instanceof Format.Json ? JsonLines.reader(source.inputType()) : decoder,
+            source.format() instanceof Format.Json
+                ? JsonLines.reader(source.inputType(), start.hasOldRules())
+                : decoder,
             decoder,
             source.eventTime(),
             outbox,
@@ -75,8 +77,8 @@ public final class SourceTask implements Task {
     raiseWatermark();
   }
 
-  private static <T> RecordLines<T> decoder(Logic.Source<T> source) {
-    return new RecordLines<>(Formats.decoder(source.format(), source.inputType()));
+  private static <T> RecordLines<T> decoder(Logic.Source<T> source, boolean oldRules) {
+    return new RecordLines<>(Formats.decoder(source.format(), source.inputType(), oldRules));
   }
 
   @Override

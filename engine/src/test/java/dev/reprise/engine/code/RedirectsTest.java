@@ -52,7 +52,8 @@ class RedirectsTest {
             List.of(),
             Set.of(),
             Map.of("zone", "Asia/Tokyo", "locale", "tr-TR"),
-            origin);
+            origin,
+            LogHeader.RULES);
     var outside = new RecordedOutside(header);
     outside.play(Bytes.EMPTY, () -> event);
     outside.enter();

@@ -41,7 +41,8 @@ public sealed interface Frame permits Frame.Opening, Step, Frame.Closing {
               header.positions(),
               header.captured(),
               header.environment(),
-              header.origin()),
+              header.origin(),
+              header.rules()),
           plan);
     }
   }

@@ -1,0 +1,235 @@
+package dev.reprise.junit;
+
+import static dev.reprise.junit.FormatsTest.copying;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.reprise.api.DeadLetter;
+import dev.reprise.api.Format;
+import dev.reprise.api.JsonName;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.format.Decoder;
+import dev.reprise.data.format.Formats;
+import dev.reprise.data.json.JsonLines;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.apache.avro.Schema;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.io.DecoderFactory;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Other programs' names, wrappers, units and annotations give the right value or an error. */
+class ForeignFieldsTest {
+  record Customer(@Nullable String firstName, @Nullable Integer id) {}
+
+  sealed interface Party {}
+
+  record Person(@Nullable String firstName) implements Party {}
+
+  record Everywhere(Customer one, List<Customer> many, Party party) {}
+
+  private static final Customer ANN = new Customer("Ann", null);
+
+  private static <T> List<T> read(Class<T> type, Format<? super T> format, String text) {
+    try (var test = copying(type, format, Format.json()).sendLines("in", text)) {
+      assertThat(test.lines("dead")).isEmpty();
+      return test.output("out", type);
+    }
+  }
+
+  private static String errorOf(Class<?> type, String line) {
+    try (var test = copying(type, Format.json(), Format.json()).sendLines("in", line)) {
+      assertThat(test.lines("out")).isEmpty();
+      return test.output("dead", DeadLetter.class).getFirst().error();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"FIRST_NAME", "FirstName", "firstname", "first-name", "First Name"})
+  void aFieldIsFoundInAnySpellingAtAnyDepth(String name) {
+    String field = "\"" + name + "\":\"Ann\"";
+    String line =
+        "{\"One\":{%s},\"MANY\":[{%1$s}],\"party\":{\"@type\":\"Person\",%1$s}}\n".formatted(field);
+    assertThat(read(Everywhere.class, Format.json(), line.repeat(2)))
+        .hasSize(2)
+        .containsOnly(new Everywhere(ANN, List.of(ANN), new Person("Ann")));
+  }
+
+  @Test
+  void aFieldsOwnNameComesFirstAndTwoOthersAreAnError() {
+    String lines =
+        """
+        {"FIRST_NAME":7,"first_name":"Ann","_id":"x"}
+        {"firstName":"Ann","FirstName":7,"FIRSTNAME":8}
+        """;
+    assertThat(read(Customer.class, Format.json(), lines)).containsExactly(ANN, ANN);
+    assertThat(errorOf(Customer.class, "{\"FirstName\":\"A\",\"FIRST_NAME\":\"B\"}"))
+        .isEqualTo("field first_name: it appears twice");
+  }
+
+  @Test
+  void aChosenNameHasNoOtherSpelling() {
+    record Trade(@JsonName("e") @Nullable String event, long n) {}
+    assertThat(read(Trade.class, Format.json(), "{\"E\":5,\"n\":1}"))
+        .containsExactly(new Trade(null, 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'schema':{'type':'struct'},'payload':{'first_name':'Ann'}}",
+        "{'schema':{'type':'struct'},'payload':null}",
+        "{'before':null,'after':{'FIRST_NAME':'Ann'},'op':'c'}",
+        "{'Records':[{'body':{'id':1}}]}",
+        "{'Message':'{\\'id\\':1}'}"
+      })
+  void aWrapperIsNoRecordOfNulls(String quoted) {
+    record Outer(List<Customer> all) {}
+    String line = quoted.replace('\'', '"');
+    assertThat(errorOf(Customer.class, line)).contains("wrapper");
+    assertThat(errorOf(Outer.class, "{\"all\":[" + line + "]}")).contains("all[0]", "wrapper");
+  }
+
+  @Test
+  void anObjectMayStillLackEveryField() {
+    assertThat(read(Customer.class, Format.json(), "{}\n{\"other\":{\"x\":\"id\"}}"))
+        .containsExactly(new Customer(null, null), new Customer(null, null));
+  }
+
+  @Test
+  void oldCapturesAreReadByTheirOwnRules() {
+    for (String line : List.of("{\"FIRST_NAME\":\"Ann\"}", "{\"schema\":{},\"payload\":{}}")) {
+      var in = new ByteReader(line.getBytes(StandardCharsets.UTF_8));
+      assertThat(JsonLines.reader(Customer.class, true).read(in))
+          .isEqualTo(new Customer(null, null));
+    }
+    Decoder<Timed> decoder = Formats.decoder(Format.avro(), Timed.class, true);
+    String schema = record(time("'logicalType':'timestamp-micros'")).toString();
+    decoder.context(Bytes.of(schema.getBytes(StandardCharsets.UTF_8)));
+    assertThat(decoder.decode(Bytes.of(new byte[] {14}))).isEqualTo(new Timed(7));
+  }
+
+  record Timed(long ts) {}
+
+  private static String time(String property) {
+    return "{'name':'ts','type':{'type':'long'," + property + "}}";
+  }
+
+  private static Schema record(String fields) {
+    String json = "{'type':'record','name':'R','fields':[" + fields + "]}";
+    return new Schema.Parser().parse(json.replace('\'', '"'));
+  }
+
+  private static <T> TestPipeline avro(Class<T> type, String fields, String value)
+      throws IOException {
+    Schema schema = record(fields);
+    var file = new ByteArrayOutputStream();
+    try (var writer = new DataFileWriter<>(new GenericDatumWriter<>()).create(schema, file)) {
+      var json = DecoderFactory.get().jsonDecoder(schema, value.replace('\'', '"'));
+      writer.append(new GenericDatumReader<>(schema).read(null, json));
+    }
+    return copying(type, Format.avro(), Format.json()).sendFile("in", file.toByteArray());
+  }
+
+  @Test
+  void avroHasTheSameSpellingsAndWrappers() throws IOException {
+    String name = "{'name':'FIRST_NAME','type':'string'}";
+    try (var test = avro(Customer.class, name, "{'FIRST_NAME':'Ann'}")) {
+      assertThat(test.output("out", Customer.class)).containsExactly(ANN);
+    }
+    String after = "{'name':'after','type':{'type':'record','name':'V','fields':[" + name + "]}}";
+    try (var test = avro(Customer.class, after, "{'after':{'FIRST_NAME':'Ann'}}")) {
+      assertThat(test.lines("dead")).singleElement().asString().contains("wrapper");
+    }
+    String twice = name + ",{'name':'FirstName','type':'string'}";
+    try (var test = avro(Customer.class, twice, "{'FIRST_NAME':'A','FirstName':'B'}")) {
+      assertThat(test.lines("dead")).singleElement().asString().contains("two spellings");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'logicalType':'timestamp-micros'",
+        "'logicalType':'timestamp-nanos'",
+        "'logicalType':'local-timestamp-micros'",
+        "'logicalType':'time-micros'",
+        "'connect.name':'io.debezium.time.MicroTimestamp'"
+      })
+  void aBareNumberTakesNoOtherUnitThanMilliseconds(String property) {
+    assertThatThrownBy(
+            () -> {
+              try (var test = avro(Timed.class, time(property), "{'ts':7}")) {
+                test.run();
+              }
+            })
+        .hasMessageContaining("would be taken for milliseconds");
+  }
+
+  @Test
+  void aUnitIsKeptByNameOrConvertedToAnInstant() throws IOException {
+    record Named(@JsonName("ts") long tsMicros) {}
+    record Converted(Instant ts) {}
+    String micros = time("'connect.name':'io.debezium.time.MicroTimestamp'");
+    try (var named = avro(Named.class, micros, "{'ts':7}");
+        var converted = avro(Converted.class, micros, "{'ts':7}");
+        var millis = avro(Timed.class, time("'logicalType':'timestamp-millis'"), "{'ts':7}")) {
+      assertThat(named.output("out", Named.class)).containsExactly(new Named(7));
+      assertThat(converted.output("out", Converted.class))
+          .containsExactly(new Converted(Instant.ofEpochSecond(0, 7000)));
+      assertThat(millis.output("out", Timed.class)).containsExactly(new Timed(7));
+    }
+  }
+
+  interface Guarded {
+    @JsonIgnore
+    String pin();
+  }
+
+  @Test
+  void whatAnotherLibraryWouldHideIsNotPublished() {
+    record Secret(@JsonIgnore String pin) {}
+    record Inside(Map<String, List<Secret>> all) {}
+    record Inherited(String pin) implements Guarded {}
+    record WriteOnly(@JsonProperty(access = JsonProperty.Access.WRITE_ONLY) String pin) {}
+    @JsonIgnoreProperties("pin")
+    record Listed(String pin) {}
+    for (Class<?> type :
+        List.of(Secret.class, Inside.class, Inherited.class, WriteOnly.class, Listed.class)) {
+      for (Format<Object> format : List.of(Format.json(), Format.csv(), Format.avro())) {
+        assertThatThrownBy(() -> copying(type, Format.json(), format).run())
+            .hasMessageContaining("has @Json")
+            .hasMessageContaining("the output out would publish it");
+      }
+    }
+  }
+
+  @Test
+  void anotherLibrarysNamesMustAgreeWithOurs() {
+    record Renamed(@JsonProperty("fn") @Nullable String firstName) {}
+    record Aliased(@JsonAlias("fn") @Nullable String firstName) {}
+    for (Class<?> type : List.of(Renamed.class, Aliased.class)) {
+      assertThatThrownBy(() -> copying(type, Format.json(), Format.json()).run())
+          .hasMessageContaining("firstName has @Json")
+          .hasMessageContaining("@JsonName");
+    }
+    @JsonIgnoreProperties(ignoreUnknown = true)
+    record Agreed(@JsonProperty("a_b") int aB, @JsonProperty("fn") @JsonName("fn") String name) {}
+    assertThat(read(Agreed.class, Format.json(), "{\"a_b\":1,\"fn\":\"Ann\"}"))
+        .containsExactly(new Agreed(1, "Ann"));
+  }
+}
