@@ -2,7 +2,12 @@ package dev.reprise.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.capture.log.LogEncoder;
+import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogIndex;
+import dev.reprise.capture.log.LogReader;
+import dev.reprise.capture.log.StoredLog;
+import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.sample.EveryOperator;
@@ -45,12 +50,19 @@ class UnmarkedSourceTest {
     return segment.steps().stream().filter(step -> step.events() > 0).toList();
   }
 
+  /** Stores the log as that release did: without marks, and with entries that each stand alone. */
   private static Capture withoutMarks(Capture capture, Plan.Task task) throws IOException {
     TaskLog log = capture.log(task);
-    byte[] index =
-        new LogIndex(
-                LogIndex.decode(Checked.read(capture.store(), log.index())).blocks(), Bytes.EMPTY)
-            .encode();
+    var bytes = new ByteWriter();
+    var encoder = new LogEncoder(bytes::write);
+    var entries = new LogReader(new StoredLog(capture.store(), log));
+    for (LogEntry entry; (entry = entries.next()) != null; encoder.restart()) {
+      encoder.append(entry);
+    }
+    capture.store().put("log", ByteBuffer.wrap(bytes.toArray()));
+    var stored = new Extent("log", 0, bytes.size(), Checked.crc32c(bytes.toArray()));
+    var block = new LogIndex.Block(stored, LogIndex.Kind.PLAIN, bytes.size());
+    byte[] index = new LogIndex(List.of(block), Bytes.EMPTY).encode();
     capture.store().put("index", ByteBuffer.wrap(index));
     var logs = new ArrayList<>(capture.logs());
     logs.set(

@@ -72,7 +72,7 @@ final class LogMarker {
         noted && (filtered || anchored)
             ? new SegmentNotes(routes, filtered, anchored ? segments : 0)
             : null;
-    task.outbox().takeNotes(notes);
+    task.outbox().trace().takeNotes(notes);
     nextMarkAt = log.length() + ChunkPool.CHUNK_BYTES;
   }
 

@@ -2,7 +2,6 @@ package dev.reprise.runtime;
 
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.Mark;
-import dev.reprise.capture.log.SegmentNotes;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.output.Outbox;
@@ -131,10 +130,7 @@ final class Shipper {
 
   private void stage(Sink sink) {
     runner.stopIfClosed();
-    SegmentNotes notes = outbox.notes();
-    if (notes != null) {
-      notes.sawLines(sink.route, outbox.buffer(sink.route).array());
-    }
+    outbox.trace().staging(sink.route, outbox.buffer(sink.route).array());
     if (sink.courier != null) {
       sink.courier.send(Bytes.of(outbox.buffer(sink.route)), runner.outputIds(sink.route));
     }

@@ -208,9 +208,9 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     stopIfClosed();
     Outbox outbox = task.outbox();
     if (log != null) {
-      Bytes readings = outbox.trace().size() == 0 ? Bytes.EMPTY : surroundings.outside.readings();
+      Bytes readings = outbox.trace().isEmpty() ? Bytes.EMPTY : surroundings.outside.readings();
       log.append(
-          cause, new LogEntry.Effects(task.emittedWatermark(), Bytes.of(outbox.trace()), readings));
+          cause, new LogEntry.Effects(task.emittedWatermark(), outbox.trace().trace(), readings));
       outbox.trace().clear();
     }
     surroundings.outside.forget();

@@ -13,16 +13,29 @@ import dev.reprise.store.Json;
  *
  * kind      fields                                              payload
  * Header    format version                                      JSON
+ * Restart
  * Lines     partition, offset, first line, how it then stands,  lines
  *           name's length, name, context (the rest)
- * Input     channel, channel's watermark: i64, watermark: i64   records
+ * Input     channel, watermark: t, channel's watermark: t       records
+ * Fired     the first timer's time: t                           see {@link TimerColumns}
  * Timers    time: i64, key (the rest)                           fired timers
  * Alarms                                                        keys
- * Effects   watermark: i64, readings (the rest)                 trace
+ * Effects   watermark: t, readings (the rest)                   see {@link TraceCodec}
  * Aligned   channel
  * Output    route                                               records
  * Anchors                                                       anchors
  * Trailer   events, outputs, state digest: i64
+ * </pre>
+ *
+ * A time {@code t} is a zigzag varint, less the last watermark of an Input or Effects, or 0. An
+ * entry may depend in such ways on those before it, back to the last Restart, and one follows each
+ * {@link Mark}. A slice of timers is written as Fired where it can be.
+ *
+ * <p>Formats 1 and 2 had no Restart or Fired, and in place of Input and Effects:
+ *
+ * <pre>
+ * OldInput    channel, channel's watermark: i64, watermark: i64   records
+ * OldEffects  watermark: i64, readings (the rest)                 see {@link Trace#ofOldFormat}
  * </pre>
  *
  * Other fields are varints. Checksums are on the blocks or the bundle that hold the log.
@@ -33,24 +46,46 @@ public final class LogEncoder {
     void write(byte[] bytes, int offset, int length);
   }
 
-  static final int VERSION = 2;
+  static final int VERSION = 3;
   static final int HEADER = 1;
   static final int LINES = 2;
-  static final int INPUT = 3;
+  static final int OLD_INPUT = 3;
   static final int TIMERS = 4;
-  static final int EFFECTS = 5;
+  static final int OLD_EFFECTS = 5;
   static final int ALIGNED = 6;
   static final int OUTPUT = 7;
   static final int TRAILER = 8;
   static final int ANCHORS = 9;
   static final int ALARMS = 10;
+  static final int RESTART = 11;
+  static final int INPUT = 12;
+  static final int EFFECTS = 13;
+  static final int FIRED = 14;
 
   private final ByteWriter fields = new ByteWriter();
   private final ByteWriter head = new ByteWriter();
+  private final ByteWriter packed = new ByteWriter();
+  private final ByteWriter scratch = new ByteWriter();
   private final Sink sink;
+  private boolean afterTimers;
+
+  // What entries may depend on, until the next restart.
+  private long watermark;
+  private TraceCodec traces = new TraceCodec();
+  private TimerColumns timerColumns = new TimerColumns();
 
   public LogEncoder(Sink sink) {
     this.sink = sink;
+  }
+
+  /**
+   * Makes the entries from here on independent of those before, so that a reader can start here.
+   */
+  public void restart() {
+    write(RESTART, Bytes.EMPTY);
+    watermark = 0;
+    traces = new TraceCodec();
+    timerColumns = new TimerColumns();
   }
 
   /** Apart from the rare entries, whose first use would undo the compilation of a task's loop. */
@@ -87,11 +122,10 @@ public final class LogEncoder {
 
   @SuppressWarnings("EnumOrdinal")
   private void cause(LogEntry.Cause cause) {
+    afterTimers = cause instanceof LogEntry.Timers;
     switch (cause) {
       case LogEntry.Input input -> {
-        fields.writeVarint(input.channel());
-        fields.writeFixedLong(input.channelWatermark());
-        fields.writeFixedLong(input.watermark());
+        batchHead(input.channel(), input.channelWatermark(), input.watermark());
         write(INPUT, input.records());
       }
       case LogEntry.Lines lines -> {
@@ -104,20 +138,41 @@ public final class LogEncoder {
         fields.write(lines.context().array(), lines.context().from(), lines.context().length());
         write(LINES, lines.lines());
       }
-      case LogEntry.Timers timers -> {
-        fields.writeFixedLong(timers.time());
-        fields.write(timers.key().array(), timers.key().from(), timers.key().length());
-        write(TIMERS, timers.fired());
-      }
+      case LogEntry.Timers timers -> timers(timers);
       case LogEntry.Alarms alarms -> write(ALARMS, alarms.keys());
     }
   }
 
+  private void batchHead(int channel, long channelWatermark, long lowest) {
+    fields.writeVarint(channel);
+    watermark(lowest);
+    fields.writeZigzag(channelWatermark - watermark);
+  }
+
+  private void watermark(long next) {
+    fields.writeZigzag(next - watermark);
+    watermark = next;
+  }
+
+  private void timers(LogEntry.Timers timers) {
+    packed.clear();
+    if (timerColumns.write(timers, scratch, packed)) {
+      fields.writeZigzag(TimerColumns.firstTime(timers) - watermark);
+      write(FIRED, Bytes.of(packed));
+    } else {
+      fields.writeFixedLong(timers.time());
+      fields.write(timers.key().array(), timers.key().from(), timers.key().length());
+      write(TIMERS, timers.fired());
+    }
+  }
+
   private void effects(LogEntry.Effects effects) {
-    fields.writeFixedLong(effects.watermark());
+    watermark(effects.watermark());
     Bytes readings = effects.readings();
     fields.write(readings.array(), readings.from(), readings.length());
-    write(EFFECTS, effects.trace());
+    packed.clear();
+    traces.write(effects.trace(), afterTimers, packed);
+    write(EFFECTS, Bytes.of(packed));
   }
 
   private void write(int kind, Bytes payload) {

@@ -82,12 +82,11 @@ public sealed interface LogEntry {
    * What the cause before it did.
    *
    * @param watermark the task's emitted watermark afterwards
-   * @param trace see {@link Trace}
    * @param readings see {@link Readings}
    */
-  record Effects(long watermark, Bytes trace, Bytes readings) implements LogEntry {
+  record Effects(long watermark, Trace trace, Bytes readings) implements LogEntry {
     /** Of a cause that learnt nothing from outside. */
-    public Effects(long watermark, Bytes trace) {
+    public Effects(long watermark, Trace trace) {
       this(watermark, trace, Bytes.EMPTY);
     }
   }

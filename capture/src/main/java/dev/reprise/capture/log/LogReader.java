@@ -16,6 +16,11 @@ public final class LogReader {
 
   private final InputStream in;
 
+  // What entries may depend on, until the next restart.
+  private long watermark;
+  private TraceCodec traces = new TraceCodec();
+  private TimerColumns timerColumns = new TimerColumns();
+
   public LogReader(InputStream in) {
     this.in = in;
   }
@@ -27,6 +32,9 @@ public final class LogReader {
    */
   public @Nullable LogEntry next() throws IOException {
     int kind = in.read();
+    for (; kind == LogEncoder.RESTART; kind = in.read()) {
+      restart();
+    }
     if (kind < 0) {
       return null;
     }
@@ -37,12 +45,16 @@ public final class LogReader {
     return switch (kind) {
       case LogEncoder.HEADER -> header(fields.readVarint(), payload);
       case LogEncoder.LINES -> lines(fields, payload);
-      case LogEncoder.INPUT ->
+      case LogEncoder.INPUT -> input(fields, payload);
+      case LogEncoder.FIRED -> timerColumns.read(watermark + fields.readZigzag(), payload);
+      case LogEncoder.EFFECTS ->
+          new LogEntry.Effects(watermark(fields), traces.read(payload), rest(fields));
+      case LogEncoder.OLD_INPUT ->
           new LogEntry.Input(
               (int) fields.readVarint(), fields.readFixedLong(), fields.readFixedLong(), payload);
       case LogEncoder.TIMERS -> new LogEntry.Timers(fields.readFixedLong(), rest(fields), payload);
-      case LogEncoder.EFFECTS ->
-          new LogEntry.Effects(fields.readFixedLong(), payload, rest(fields));
+      case LogEncoder.OLD_EFFECTS ->
+          new LogEntry.Effects(fields.readFixedLong(), Trace.ofOldFormat(payload), rest(fields));
       case LogEncoder.ALIGNED -> new LogEntry.Aligned((int) fields.readVarint());
       case LogEncoder.OUTPUT -> new LogEntry.Output((int) fields.readVarint(), payload);
       case LogEncoder.ALARMS -> new LogEntry.Alarms(payload);
@@ -51,6 +63,27 @@ public final class LogReader {
           new LogEntry.Trailer(fields.readVarint(), fields.readVarint(), fields.readFixedLong());
       default -> throw new Malformed("a log has an entry of unknown kind " + kind);
     };
+  }
+
+  private void restart() throws IOException {
+    int fieldsLength = readLength();
+    if (fieldsLength != 0 || readLength() != 0) {
+      throw new Malformed("a log has a restart that is not empty");
+    }
+    watermark = 0;
+    traces = new TraceCodec();
+    timerColumns = new TimerColumns();
+  }
+
+  private LogEntry input(ByteReader fields, Bytes records) {
+    int channel = (int) fields.readVarint();
+    long lowest = watermark(fields);
+    return new LogEntry.Input(channel, lowest + fields.readZigzag(), lowest, records);
+  }
+
+  private long watermark(ByteReader fields) {
+    watermark += fields.readZigzag();
+    return watermark;
   }
 
   /** In format 1, the fields end before the name. */

@@ -71,6 +71,9 @@ public final class LogWriter {
 
   public void mark(Mark mark) {
     marks.add(mark);
+    if (!abandoned) {
+      encoder.restart();
+    }
   }
 
   Bytes marks() {

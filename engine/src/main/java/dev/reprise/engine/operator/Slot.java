@@ -1,6 +1,6 @@
 package dev.reprise.engine.operator;
 
-import dev.reprise.capture.log.SegmentNotes;
+import dev.reprise.capture.log.TraceWriter;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.state.Cell;
@@ -134,26 +134,29 @@ public final class Slot {
     }
   }
 
-  /** A hash of the key and of the state that the event leaves. Call it before {@link #commit}. */
-  public long hash() {
+  /** Traces the state that the event leaves. Call it before {@link #commit}. */
+  public void endEvent(TraceWriter trace, long event) {
+    if (trace.wantsAnchor(keyHash)) {
+      anchor(trace, event);
+    }
     long value;
     if (!present) {
       value = 0;
     } else if (changed) {
-      value = Fingerprints.ofValue(written.array(), 0, written.size());
+      value = trace.hashValue(written.array(), 0, written.size());
     } else {
-      value = Fingerprints.ofValue(stored.array(), 0, stored.limit());
+      value = trace.hashValue(stored.array(), 0, stored.limit());
     }
     if (parts != null) {
       value += parts.hash();
     }
-    return Fingerprints.ofState(keyHash, value, wake);
+    trace.endEvent(trace.hashState(keyHash, value, wake));
   }
 
-  /** Call it before {@link #commit}. A value is not all of the state once the key has parts. */
-  public void note(SegmentNotes notes, long event) {
-    if (notes.wantsAnchor(keyHash) && (parts == null || parts.nextId == 0)) {
-      notes.anchor(event, storedWake, wasPresent ? stored() : null);
+  /** A value is not all of the state once the key has parts. */
+  private void anchor(TraceWriter trace, long event) {
+    if (parts == null || parts.nextId == 0) {
+      trace.anchor(event, storedWake, wasPresent ? stored() : null);
     }
   }
 

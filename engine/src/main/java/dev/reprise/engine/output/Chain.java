@@ -23,7 +23,7 @@ public final class Chain {
   public Chain(Dataflow dataflow, Plan recorded, LogHeader start) {
     Plan plan = dataflow.plan(recorded.operator(start.operator()).parallelism(), Map.of());
     this.stage = dataflow.stage(start.operator());
-    this.outbox = new Outbox(plan.routes(plan.tasks(stage.name()).get(start.task())));
+    this.outbox = new Outbox(plan.routes(plan.tasks(stage.name()).get(start.task())), start);
     this.specialized = new Specialized(dataflow.definedBy(), stage.name());
     this.keyGroups = recorded.keyGroups();
     this.taskIndex = start.task();

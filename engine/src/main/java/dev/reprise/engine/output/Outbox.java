@@ -1,8 +1,8 @@
 package dev.reprise.engine.output;
 
 import dev.reprise.capture.log.LogEntry;
-import dev.reprise.capture.log.SegmentNotes;
-import dev.reprise.capture.log.Trace;
+import dev.reprise.capture.log.LogHeader;
+import dev.reprise.capture.log.TraceWriter;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.store.manifest.Plan;
 import java.util.Arrays;
@@ -11,30 +11,27 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Everything that a task does to the outside: the bytes on each route, and a {@link Trace}.
- * Production ships and records them; replay compares them. Whoever takes bytes clears their writer.
+ * Everything that a task does to the outside: the bytes on each route, and a trace. Production
+ * ships and records them; replay compares them. Whoever takes bytes clears their writer.
  */
 public final class Outbox {
-  /** The JIT inlines no method whose signature names a class that has yet to be loaded. */
-  @SuppressWarnings("UnusedVariable")
-  private static final Class<?> LOADED = SegmentNotes.class;
 
   private final List<Plan.Route> routes;
   private final ByteWriter[] buffers;
   private final long[] outputs;
-  private final ByteWriter trace = new ByteWriter();
+  private final TraceWriter trace;
   private int fullBytes = Integer.MAX_VALUE;
   private IntConsumer onFull = route -> {};
-  private @Nullable SegmentNotes notes;
+
   private @Nullable Thread handler;
   private volatile boolean strayed;
-  private boolean tracing = true;
+
   private long time;
   private long events;
   private long late;
-  private long stateDigest;
 
-  Outbox(List<Plan.Route> routes) {
+  Outbox(List<Plan.Route> routes, LogHeader start) {
+    this.trace = new TraceWriter(routes.size(), start);
     this.routes = routes;
     this.outputs = new long[routes.size()];
     this.buffers = routes.stream().map(route -> new ByteWriter()).toArray(ByteWriter[]::new);
@@ -50,7 +47,7 @@ public final class Outbox {
     return buffers[route];
   }
 
-  public ByteWriter trace() {
+  public TraceWriter trace() {
     return trace;
   }
 
@@ -62,21 +59,11 @@ public final class Outbox {
 
   /** Resets the counts and the digest, and says whether to trace from here on. */
   public void beginEpoch(boolean traced) {
-    tracing = traced;
-    notes = null;
+    trace.beginEpoch(traced);
     events = 0;
     late = 0;
-    stateDigest = 0;
+
     Arrays.fill(outputs, 0);
-  }
-
-  /** Has keys and lines noted for a log's index, or with null not, until the epoch ends. */
-  public void takeNotes(@Nullable SegmentNotes into) {
-    notes = into;
-  }
-
-  public @Nullable SegmentNotes notes() {
-    return notes;
   }
 
   /** The events that have ended in this epoch. */
@@ -94,7 +81,7 @@ public final class Outbox {
   }
 
   public LogEntry.Trailer trailer() {
-    return new LogEntry.Trailer(events, Arrays.stream(outputs).sum(), stateDigest);
+    return new LogEntry.Trailer(events, Arrays.stream(outputs).sum(), trace.digest());
   }
 
   /** Says that this thread is about to handle events. */
@@ -123,10 +110,6 @@ public final class Outbox {
             + " function");
   }
 
-  public boolean tracing() {
-    return tracing;
-  }
-
   /** The event time that outputs take. */
   public long time() {
     return time;
@@ -140,22 +123,31 @@ public final class Outbox {
     late++;
   }
 
-  /** Notes one more record in a route's buffer. */
+  /** Notes one more record in an edge's buffer. */
   public void wrote(int route) {
-    outputs[route]++;
-    if (tracing) {
-      Trace.writeOutput(trace, route);
+    if (trace.on()) {
+      trace.output(route);
     }
+    count(route);
+  }
+
+  /** Notes one more line in a sink's buffer. */
+  public void wroteLine(int route) {
+    if (trace.on()) {
+      trace.line(route, buffers[route].size());
+    }
+    count(route);
+  }
+
+  private void count(int route) {
+    outputs[route]++;
     if (buffers[route].size() >= fullBytes) {
       onFull.accept(route);
     }
   }
 
-  public void endEvent(long stateHash) {
+  /** Counts an event, once the trace has had its end. */
+  public void endEvent() {
     events++;
-    if (tracing) {
-      stateDigest = stateDigest * 0x9E3779B97F4A7C15L + stateHash;
-      Trace.writeEnd(trace, (int) (stateHash >>> 48));
-    }
   }
 }

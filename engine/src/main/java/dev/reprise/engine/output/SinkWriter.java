@@ -1,7 +1,6 @@
 package dev.reprise.engine.output;
 
 import dev.reprise.api.Emitter;
-import dev.reprise.capture.log.SegmentNotes;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.json.LineWriter;
 
@@ -28,10 +27,6 @@ final class SinkWriter<T> implements Emitter<T> {
       out.size(start); // The caller may catch this and carry on.
       throw e;
     }
-    SegmentNotes notes = outbox.notes();
-    if (notes != null) {
-      notes.endOfLine(route, out.size());
-    }
-    outbox.wrote(route);
+    outbox.wroteLine(route);
   }
 }

@@ -4,7 +4,7 @@ import static dev.reprise.state.KeyedState.NO_WAKE;
 
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
-import dev.reprise.capture.log.SegmentNotes;
+import dev.reprise.capture.log.TraceWriter;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
@@ -47,6 +47,7 @@ public final class KeyedTask implements Task {
   private final KeyedState state;
   private final Slot slot;
   private final Outbox outbox;
+  private final TraceWriter trace;
   private final KeyedLogic logic;
   private final Tables tables;
   private final ByteWriter movedAlarms;
@@ -63,7 +64,7 @@ public final class KeyedTask implements Task {
   private final int[] ends = new int[AHEAD];
 
   private final ByteWriter dueKey = new ByteWriter();
-  private final ByteWriter fired = new ByteWriter();
+
   private final TimerCursor cursor = new TimerCursor();
 
   /**
@@ -79,6 +80,7 @@ public final class KeyedTask implements Task {
     this.state = state;
     this.slot = new Slot(state);
     this.outbox = chain.outbox;
+    this.trace = outbox.trace();
     this.inputSchema = new Schema.Parser().parse(plan.operator(start.operator()).inputSchema());
     this.keySchema = Codecs.of(keyed.keyType()).schema();
     this.logic = link(chain, keyed, keyed.input().reading(inputSchema));
@@ -192,18 +194,16 @@ public final class KeyedTask implements Task {
   }
 
   private void noteKeys(int count) {
-    SegmentNotes notes = outbox.notes();
-    if (notes != null) {
-      notes.sawKeys(hashes, count);
+    if (trace.on()) {
+      trace.keys(hashes, count);
     }
   }
 
   private void endEvent() {
-    SegmentNotes notes = outbox.notes();
-    if (notes != null) {
-      slot.note(notes, outbox.events());
+    if (trace.on()) {
+      slot.endEvent(trace, outbox.events());
     }
-    outbox.endEvent(outbox.tracing() ? slot.hash() : 0);
+    outbox.endEvent();
     slot.commit();
   }
 
@@ -218,17 +218,12 @@ public final class KeyedTask implements Task {
     movedAlarms.clear();
     cursor.moveTo(Long.MIN_VALUE, Bytes.EMPTY);
     fire(limit);
-    return new LogEntry.Timers(cursor.time(), cursor.key(), fired());
-  }
-
-  /** The timers of the last slice, as records without values, if the outbox is tracing. */
-  public Bytes fired() {
-    return Bytes.of(fired);
+    return new LogEntry.Timers(cursor.time(), cursor.key(), trace.fired());
   }
 
   /** Fires every timer up to the cursor, and moves the cursor on at most {@code moves} times. */
   private void fire(int moves) {
-    fired.clear();
+
     long due;
     while ((due = state.firstDue(slot.watermark, dueKey)) != NO_WAKE) {
       long hash = Keys.hash(dueKey.array(), 0, dueKey.size());
@@ -244,8 +239,8 @@ public final class KeyedTask implements Task {
   }
 
   private void fire(long time, long hash) {
-    if (outbox.tracing()) {
-      Records.begin(fired, dueKey.array(), 0, dueKey.size(), time);
+    if (trace.on()) {
+      trace.timer(dueKey.array(), 0, dueKey.size(), time);
     }
     hashes[0] = hash;
     noteKeys(1);

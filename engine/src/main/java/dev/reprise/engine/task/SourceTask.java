@@ -129,7 +129,10 @@ public final class SourceTask implements Task {
       } catch (Throwable e) {
         throw failed(name, chunk, start, line, e);
       }
-      outbox.endEvent(0);
+      if (outbox.trace().on()) {
+        outbox.trace().endLine();
+      }
+      outbox.endEvent();
     }
     return reached;
   }

@@ -1,7 +1,7 @@
 package dev.reprise.engine.task;
 
 import dev.reprise.capture.log.LogEntry;
-import dev.reprise.capture.log.SegmentNotes;
+import dev.reprise.capture.log.TraceWriter;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.codec.Codecs;
@@ -186,11 +186,12 @@ public final class Tables {
       if (!borrowed) {
         copy.apply(change);
       }
-      SegmentNotes notes = outbox.notes();
-      if (notes != null) {
-        notes.sawKeys(new long[] {all.keyHash()}, 1);
+      TraceWriter trace = outbox.trace();
+      if (trace.on()) {
+        trace.keys(new long[] {all.keyHash()}, 1);
+        trace.endEvent(Keys.hash(change, 0, change.length));
       }
-      outbox.endEvent(Keys.hash(change, 0, change.length));
+      outbox.endEvent();
     }
     return true;
   }

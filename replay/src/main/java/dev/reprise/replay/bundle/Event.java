@@ -1,5 +1,6 @@
 package dev.reprise.replay.bundle;
 
+import dev.reprise.capture.log.Fingerprint;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
@@ -12,10 +13,10 @@ import java.util.List;
  * @param number how many events the task had handled before it in the epoch
  * @param input the line, the keyed record, or the timer as a record without a value
  * @param outputs in order, with one record or line in each
- * @param fingerprint of the state that it left
+ * @param state what is known of the state that it left
  */
 public record Event(
-    long number, Kind kind, Bytes input, List<LogEntry.Output> outputs, int fingerprint) {
+    long number, Kind kind, Bytes input, List<LogEntry.Output> outputs, Fingerprint state) {
 
   public enum Kind {
     LINE,
@@ -57,6 +58,6 @@ public record Event(
   /** The one event of a crash's step, which never ended. */
   public static Event unfinished(Step step) {
     Bytes input = new Items(step.inputs(), step.kind() == Kind.LINE).next();
-    return new Event(step.firstEvent(), step.kind(), input, List.of(), 0);
+    return new Event(step.firstEvent(), step.kind(), input, List.of(), Fingerprint.NONE);
   }
 }

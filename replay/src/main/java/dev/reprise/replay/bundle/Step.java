@@ -1,5 +1,6 @@
 package dev.reprise.replay.bundle;
 
+import dev.reprise.capture.log.Fingerprint;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.Readings;
 import dev.reprise.capture.log.Trace;
@@ -41,28 +42,26 @@ public record Step(
         0,
         List.of(),
         new LogEntry.Input(0, input, input, Bytes.EMPTY),
-        new LogEntry.Effects(emitted, Bytes.EMPTY),
+        new LogEntry.Effects(emitted, Trace.EMPTY),
         List.of());
   }
 
   /** A step that feeds one record which production never had, and so has no outputs for. */
   public static Step ofRecord(long number, int channel, Bytes record) {
-    var trace = new ByteWriter();
-    Trace.writeEnd(trace, 0);
+
     return new Step(
         number,
         1,
         List.of(),
         new LogEntry.Input(channel, Long.MIN_VALUE, Long.MIN_VALUE, record),
-        new LogEntry.Effects(Long.MIN_VALUE, Bytes.of(trace)),
+        new LogEntry.Effects(Long.MIN_VALUE, new Trace.Builder().end(Fingerprint.NONE).build()),
         List.of());
   }
 
   /** This step of one record, with another in its place. */
   public Step reading(Bytes record, List<Plan.Route> routes) {
     Event was = split(routes).getFirst();
-    return only(
-        List.of(new Event(was.number(), was.kind(), record, was.outputs(), was.fingerprint())));
+    return only(List.of(new Event(was.number(), was.kind(), record, was.outputs(), was.state())));
   }
 
   /** The number of this step's event at {@code index}, or of the one that would follow its last. */
@@ -113,7 +112,7 @@ public record Step(
   /** Takes the step apart, with {@code next} giving the bytes of each output on a route. */
   public List<Event> split(IntFunction<Bytes> next) {
     var inputs = new Items(inputs(), kind() == Event.Kind.LINE);
-    var trace = new Trace(effects.trace());
+    Trace.Cursor trace = effects.trace().cursor();
     List<Event> split = new ArrayList<>();
     while (split.size() < events) {
       List<LogEntry.Output> own = new ArrayList<>();
@@ -127,7 +126,7 @@ public record Step(
 
   /** Whether another run of this cause, with the same routes, had the same events and results. */
   public boolean sameAs(Step other) {
-    return effects.trace().equals(other.effects.trace())
+    return effects.trace().agreesWith(other.effects.trace())
         && outputs.equals(other.outputs)
         && (kind() != Event.Kind.TIMER || inputs().equals(other.inputs()));
   }
@@ -152,15 +151,15 @@ public record Step(
   /** This step with only some of its events, of which there is at least one. */
   public Step only(List<Event> kept) {
     var inputs = new ByteWriter();
-    var trace = new ByteWriter();
+    var trace = new Trace.Builder();
     Map<Integer, ByteWriter> sent = new TreeMap<>();
     for (Event event : kept) {
       append(event.input(), inputs);
       for (LogEntry.Output output : event.outputs()) {
-        Trace.writeOutput(trace, output.route());
+        trace.output(output.route());
         append(output.records(), sent.computeIfAbsent(output.route(), _ -> new ByteWriter()));
       }
-      Trace.writeEnd(trace, event.fingerprint());
+      trace.end(event.state());
     }
     List<Long> keptNumbers = kept.stream().map(Event::number).toList();
     Readings readings = Readings.decode(effects.readings()).only(new TreeSet<>(keptNumbers));
@@ -169,7 +168,7 @@ public record Step(
         kept.size(),
         keptNumbers,
         causeOf(kept.getFirst(), Bytes.of(inputs)),
-        new LogEntry.Effects(effects.watermark(), Bytes.of(trace), readings.encode()),
+        new LogEntry.Effects(effects.watermark(), trace.build(), readings.encode()),
         sent.entrySet().stream()
             .map(route -> new LogEntry.Output(route.getKey(), Bytes.of(route.getValue())))
             .toList());

@@ -3,6 +3,7 @@ package dev.reprise.replay.fetch;
 import dev.reprise.capture.log.CrashEvidence;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogReader;
+import dev.reprise.capture.log.Trace;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.json.SchemaJson;
 import dev.reprise.replay.CannotVerify;
@@ -212,7 +213,7 @@ public final class Fetcher {
     Cell cell = crash.cell();
     try (var out = new BundleWriter(file)) {
       Bytes told = crash.readings() == null ? Bytes.EMPTY : Bytes.of(crash.readings());
-      var effects = new LogEntry.Effects(crash.header().emittedWatermark(), Bytes.EMPTY, told);
+      var effects = new LogEntry.Effects(crash.header().emittedWatermark(), Trace.EMPTY, told);
       out.add(opening);
       out.add(new Step(crash.event(), 0, List.of(), cause, effects, List.of()));
       out.add(Frame.Closing.EARLY);

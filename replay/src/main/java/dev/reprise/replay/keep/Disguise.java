@@ -170,7 +170,7 @@ public record Disguise(Pseudonyms pseudonyms, Scratch scratch) {
         was.kind() == Event.Kind.LINE
             ? text(was.input())
             : rewrite(was.input(), task.operator(), task, was.kind() == Event.Kind.RECORD);
-    var is = new Event(was.number(), was.kind(), input, outputs, was.fingerprint());
+    var is = new Event(was.number(), was.kind(), input, outputs, was.state());
     Step step =
         one.only(List.of(is))
             .stoppingAt(is)

@@ -252,7 +252,7 @@ public final class SliceReader {
         }
         outputs.add(new LogEntry.Output(route, some.take(place)));
       }
-      return new Event(event.number(), event.kind(), event.input(), outputs, event.fingerprint());
+      return new Event(event.number(), event.kind(), event.input(), outputs, event.state());
     }
 
     /** The outputs on a route that are stored together with the one at {@code place}. */

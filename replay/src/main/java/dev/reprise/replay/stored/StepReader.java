@@ -4,7 +4,6 @@ import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.LogReader;
 import dev.reprise.capture.log.StoredLog;
-import dev.reprise.capture.log.Trace;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
@@ -82,13 +81,7 @@ public final class StepReader implements Tape {
     if (!(next instanceof LogEntry.Effects effects)) {
       throw new Malformed("a log has a cause without its effects");
     }
-    int count = 0;
-    for (var trace = new Trace(effects.trace()); trace.hasEvent(); count++) {
-      for (int route; (route = trace.nextRoute(sent.length)) != Trace.END_OF_EVENT; ) {
-        sent[route]++;
-      }
-    }
-    return new Step(firstEvent, count, List.of(), cause, effects, List.of());
+    return new Step(firstEvent, effects.trace().count(sent), List.of(), cause, effects, List.of());
   }
 
   /** How many outputs the last step sent on a route. */

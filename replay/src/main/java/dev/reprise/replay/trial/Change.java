@@ -131,7 +131,7 @@ public record Change(
       if (!was.after().equals(is.after())) {
         addIfDifferent(STATE, was.state(was.after()), is.state(is.after()), items);
       }
-    } else if (was != null && is != null && was.event().fingerprint() != is.event().fingerprint()) {
+    } else if (was != null && is != null && was.event().state().differsFrom(is.event().state())) {
       items.add(new Item(Kind.CHANGED, STATE, null, null, List.of()));
     }
     Handled event = pair.either();

@@ -1,5 +1,6 @@
 package dev.reprise.replay.verify;
 
+import dev.reprise.capture.log.Fingerprint;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.codec.SameBytes;
@@ -113,8 +114,8 @@ public final class Comparison {
             actual == null ? null : player.replay.side(actual));
       }
     }
-    return comparesState && was.fingerprint() != is.fingerprint()
-        ? at(was, Kind.STATE, fingerprint(was), fingerprint(is))
+    return comparesState && was.state().differsFrom(is.state())
+        ? at(was, Kind.STATE, side(was.state()), side(is.state().asShortAs(was.state())))
         : null;
   }
 
@@ -124,8 +125,8 @@ public final class Comparison {
         && (sameTypes || player.production.output(was).equals(player.replay.output(is)));
   }
 
-  static Side fingerprint(Event event) {
-    return Side.words("a state whose fingerprint is %04x".formatted(event.fingerprint()));
+  static Side side(Fingerprint state) {
+    return Side.words("a state whose fingerprint is " + state);
   }
 
   /** One side fired a timer that the other did not fire there. */

@@ -3,7 +3,6 @@ package dev.reprise.replay.verify;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Records;
-import dev.reprise.engine.task.KeyedTask;
 import dev.reprise.engine.task.Task;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Step;
@@ -35,8 +34,8 @@ final class EventNumbers implements LongSupplier {
 
   @Override
   public long getAsLong() {
-    return recorded.cause() instanceof LogEntry.Timers && task instanceof KeyedTask keyed
-        ? ofLast(keyed.fired())
+    return recorded.cause() instanceof LogEntry.Timers
+        ? ofLast(task.outbox().trace().fired())
         : recorded.number((int) (task.outbox().events() - before));
   }
 

@@ -28,7 +28,7 @@ public final class Pairing {
       return was == null
           || is == null
           || !was.event().input().equals(is.event().input())
-          || was.event().fingerprint() != is.event().fingerprint()
+          || was.event().state().differsFrom(is.event().state())
           || (was.after() != null && !was.after().equals(is.after()))
           || outputsDiffer(_ -> true);
     }

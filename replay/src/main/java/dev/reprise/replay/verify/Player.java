@@ -3,6 +3,7 @@ package dev.reprise.replay.verify;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
+import dev.reprise.capture.log.Trace;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
@@ -149,7 +150,7 @@ public final class Player {
             ? state.firstDue(Math.min(upTo, task.watermark()), dueKey)
             : KeyedState.NO_WAKE;
     var timer = new LogEntry.Timers(time, Bytes.of(dueKey), Bytes.EMPTY);
-    var none = new LogEntry.Effects(upTo, Bytes.EMPTY);
+    var none = new LogEntry.Effects(upTo, Trace.EMPTY);
     return time == KeyedState.NO_WAKE
         ? null
         : play(new Step(number, 0, List.of(), timer, none, List.of()));
@@ -175,10 +176,10 @@ public final class Player {
       }
     }
     LogEntry.Cause played =
-        cause instanceof LogEntry.Timers timers && task instanceof KeyedTask keyed
-            ? new LogEntry.Timers(timers.time(), timers.key(), keyed.fired())
+        cause instanceof LogEntry.Timers timers
+            ? new LogEntry.Timers(timers.time(), timers.key(), outbox.trace().fired())
             : cause;
-    var effects = new LogEntry.Effects(task.emittedWatermark(), Bytes.of(outbox.trace()), readings);
+    var effects = new LogEntry.Effects(task.emittedWatermark(), outbox.trace().trace(), readings);
     int events = (int) (outbox.events() - before);
     return new Played(
         new Step(recorded.firstEvent(), events, recorded.numbers(), played, effects, outputs),

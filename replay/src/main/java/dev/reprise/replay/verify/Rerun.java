@@ -58,7 +58,7 @@ public final class Rerun implements AutoCloseable {
         Handled is = pair.is();
         if (was != null) {
           events.add(
-              is != null && is.event().fingerprint() == was.event().fingerprint()
+              is != null && !is.event().state().differsFrom(was.event().state())
                   ? was.between(is.before(), is.after())
                   : was);
         }

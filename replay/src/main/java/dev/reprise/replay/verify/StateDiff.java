@@ -86,7 +86,7 @@ public final class StateDiff {
     Step upToIt = step.only(events).stoppingAt(last);
     List<Event> played = player.play(upToIt).step().split(player.replay.routes());
     return played.size() == events.size()
-            && Comparison.fingerprint(played.getLast()).equals(fingerprint)
+            && Comparison.side(played.getLast().state().asShortAs(last.state())).equals(fingerprint)
         ? player.replay.side(player.cell(last.key().toArray()))
         : fingerprint;
   }

@@ -2,7 +2,6 @@ package dev.reprise.replay.verify;
 
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.capture.log.LogEntry;
-import dev.reprise.capture.log.Trace;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Records;
 import dev.reprise.engine.task.EventFailed;
@@ -153,7 +152,7 @@ public final class Verifier implements AutoCloseable {
     } else if (divergence == null) {
       divergence = compare.step(recorded, played);
       events += compare.matched();
-      outputs += divergence == null ? countOutputs(recorded) : 0;
+      outputs += divergence == null ? recorded.effects().trace().outputs(recorded.events()) : 0;
     }
     nextEvent = recorded.number(recorded.events());
     Divergence watermark =
@@ -206,14 +205,6 @@ public final class Verifier implements AutoCloseable {
       listener.played(player(), played.step());
     }
     return played;
-  }
-
-  private static long countOutputs(Step step) {
-    long count = 0;
-    for (var trace = new Trace(step.effects().trace()); trace.hasEvent(); ) {
-      count += trace.nextRoute() == Trace.END_OF_EVENT ? 0 : 1;
-    }
-    return count;
   }
 
   private void close(Frame.Closing closing, Comparison compare) throws IOException, CannotVerify {

@@ -1,0 +1,125 @@
+package dev.reprise.capture.log;
+
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.bytes.LittleEndian;
+import dev.reprise.data.bytes.Malformed;
+import dev.reprise.data.bytes.Unchecked;
+import dev.reprise.data.record.Records;
+import java.util.Arrays;
+
+/**
+ * Packs the timers that fired in one segment. Each column is one word of every timer of a slice,
+ * and is packed by {@link VaryingBits}.
+ *
+ * <pre>
+ * slice = timers: varint | key's words: u8 | column of each time, less the one before
+ *         | a column for each word of: key's length: u8 | key | zeros
+ * </pre>
+ */
+final class TimerColumns {
+  private static final int MOST_WORDS = 16;
+
+  /** A timer as a record has, beside its key, two lengths and the time. */
+  private static final int BESIDE_KEY = 10;
+
+  private final VaryingBits[] columns = new VaryingBits[1 + MOST_WORDS];
+
+  TimerColumns() {
+    Arrays.setAll(columns, _ -> new VaryingBits());
+  }
+
+  /**
+   * Packs a slice, unless it is empty, has a long key, or does not end with the timer at its
+   * cursor.
+   *
+   * @param scratch any writer
+   * @return whether it did; the caller then stores the {@link #firstTime}
+   */
+  boolean write(LogEntry.Timers slice, ByteWriter scratch, ByteWriter out) {
+    Bytes fired = slice.fired();
+    byte[] array = fired.array();
+    int count = 0;
+    int longest = 0;
+    int last = fired.from();
+    for (int at = last; at < fired.to(); count++) {
+      int length = array[at];
+      last = at;
+      at += length + BESIDE_KEY;
+      if (length < 0 || at > fired.to() || array[at - 1] != 0) {
+        return false;
+      }
+      longest = Math.max(longest, length);
+    }
+    if (count == 0
+        || time(array, last) != slice.time()
+        || !slice.key().equals(new Bytes(array, last + 1, last + 1 + array[last]))) {
+      return false;
+    }
+
+    int words = longest / Long.BYTES + 1;
+    int height = count * Long.BYTES;
+    scratch.clear();
+    byte[] cells = scratch.reserve(Math.multiplyExact(height, words + 1));
+    long before = firstTime(slice);
+    for (int at = fired.from(), row = 0; at < fired.to(); row += Long.BYTES) {
+      int length = 1 + array[at];
+      long time = Unchecked.getLong(array, at + length);
+      Unchecked.putLong(cells, row, time - before);
+      before = time;
+      for (int word = 0, taken = 0; word != words; word++, taken += Long.BYTES) {
+        // The time follows the key, so a word that starts within the key is within the record.
+        long bytes = Unchecked.getLong(array, at + Math.min(taken, length));
+        Unchecked.putLong(
+            cells,
+            row + (word + 1L) * height,
+            LittleEndian.lowBytes(bytes, Math.max(0, length - taken)));
+      }
+      at += length - 1 + BESIDE_KEY;
+    }
+
+    out.writeVarint(count);
+    out.writeByte(words);
+    for (int column = 0; column <= words; column++) {
+      columns[column].write(cells, column * height, (column + 1) * height, Long.BYTES, out);
+    }
+    return true;
+  }
+
+  /** Of a slice that could be packed. */
+  static long firstTime(LogEntry.Timers slice) {
+    return time(slice.fired().array(), slice.fired().from());
+  }
+
+  private static long time(byte[] array, int record) {
+    return LittleEndian.getLong(array, record + 1 + array[record]);
+  }
+
+  LogEntry.Timers read(long firstTime, Bytes payload) {
+    var in = new ByteReader().reset(payload.array(), payload.from(), payload.to());
+    long count = in.readVarint();
+    int words = in.readByte();
+    if (count < 1 || count > 8L * payload.length() || words < 1 || words > MOST_WORDS) {
+      throw new Malformed("a log has a slice of timers that can't be unpacked");
+    }
+    byte[][] cells = new byte[1 + words][];
+    for (int column = 0; column <= words; column++) {
+      cells[column] = columns[column].read(in, count * Long.BYTES, Long.BYTES);
+    }
+    var fired = new ByteWriter();
+    byte[] key = new byte[words * Long.BYTES];
+    long time = firstTime;
+    for (int row = 0; row < count * Long.BYTES; row += Long.BYTES) {
+      time += LittleEndian.getLong(cells[0], row);
+      for (int word = 0; word < words; word++) {
+        LittleEndian.putLong(key, word * Long.BYTES, LittleEndian.getLong(cells[word + 1], row));
+      }
+      if (key[0] < 0 || key[0] >= key.length) {
+        throw new Malformed("a log has a timer whose key is longer than its columns");
+      }
+      Records.begin(fired, key, 1, key[0], time);
+    }
+    return new LogEntry.Timers(time, new Bytes(key, 1, 1 + key[0]), Bytes.of(fired));
+  }
+}

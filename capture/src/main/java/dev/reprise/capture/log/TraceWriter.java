@@ -1,0 +1,158 @@
+package dev.reprise.capture.log;
+
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.Records;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a task's loop tells its log about each event: the {@link Trace}, the timers that fired,
+ * the digest of state, and the {@link SegmentNotes}. A loop calls nothing here unless {@link #on}.
+ */
+public final class TraceWriter {
+  /** The JIT inlines no method whose signature names a class that has yet to be loaded. */
+  @SuppressWarnings("UnusedVariable")
+  private static final Class<?> LOADED = SegmentNotes.class;
+
+  private final ByteWriter symbols = new ByteWriter();
+  private final ByteWriter fired = new ByteWriter();
+  private final boolean oldFormat;
+
+  /** Production keeps none. */
+  private @Nullable ByteWriter wholeHashes = new ByteWriter();
+
+  private @Nullable SegmentNotes notes;
+  private boolean on = true;
+  private long digest;
+
+  /** Starts as a replay needs it. */
+  public TraceWriter(int routes, LogHeader start) {
+    if (routes > Trace.END) {
+      throw new IllegalArgumentException(
+          "a task can send to %d tasks and outputs, not to %d".formatted(Trace.END, routes));
+    }
+    this.oldFormat = start.hasOldRules();
+  }
+
+  /** Starts an epoch in production, which is traced only if it is recorded. */
+  public void beginEpoch(boolean recorded) {
+    on = recorded;
+    wholeHashes = null;
+    notes = null;
+    digest = 0;
+  }
+
+  public boolean on() {
+    return on;
+  }
+
+  /** Notes the keys of the next events. Many at a time are far cheaper. */
+  public void keys(long[] keyHashes, int count) {
+    if (notes != null) {
+      notes.sawKeys(keyHashes, count);
+    }
+  }
+
+  /** Notes that the next event is this timer. */
+  public void timer(byte[] key, int offset, int length, long time) {
+    Records.begin(fired, key, offset, length, time);
+  }
+
+  /** Notes that the current event sent a record to another task. */
+  public void output(int route) {
+    symbols.writeLowBytes(route, Trace.SYMBOL_BYTES);
+  }
+
+  /** Notes that the current event wrote a line, which now ends the sink's buffer at {@code end}. */
+  public void line(int route, int end) {
+    output(route);
+    if (notes != null) {
+      notes.endOfLine(route, end);
+    }
+  }
+
+  /** Notes the lines in a sink's buffer, which is about to be emptied. */
+  public void staging(int route, byte[] buffer) {
+    if (notes != null) {
+      notes.sawLines(route, buffer);
+    }
+  }
+
+  /** Whether {@link #anchor} should have the state before this event. Ask at each keyed event. */
+  public boolean wantsAnchor(long keyHash) {
+    return notes != null && notes.wantsAnchor(keyHash);
+  }
+
+  /** Keeps the state that a key had before an event. */
+  public void anchor(long event, long wake, @Nullable ByteReader value) {
+    if (notes != null) {
+      notes.anchor(event, wake, value);
+    }
+  }
+
+  /** Hashes a value of state, in its canonical bytes. */
+  public long hashValue(byte[] array, int from, int to) {
+    return oldFormat ? OldStateHash.ofValue(array, from, to) : StateHash.ofValue(array, from, to);
+  }
+
+  /** Hashes the state that an event leaves. A key without a value has a {@code valueHash} of 0. */
+  public long hashState(long keyHash, long valueHash, long wake) {
+    return oldFormat
+        ? OldStateHash.ofState(keyHash, valueHash, wake)
+        : StateHash.ofState(keyHash, valueHash, wake);
+  }
+
+  /** Ends an event of a keyed operator. */
+  public void endEvent(long stateHash) {
+    symbols.writeLowBytes(Trace.END | stateHash >>> 56, Trace.SYMBOL_BYTES);
+    if (wholeHashes == null) {
+      digest = StateHash.digest(digest, stateHash);
+    } else {
+      wholeHashes.writeFixedLong(stateHash);
+      digest =
+          oldFormat ? OldStateHash.digest(digest, stateHash) : StateHash.digest(digest, stateHash);
+    }
+  }
+
+  /** Ends an event of a source. */
+  public void endLine() {
+    symbols.writeLowBytes(Trace.END, Trace.SYMBOL_BYTES);
+  }
+
+  /** Has keys, lines and anchors noted here, or with null nowhere, until the epoch ends. */
+  public void takeNotes(@Nullable SegmentNotes into) {
+    notes = into;
+  }
+
+  /** Whether anything has been traced since {@link #clear}. */
+  public boolean isEmpty() {
+    return symbols.size() == 0;
+  }
+
+  /** The events since {@link #clear}, until the next is traced. */
+  public Trace trace() {
+    return wholeHashes == null || wholeHashes.size() == 0
+        ? new Trace(Bytes.of(symbols), 0, Bytes.EMPTY)
+        : new Trace(Bytes.of(symbols), Long.BYTES, Bytes.of(wholeHashes));
+  }
+
+  /** The timers since {@link #clear}, as records without values. */
+  public Bytes fired() {
+    return Bytes.of(fired);
+  }
+
+  /** Of each event's key and the state that it left, in order, since the epoch began. */
+  public long digest() {
+    return digest;
+  }
+
+  /** Forgets a cause that has been logged or compared. */
+  public void clear() {
+    symbols.clear();
+    fired.clear();
+    if (wholeHashes != null) {
+      wholeHashes.clear();
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package dev.reprise.capture.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.Records;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Entries come back as they were, from the start of a log or from any restart. */
+class LogRoundTripTest {
+  private final ByteWriter log = new ByteWriter();
+  private final LogEncoder encoder = new LogEncoder(log::write);
+
+  private List<LogEntry> readFrom(int offset) throws IOException {
+    var reader = new LogReader(new ByteArrayInputStream(log.array(), offset, log.size() - offset));
+    List<LogEntry> entries = new ArrayList<>();
+    for (LogEntry entry; (entry = reader.next()) != null; ) {
+      entries.add(entry);
+    }
+    return entries;
+  }
+
+  private static long anyTime(Random random) {
+    return switch (random.nextInt(8)) {
+      case 0 -> Long.MIN_VALUE;
+      case 1 -> Long.MAX_VALUE;
+      case 2 -> random.nextLong();
+      default -> 1_800_000_000_000L + random.nextInt(1000);
+    };
+  }
+
+  private static Trace anyTrace(Random random) {
+    var trace = new Trace.Builder();
+    int routes = 1 << random.nextInt(16);
+    int outputs = random.nextInt(7);
+    boolean regular = random.nextBoolean();
+    int bits = List.of(8, 8, 16, 64).get(random.nextInt(4));
+    for (int events = random.nextInt(1 << random.nextInt(9)); events > 0; events--) {
+      for (int left = regular ? outputs : random.nextInt(outputs + 1); left > 0; left--) {
+        trace.output(random.nextInt(routes));
+      }
+      trace.end(new Fingerprint(random.nextLong() << (Long.SIZE - bits), bits));
+    }
+    return trace.build();
+  }
+
+  private static LogEntry.Timers anyTimers(Random random) {
+    var fired = new ByteWriter();
+    int longest = 1 + random.nextInt(1 << random.nextInt(9));
+    byte[] key = {};
+    long time = anyTime(random);
+    for (int left = random.nextInt(1 << random.nextInt(8)); left > 0; left--) {
+      key = new byte[random.nextInt(longest)];
+      random.nextBytes(key);
+      time = random.nextInt(20) == 0 ? anyTime(random) : time + random.nextInt(3);
+      Records.begin(fired, key, 0, key.length, time);
+    }
+    return new LogEntry.Timers(
+        random.nextInt(10) == 0 ? time + 1 : time,
+        random.nextInt(10) == 0 ? Bytes.of(new byte[] {1}) : Bytes.of(key),
+        Bytes.of(fired.toArray()));
+  }
+
+  @Test
+  void anyCausesAndEffects() throws IOException {
+    for (int seed = 0; seed < 300; seed++) {
+      var random = new Random(seed * 7919L);
+      log.clear();
+      encoder.restart();
+      List<LogEntry> written = new ArrayList<>();
+      int restartedAt = 0;
+      int before = 0;
+      for (int step = 0; step < 30; step++) {
+        if (random.nextInt(10) == 0) {
+          restartedAt = log.size();
+          before = written.size();
+          encoder.restart();
+        }
+        LogEntry.Cause cause =
+            random.nextBoolean()
+                ? anyTimers(random)
+                : new LogEntry.Input(
+                    random.nextInt(300), anyTime(random), anyTime(random), Bytes.EMPTY);
+        var effects = new LogEntry.Effects(anyTime(random), anyTrace(random));
+        encoder.append(cause, effects);
+        written.addAll(List.of(cause, effects));
+      }
+
+      assertThat(readFrom(0)).as("seed %d", seed).isEqualTo(written);
+      assertThat(readFrom(restartedAt)).isEqualTo(written.subList(before, written.size()));
+    }
+  }
+
+  @Test
+  void likeEventsTakeLittleMoreThanTheirFingerprintsAndTheirKeysDigits() {
+    var random = new Random(1);
+    var trace = new Trace.Builder();
+    var fired = new ByteWriter();
+    byte[] key = {};
+    for (int event = 0; event < 1000; event++) {
+      trace.output(random.nextInt(4)).end(new Fingerprint(random.nextLong() << 56, 8));
+      key = "parcel-0000%06d".formatted(random.nextInt(1_000_000)).getBytes(UTF_8);
+      Records.begin(fired, key, 0, key.length, event / 2);
+    }
+
+    encoder.append(new LogEntry.Effects(0, trace.build()));
+    assertThat(log.size()).isLessThan(1000 * (8 + 2) / 8 + 30);
+    log.clear();
+    encoder.append(new LogEntry.Timers(499, Bytes.of(key), Bytes.of(fired)));
+    assertThat(log.size()).isLessThan(1000 * (6 * 4 + 2) / 8 + 70);
+  }
+
+  @Test
+  void aValuesHashDependsOnEachOfItsBitsAndOnNothingAroundIt() {
+    var random = new Random(2);
+    for (int length = 0; length < 70; length++) {
+      byte[] roomy = new byte[length + 40];
+      random.nextBytes(roomy);
+      long hash = StateHash.ofValue(roomy, 3, 3 + length);
+      byte[] exact = new Bytes(roomy, 3, 3 + length).toArray();
+      assertThat(StateHash.ofValue(exact, 0, length)).isEqualTo(hash);
+
+      // Flipping any two bits must not cancel out, nor may a zero at the end go unseen.
+      List<Long> hashes = new ArrayList<>(List.of(hash));
+      for (int first = 0; first < 8 * length && length % 8 == 1; first++) {
+        for (int second = first; second < 8 * length; second++) {
+          byte[] changed = exact.clone();
+          Stream.of(first, second)
+              .distinct()
+              .forEach(it -> changed[it / 8] ^= (byte) (1 << (it % 8)));
+          hashes.add(StateHash.ofValue(changed, 0, length));
+        }
+      }
+      roomy[3 + length] = 0;
+      hashes.add(StateHash.ofValue(roomy, 3, 4 + length));
+      assertThat(hashes.stream().distinct().count()).isEqualTo(hashes.size());
+    }
+  }
+}
