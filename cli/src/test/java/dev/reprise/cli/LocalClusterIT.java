@@ -81,6 +81,10 @@ class LocalClusterIT {
                   .get("holds"))
           .hasSize(1);
       shell.run("hold", "eta", "--from", from, "--to", to, "--until", from).exitedWith(Exit.USAGE);
+      shell
+          .run("hold", "eta", "--from", from, "--to", from, "--until", to)
+          .exitedWith(Exit.CANNOT_VERIFY);
+      shell.run("hold", "eta", "--from", from, "--to", "now", "--release").exitedWith(Exit.USAGE);
       assertThat(
               status(shell, "hold", "eta", "--from", from, "--to", to, "--release", "--json")
                   .get("holds"))

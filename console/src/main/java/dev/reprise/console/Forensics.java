@@ -19,6 +19,7 @@ import java.time.Clock;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one request that reads a pipeline's captures: a search, a key's history or a bundle. */
@@ -82,8 +83,8 @@ record Forensics(Store store, Address address, Site.Reply reply) {
       KeyHistory history = KeyHistory.read(store, pipeline(), query, Progress.NONE);
       events = history.events().stream().map(moment -> event(moment, key)).toList();
       notes =
-          events.isEmpty() && history.notes().isEmpty()
-              ? List.of("That key has no events.")
+          events.isEmpty()
+              ? Stream.concat(Stream.of(history.absence()), history.notes().stream()).toList()
               : history.notes();
     }
     send("key", "A key's history", new KeyPage(operators, key, address.get("at"), events, notes));

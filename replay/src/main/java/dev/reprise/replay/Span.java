@@ -1,7 +1,5 @@
 package dev.reprise.replay;
 
-import static java.util.stream.Collectors.joining;
-
 import dev.reprise.replay.bundle.Counts;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.store.manifest.Epoch;
@@ -9,9 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +26,14 @@ public record Span(@Nullable Long atMillis, long withinMillis) {
     return new Span(at == null ? null : at.toEpochMilli(), within.toMillis());
   }
 
+  public long fromMillis() {
+    return atMillis == null ? Long.MIN_VALUE : Math.subtractExact(atMillis, withinMillis);
+  }
+
+  public long toMillis() {
+    return atMillis == null ? Long.MAX_VALUE : Math.addExact(atMillis, withinMillis);
+  }
+
   /** Nearest first, or else newest first. Says in {@code notes} if the moment has no capture. */
   public List<Epoch> epochs(Archive archive, List<String> notes) throws CannotVerify {
     List<Epoch> all = archive.history().epochs().reversed();
@@ -41,10 +45,7 @@ public record Span(@Nullable Long atMillis, long withinMillis) {
     Instant moment = Instant.ofEpochMilli(at);
     boolean expired =
         all.stream().anyMatch(it -> it.status() == Epoch.Status.EXPIRED && it.overlaps(at, at));
-    boolean maybeExpired =
-        all.isEmpty()
-            ? archive.history().lastEpoch() > 0
-            : all.getLast().number() > 1 && at < all.getLast().startMillis();
+    boolean maybeExpired = Expiries.within(archive.history(), at, at).isPresent();
     String why =
         expired
             ? "it has expired"
@@ -84,25 +85,5 @@ public record Span(@Nullable Long atMillis, long withinMillis) {
 
   private static long distance(Epoch epoch, long millis) {
     return Math.max(0, Math.max(epoch.startMillis() - millis, millis - epoch.commitMillis()));
-  }
-
-  /** Says which of the epochs lack a capture of an operator, if any does. */
-  public static Optional<String> gaps(List<Epoch> epochs, Predicate<String> operator) {
-    List<Long> numbers =
-        epochs.stream()
-            .filter(it ->
-                it.status() == Epoch.Status.PENDING
-                    || it.gaps().keySet().stream().anyMatch(operator))
-            .map(Epoch::number)
-            .sorted()
-            .toList();
-    String some = numbers.stream().limit(10).map(String::valueOf).collect(joining(", "));
-    return numbers.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            "Not searched, for lack of a capture: %s (%s). `reprise captures` says why."
-                .formatted(
-                    Counts.of(numbers.size(), "epoch"),
-                    some + (numbers.size() > 10 ? ", ..." : "")));
   }
 }

@@ -23,8 +23,8 @@ import picocli.CommandLine.Option;
     description = {
       "Find output lines or inputs, and the ids to trace and fetch them by.",
       "A match has all that you give. If no output matches, the inputs that do are listed on"
-          + " standard error. Exits with 1 if nothing that was asked for matches. The cluster may"
-          + " be down."
+          + " standard error. If nothing matches it exits with 1, or with 3 if some"
+          + " of what was asked for could not be searched. The cluster may be down."
     },
     footer = {
       "",
@@ -91,7 +91,7 @@ public final class FindCommand extends PipelineCommand {
       return Exit.OK;
     }
     if (key == null && !inputs && !format.json) {
-      Terminal.note("No output has that. Searching the inputs, as --inputs does:");
+      Terminal.note("Searching the inputs, as --inputs does:");
       Finder.Summary read =
           remote.find(
               query(true, null, Math.min(limit, INPUTS_OFFERED)),
@@ -103,7 +103,7 @@ public final class FindCommand extends PipelineCommand {
             "To see what became of one: reprise trace " + name + storeOption.asTyped() + " ID");
       }
     }
-    return Exit.NOT_FOUND;
+    return summary.complete() ? Exit.NOT_FOUND : Exit.CANNOT_VERIFY;
   }
 
   private Finder.Query query(boolean ofInputs, @Nullable String of, int most) {

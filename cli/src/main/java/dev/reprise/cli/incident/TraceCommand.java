@@ -106,9 +106,9 @@ public final class TraceCommand extends PipelineCommand {
     if (history.events().isEmpty()) {
       history.notes().forEach(Terminal::note);
       Terminal.note(
-          "No event has this key. To see whether a source read it: reprise find %s --inputs --match %s"
-              .formatted(name, Terminal.quoted(typed)));
-      return Exit.NOT_FOUND;
+          "%s To see whether a source read it: reprise find %s --inputs --match %s"
+              .formatted(history.absence(), name, Terminal.quoted(typed)));
+      return history.complete() ? Exit.NOT_FOUND : Exit.CANNOT_VERIFY;
     }
     suggest(history.notes(), history.events().getLast().id());
     return Exit.OK;

@@ -99,19 +99,23 @@ final class Operations {
   private static void hold(Stage stage) throws IOException, InterruptedException {
     stage.strike(List.of());
     Instant now = Instant.now();
-    stage
-        .cluster
-        .cli()
-        .run(
-            "hold",
-            stage.ledger.name(),
-            "--from",
-            now.minusSeconds(4),
-            "--to",
-            now.minusSeconds(2),
-            "--until",
-            now.plusSeconds(90))
-        .orThrow();
+    Cli.Result held =
+        stage
+            .cluster
+            .cli()
+            .run(
+                "hold",
+                stage.ledger.name(),
+                "--from",
+                now.minusSeconds(4),
+                "--to",
+                now.minusSeconds(2),
+                "--until",
+                now.plusSeconds(90));
+    // The fault before may have left the range without captures, or purged some.
+    if (!held.err().contains("nothing to hold") && !held.err().contains("Already expired")) {
+      held.orThrow();
+    }
   }
 
   /** Purges a few epochs from the middle, whose neighbours share their runs. */

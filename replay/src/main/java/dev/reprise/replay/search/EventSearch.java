@@ -18,7 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Searches captures for what went in: a source's lines, or a key's records and timers. */
-record EventSearch(Archive archive, Finder.Query query, Needle needle) {
+record EventSearch(Archive archive, Finder.Query query, Needle needle, Unsearched unsearched) {
   /** The scans of one epoch. */
   List<Finder.Scan> scans(Epoch epoch) throws IOException {
     if (epoch.operators().isEmpty()) {
@@ -57,6 +57,13 @@ record EventSearch(Archive archive, Finder.Query query, Needle needle) {
   private List<Finder.Match> ofTask(Capture capture, Plan.Task task, int wanted)
       throws IOException {
     List<Finder.Match> found = new ArrayList<>();
+    String unreadable = needle.cannotRead(task.operator().encoding(), true);
+    if (unreadable != null) {
+      unsearched.add(
+          capture.epoch(),
+          "as the input %s %s (search an --operator that it feeds)"
+              .formatted(task.operator().name(), unreadable));
+    }
     var steps = new StepReader(capture, task);
     for (Frame frame; found.size() < wanted && (frame = steps.next()) != null; ) {
       // Only a line's bytes are its text.

@@ -7,7 +7,6 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.EventId;
-import dev.reprise.replay.OutputId;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Span;
 import dev.reprise.replay.bundle.Counts;
@@ -32,10 +31,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -123,15 +121,20 @@ public final class Finder {
    * How a search ended.
    *
    * @param limited whether it stopped at the limit, so that more lines may match
+   * @param complete whether all that was asked for could be searched. If not, having no match does
+   *     not show that there is none
    * @param notes what could not be searched or fetched
    */
-  public record Summary(long matches, int epochs, boolean limited, List<String> notes) {
+  public record Summary(
+      long matches, int epochs, boolean limited, boolean complete, List<String> notes) {
     @Override
     public String toString() {
       String counts =
-          (matches == 1 ? "1 match" : String.format(Locale.ROOT, "%,d matches", matches))
-              + " in "
-              + Counts.of(epochs, "epoch");
+          matches == 0 && !complete
+              ? "Cannot tell: nothing matched in what could be searched."
+              : (matches == 1 ? "1 match" : String.format(Locale.ROOT, "%,d matches", matches))
+                  + " in "
+                  + Counts.of(epochs, "epoch");
       return (counts + (limited ? "; stopped at the limit" : "") + "\n" + String.join("\n", notes))
           .strip();
     }
@@ -151,8 +154,9 @@ public final class Finder {
   private final Progress progress;
   private final Needle needle;
   private final List<String> notes = new ArrayList<>();
-  private final Set<String> gone = new ConcurrentSkipListSet<>();
+
   private final Queue<ByteWriter> buffers = new ConcurrentLinkedQueue<>();
+  private Unsearched unsearched = new Unsearched();
   private long matches;
 
   private Finder(Archive archive, Query query, Consumer<Match> found, Progress progress) {
@@ -191,20 +195,17 @@ public final class Finder {
     if (query.key == null && !query.inputs) {
       searched = searchOutput(epochs);
     } else {
-      var events = new EventSearch(archive, query, needle);
+      var events = new EventSearch(archive, query, needle, unsearched);
       searched = search(epochs, events::scans, Epoch.Sizes::logBytes, false);
-      Span.gaps(
-              epochs.subList(0, searched),
-              name ->
-                  plan.operators().stream()
-                      .anyMatch(it -> it.name().equals(name) && events.searches(it)))
-          .ifPresent(notes::add);
+      unsearched.addGaps(archive.history(), epochs.subList(0, searched), events::searches);
     }
-    if (matches == 0 && !gone.isEmpty()) {
-      throw new CannotVerify("no line matched, but " + String.join("; ", gone));
+    boolean limited = matches == query.limit;
+    if (!limited) {
+      unsearched.addExpired(archive.history(), query.span);
     }
-    notes.addAll(gone);
-    return new Summary(matches, searched, matches == query.limit, notes);
+    List<String> missed = unsearched.notes();
+    notes.addAll(missed);
+    return new Summary(matches, searched, limited, missed.isEmpty(), notes);
   }
 
   private int searchOutput(List<Epoch> epochs) throws IOException {
@@ -219,7 +220,11 @@ public final class Finder {
                 epoch ->
                     scans(
                         epoch,
-                        isSmall(epoch) ? output.all(epoch) : output.mayHave(epoch, query.text)),
+                        parts(
+                            epoch,
+                            isSmall(epoch)
+                                ? output.all(epoch)
+                                : output.mayHave(epoch, query.text))),
                 _ -> 0,
                 true);
         if (matches > 0) {
@@ -228,11 +233,25 @@ public final class Finder {
                   + " give part of it.");
           return searched;
         }
-        gone.clear();
+        unsearched = new Unsearched();
       }
+      var swept = new GapOutput(archive, output);
       return search(
-          epochs, epoch -> scans(epoch, output.all(epoch)), Epoch.Sizes::outputBytes, false);
+          epochs,
+          epoch ->
+              scans(
+                  epoch,
+                  epoch.commitChange() == 0
+                      ? swept.all(epoch, unsearched)
+                      : parts(epoch, output.all(epoch))),
+          Epoch.Sizes::outputBytes,
+          false);
     }
+  }
+
+  private List<OutputPart> parts(Epoch epoch, List<CommittedOutput.Lines> lines) {
+    Plan plan = archive.history().version(epoch.attempt()).plan();
+    return lines.stream().map(it -> OutputPart.of(epoch, plan, it)).toList();
   }
 
   /** Whether reading an epoch's output through takes less than asking its logs' indexes. */
@@ -294,7 +313,11 @@ public final class Finder {
     try {
       return read.read();
     } catch (NoSuchFileException e) {
-      gone.add("epoch %s was not searched: %s is gone".formatted(epoch.number(), e.getFile()));
+      unsearched.add(
+          epoch,
+          epoch.operators().isEmpty()
+              ? OutputPart.OUT_OF_REACH
+              : "as the store no longer has all of the capture");
       return List.of();
     }
   }
@@ -312,22 +335,32 @@ public final class Finder {
     }
   }
 
-  private List<Scan> scans(Epoch epoch, List<CommittedOutput.Lines> parts) {
+  private List<Scan> scans(Epoch epoch, List<OutputPart> parts) {
     return parts.stream()
         .filter(part -> query.operator == null || part.operator().equals(query.operator))
         .<Scan>map(part -> wanted -> scan(epoch, part, wanted))
         .toList();
   }
 
-  private List<Match> scan(Epoch epoch, CommittedOutput.Lines part, int wanted) throws IOException {
+  private List<Match> scan(Epoch epoch, OutputPart part, int wanted) throws IOException {
+    CsvTrees csv =
+        !query.fields.isEmpty()
+                && part.encoding() instanceof Encoding.Csv(char separator, String header)
+                && header != null
+            ? new CsvTrees(separator, header)
+            : null;
+    String unreadable = csv == null ? needle.cannotRead(part.encoding(), false) : null;
+    if (unreadable != null) {
+      unsearched.add(epoch, "as the output %s %s".formatted(part.output(), unreadable));
+    }
     ByteWriter buffer = Objects.requireNonNullElseGet(buffers.poll(), ByteWriter::new);
     Bytes bytes = part.bytes().read(buffer);
     byte[] array = bytes.array();
     List<Match> hits = new ArrayList<>();
-    CsvTrees csv = query.fields.isEmpty() ? null : csv(epoch, part);
     // A row with a line feed is staged in Base64, where no field's value can be seen.
     Needle sieve = csv == null ? needle : new Needle(query.text, Map.of());
-    long line = part.firstLine();
+    LongFunction<String> ids = null;
+    long line = 0;
     int counted = bytes.from();
     int at = sieve.indexOf(array, counted, bytes.to());
     while (at >= 0 && hits.size() < wanted) {
@@ -340,24 +373,12 @@ public final class Finder {
       if (needle.matches(text, csv == null ? Trees::of : csv::of)) {
         line += new Items(new Bytes(array, counted, start), true).skip(Long.MAX_VALUE);
         counted = start;
-        var id =
-            new OutputId(
-                part.operator(), part.task(), epoch.attempt(), epoch.number(), part.route(), line);
-        hits.add(Match.of(id, epoch, part.operator(), part.output(), text));
+        ids = ids == null ? part.ids().read() : ids;
+        hits.add(Match.of(ids.apply(line), epoch, part.operator(), part.output(), text));
       }
       at = sieve.indexOf(array, end, bytes.to());
     }
     buffers.add(buffer);
     return hits;
-  }
-
-  /** Null unless the part is CSV with a header. */
-  private @Nullable CsvTrees csv(Epoch epoch, CommittedOutput.Lines part) {
-    Plan plan = archive.history().version(epoch.attempt()).plan();
-    Plan.Task task = plan.tasks(part.operator()).get(part.task());
-    Plan.Port port = task.operator().ports().get(plan.routes(task).get(part.route()).port());
-    return port.encoding() instanceof Encoding.Csv(char separator, String header) && header != null
-        ? new CsvTrees(separator, header)
-        : null;
   }
 }

@@ -21,7 +21,6 @@ import dev.reprise.replay.verify.Rerun;
 import dev.reprise.store.ReadAhead;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Epoch;
-import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -37,9 +36,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key as it was typed
  * @param events the newest that there was room for, oldest first
+ * @param complete whether every epoch that was asked for could be searched. If not, the key may
+ *     have had other events
  * @param notes what was left out, and why
  */
-public record KeyHistory(String pipeline, String key, List<Moment> events, List<String> notes) {
+public record KeyHistory(
+    String pipeline, String key, List<Moment> events, boolean complete, List<String> notes) {
   private static final int EPOCHS_AT_ONCE = 64;
 
   /**
@@ -79,7 +81,8 @@ public record KeyHistory(String pipeline, String key, List<Moment> events, List<
       Deque<Moment> events = new ArrayDeque<>();
       var hits = ReadAhead.of(epochs, EPOCHS_AT_ONCE, epoch -> hits(archive, epoch, query));
       int searched = 0;
-      for (boolean whole = true; whole && hits.hasNext(); ) {
+      boolean whole = true;
+      while (whole && hits.hasNext()) {
         for (Hit hit : hits.next().reversed()) {
           whole = whole && prepend(archive, hit, query.limit, events, jars, scratch);
         }
@@ -88,22 +91,30 @@ public record KeyHistory(String pipeline, String key, List<Moment> events, List<
           notes.add("The key has earlier events. See them with --at TIME or a higher --limit.");
         }
       }
-      Plan plan = archive.history().version().plan();
-      Span.gaps(
-              epochs.subList(0, searched),
-              name ->
-                  query.operator == null
-                      ? plan.operators().stream()
-                          .anyMatch(it -> it.name().equals(name) && it.keySchema() != null)
-                      : name.equals(query.operator))
-          .ifPresent(notes::add);
+      var unsearched = new Unsearched();
+      unsearched.addGaps(
+          archive.history(),
+          epochs.subList(0, searched),
+          it -> query.operator == null ? it.keySchema() != null : it.name().equals(query.operator));
+      if (whole) {
+        unsearched.addExpired(archive.history(), query.span);
+      }
+      List<String> missed = unsearched.notes();
+      notes.addAll(missed);
       if (events.stream().anyMatch(it -> it.after() == null)) {
         notes.add(Moment.STATES_UNKNOWN);
       }
-      return new KeyHistory(pipeline, query.key, List.copyOf(events), notes);
+      return new KeyHistory(pipeline, query.key, List.copyOf(events), missed.isEmpty(), notes);
     } catch (IOException | Malformed e) {
       throw new CannotVerify(e);
     }
+  }
+
+  /** What having no events shows. */
+  public String absence() {
+    return complete
+        ? "No event has this key."
+        : "Cannot tell: no event has this key in what could be searched.";
   }
 
   private static List<Hit> hits(Archive archive, Epoch epoch, Query query) throws IOException {

@@ -6,12 +6,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.reprise.replay.describe.Trees;
+import dev.reprise.store.manifest.Encoding;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What a line or record must have to match: some text, and fields with given values. */
 public final class Needle {
@@ -41,6 +43,21 @@ public final class Needle {
             .max(Comparator.comparingInt(String::length))
             .orElseThrow();
     this.bytes = new String(longest.getBytes(UTF_8), ISO_8859_1);
+  }
+
+  /**
+   * Why this may be in a source's or an output's records and yet not be seen, or null if it would.
+   *
+   * @param encoding null for JSON
+   */
+  @Nullable String cannotRead(@Nullable Encoding encoding, boolean input) {
+    return switch (encoding) {
+      case null -> null;
+      case Encoding.Lines _ -> null;
+      case Encoding.Csv _ -> fields.isEmpty() ? null : "is CSV whose fields have no names here";
+      case Encoding.Avro _, Encoding.RegistryAvro _ when !input -> null;
+      default -> text.isEmpty() && fields.isEmpty() ? null : "is binary";
+    };
   }
 
   public boolean matches(String line) {

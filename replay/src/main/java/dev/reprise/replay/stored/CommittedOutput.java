@@ -143,7 +143,8 @@ public final class CommittedOutput implements AutoCloseable {
     }
   }
 
-  private synchronized Store folder(String url) throws IOException {
+  /** An output folder, which stays open until this is closed. */
+  public synchronized Store folder(String url) throws IOException {
     Store folder = folders.get(url);
     if (folder == null) {
       folder = Stores.open(url);

@@ -1,0 +1,134 @@
+package dev.reprise.replay.search;
+
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.replay.OutputId;
+import dev.reprise.replay.bundle.Items;
+import dev.reprise.replay.stored.Archive;
+import dev.reprise.replay.stored.CommittedOutput;
+import dev.reprise.runtime.connect.Connectors;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Plan;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * The output of gaps that have been swept. The manifest no longer lists their parts, so they are
+ * found by their names in the pipeline's output folders.
+ */
+final class GapOutput {
+  private static final Pattern NAME =
+      Pattern.compile("-e(\\d{10})-a(\\d{1,18})-(.+)-t(\\d{1,4})-p(\\d{6})\\.jsonl");
+
+  /** A published part, which was the task's {@code place}th of the epoch. */
+  private record Part(
+      Store folder,
+      Store.Listed file,
+      String output,
+      long epoch,
+      long attempt,
+      String operator,
+      int task,
+      int place) {
+    Bytes read() throws IOException {
+      return Bytes.of(folder.read(file.name()));
+    }
+  }
+
+  private final Archive archive;
+  private final CommittedOutput committed;
+  private final Map<String, Map<Long, List<Part>>> listings = new HashMap<>();
+
+  GapOutput(Archive archive, CommittedOutput committed) {
+    this.archive = archive;
+    this.committed = committed;
+  }
+
+  /** The epoch's JSON files that are still there. If that is not all of its output, it says so. */
+  List<OutputPart> all(Epoch epoch, Unsearched unsearched) throws IOException {
+    if (epoch.sizes().outputBytes() == 0) {
+      return List.of();
+    }
+    List<Part> parts = new ArrayList<>();
+    for (String output :
+        archive.history().version(epoch.attempt()).submission().outputs().keySet()) {
+      String url = archive.history().destination(epoch, output).submission().outputs().get(output);
+      if (url != null && Connectors.isFolder(url)) {
+        listing(output, url).getOrDefault(epoch.number(), List.of()).stream()
+            .filter(it -> it.attempt == epoch.attempt())
+            .forEach(parts::add);
+      }
+    }
+    if (parts.stream().mapToLong(it -> it.file.length()).sum() != epoch.sizes().outputBytes()) {
+      unsearched.add(epoch, OutputPart.OUT_OF_REACH);
+    }
+    parts.sort(Comparator.comparing(it -> it.file.name()));
+    return parts.stream()
+        .map(it ->
+            new OutputPart(it.operator, it.output, null, _ -> it.read(), () -> ids(it, parts)))
+        .toList();
+  }
+
+  private synchronized Map<Long, List<Part>> listing(String output, String url) throws IOException {
+    Map<Long, List<Part>> byEpoch = listings.get(output + "=" + url);
+    if (byEpoch == null) {
+      byEpoch = new HashMap<>();
+      Store folder = committed.folder(url);
+      for (Store.Listed file : folder.list(archive.pipeline() + "-e", "")) {
+        Matcher name = NAME.matcher(file.name().substring(archive.pipeline().length()));
+        if (name.matches()) {
+          var part =
+              new Part(
+                  folder,
+                  file,
+                  output,
+                  Long.parseLong(name.group(1)),
+                  Long.parseLong(name.group(2)),
+                  name.group(3),
+                  Integer.parseInt(name.group(4)),
+                  Integer.parseInt(name.group(5)));
+          byEpoch.computeIfAbsent(part.epoch, _ -> new ArrayList<>()).add(part);
+        }
+      }
+      listings.put(output + "=" + url, byEpoch);
+    }
+    return byEpoch;
+  }
+
+  /**
+   * A line's id counts those before it on its route. Where that is in doubt, as an earlier part is
+   * gone or two routes lead to the output, the line goes by its file and its number there.
+   */
+  private LongFunction<String> ids(Part part, List<Part> all) throws IOException {
+    List<Part> earlier =
+        all.stream()
+            .filter(it ->
+                it.operator.equals(part.operator) && it.task == part.task && it.place < part.place)
+            .toList();
+    Plan plan = archive.history().version(part.attempt).plan();
+    List<Plan.Route> routes = plan.routes(plan.tasks(part.operator).getFirst());
+    int[] leadThere =
+        IntStream.range(0, routes.size())
+            .filter(it ->
+                routes.get(it).consumer() == null && routes.get(it).target().equals(part.output))
+            .toArray();
+    if (earlier.size() != part.place || leadThere.length != 1) {
+      return line -> part.file.name() + ":" + (line + 1);
+    }
+    long before = 0;
+    for (Part other : earlier) {
+      before +=
+          other.output.equals(part.output) ? new Items(other.read(), true).skip(Long.MAX_VALUE) : 0;
+    }
+    return OutputPart.counting(
+        new OutputId(part.operator, part.task, part.attempt, part.epoch, leadThere[0], before));
+  }
+}
