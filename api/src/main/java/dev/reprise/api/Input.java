@@ -12,8 +12,16 @@ public interface Input<T> {
   Input<T> deadLettersTo(String output);
 
   /**
-   * Gives each record an event time in epoch milliseconds. A partition's watermark is its highest
-   * time so far minus {@code lag}; a record at or before the watermark is late.
+   * Accepts event times however far in the future they are. Without this, the pipeline stops at a
+   * record that leaps more than a day ahead of both the clock and its partition, since it would
+   * make all later records late.
+   */
+  Input<T> allowFutureTimes();
+
+  /**
+   * Gives each record an event time in epoch milliseconds. A record is late if it is more than
+   * {@code lag} behind the highest time so far in its partition: the watermark stands one
+   * millisecond before that.
    */
   Flow<T> eventTime(ToLongFunction<? super T> timeMillis, Duration lag);
 

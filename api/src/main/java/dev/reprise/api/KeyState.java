@@ -24,7 +24,7 @@ public interface KeyState<S> {
   /**
    * Sets or moves the key's timer, which fires once the watermark has reached {@code timeMillis}.
    * At the end of input every timer fires, so a timer that always sets another must stop when
-   * {@link #watermark} is {@link Long#MAX_VALUE}.
+   * {@link #watermark} is {@link Long#MAX_VALUE}, or else the pipeline fails.
    */
   void wakeAt(long timeMillis);
 
@@ -33,6 +33,9 @@ public interface KeyState<S> {
   /** The event time of the record or timer being handled. */
   long time();
 
-  /** The operator's watermark: a record at or before it is late. */
+  /**
+   * The operator's watermark: a record at or before it is late. A timer sees the watermark as it
+   * reaches the timer's time, or {@link Long#MAX_VALUE} if the input ended before that.
+   */
   long watermark();
 }

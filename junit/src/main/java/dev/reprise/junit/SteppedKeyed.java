@@ -4,6 +4,7 @@ import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.record.Keys;
 import dev.reprise.engine.task.AlarmIndex;
 import dev.reprise.engine.task.KeyedTask;
+import dev.reprise.engine.task.Pacer;
 import dev.reprise.engine.task.Tables;
 import dev.reprise.engine.task.Task;
 import dev.reprise.engine.upgrade.StartingState;
@@ -36,6 +37,7 @@ final class SteppedKeyed extends SteppedTask {
 
   private final TreeMap<Integer, Queue<Batch>> inFlight = new TreeMap<>();
   private final Inbox inbox;
+  private final Pacer pacer;
   private KeyedState state;
   private KeyedTask task;
   private @Nullable AlarmIndex alarms;
@@ -44,13 +46,21 @@ final class SteppedKeyed extends SteppedTask {
     super(stepper, self);
     long watermark = own(snapshots).map(TaskSnapshot::watermark).orElse(Long.MIN_VALUE);
     this.inbox = new Inbox(stepper.plan.channels(self), _ -> NOBODY, watermark);
-    open(written, snapshots);
+    this.pacer = new Pacer(stepper.define(), stepper.plan, self.operator());
+    open(written, snapshots, watermark);
     Tables.read(stepper.store, written, snapshots, stepper.plan, self.operator().name())
         .forEach(task.tables()::load);
     Tables.timeless(stepper.define(), stepper.plan, self).forEach(inbox::ignoreTimeOf);
+    List<Plan.Channel> channels = stepper.plan.channels(self);
+    for (int channel = 0; pacer.mustHearAllChannels() && channel < channels.size(); channel++) {
+      Plan.Task producer = channels.get(channel).producer();
+      if (producer.operator().kind() == Plan.Kind.SOURCE && producer.index() > 0) {
+        inbox.ignoreTimeOf(channel); // It has no partition, as production would wait to hear.
+      }
+    }
   }
 
-  private void open(Plan written, List<TaskSnapshot> snapshots) {
+  private void open(Plan written, List<TaskSnapshot> snapshots, long watermark) {
     int groups = stepper.plan.keyGroups();
     int tasks = self.operator().parallelism();
     int first = Keys.firstGroup(self.index(), groups, tasks);
@@ -58,8 +68,7 @@ final class SteppedKeyed extends SteppedTask {
     state =
         StartingState.of(written, snapshots, self.operator(), first, last)
             .open(stepper.store, runs -> stepper.state(first, last, runs));
-    task =
-        new KeyedTask(stepper.define(), stepper.plan, header(inbox.watermark(), List.of()), state);
+    task = new KeyedTask(stepper.define(), stepper.plan, header(watermark, List.of()), state);
     if (task.hasAlarms()) {
       List<TaskSnapshot> own =
           snapshots.stream().filter(it -> it.operator().equals(self.operator().name())).toList();
@@ -79,6 +88,7 @@ final class SteppedKeyed extends SteppedTask {
   @Override
   boolean hasCause() {
     return task.timersDue()
+        || pacer.hasMore()
         || !inFlight.isEmpty()
         || (alarms != null && alarms.nothingBefore() <= stepper.outside.clock);
   }
@@ -92,19 +102,34 @@ final class SteppedKeyed extends SteppedTask {
     LogEntry.Alarms due = alarms.take(stepper.outside.clock, 1 + stepper.random.nextInt(64));
     if (due != null) {
       task.apply(due);
+      indexAlarms();
     } else if (hasCause()) {
       applyOther();
-    } else {
-      return;
     }
-    alarms.update(task);
   }
 
   private void applyOther() {
     if (task.timersDue()) {
       task.fireSlice(1 + stepper.random.nextInt(64));
+      indexAlarms();
       return;
     }
+    if (!pacer.hasMore()) {
+      takeBatch();
+    }
+    for (LogEntry.Cause next; (next = pacer.next(task, false)) != null; ) {
+      task.apply(next);
+      indexAlarms();
+    }
+  }
+
+  private void indexAlarms() {
+    if (alarms != null) {
+      alarms.update(task);
+    }
+  }
+
+  private void takeBatch() {
     List<Integer> channels = List.copyOf(inFlight.keySet());
     int channel = channels.get(stepper.random.nextInt(channels.size()));
     Queue<Batch> queue = Objects.requireNonNull(inFlight.get(channel));
@@ -114,7 +139,8 @@ final class SteppedKeyed extends SteppedTask {
     }
     inbox.add(channel, batch);
     inbox.poll();
-    task.apply(new LogEntry.Input(channel, batch.watermark(), inbox.watermark(), batch.records()));
+    var input = new LogEntry.Input(channel, batch.watermark(), inbox.watermark(), batch.records());
+    pacer.take(input, task, () -> inbox.isAlone(channel));
   }
 
   @Override
@@ -128,7 +154,7 @@ final class SteppedKeyed extends SteppedTask {
     TaskSnapshot snapshot = snapshot();
     close();
     List<Cell> tables = task.tables().cells();
-    open(stepper.plan, List.of(snapshot));
+    open(stepper.plan, List.of(snapshot), snapshot.watermark());
     tables.forEach(task.tables()::load);
   }
 

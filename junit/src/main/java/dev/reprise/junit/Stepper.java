@@ -66,7 +66,7 @@ final class Stepper implements AutoCloseable {
   }
 
   private Plan plan(Dataflow dataflow) {
-    dataflow.checkAnnotations();
+    dataflow.checkAsNew();
     Map<String, List<Plan.Partition>> files = new TreeMap<>();
     for (Stage stage : dataflow.stages()) {
       String name = stage.name();

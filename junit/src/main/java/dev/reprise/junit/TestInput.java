@@ -150,7 +150,8 @@ final class TestInput {
         i++) {
       lines.write(queue.remove().bytes.toArray());
     }
-    var then = ended && queue.isEmpty() ? LogEntry.Lines.Then.ENDED : LogEntry.Lines.Then.MORE;
+    // As in production, the last watermark comes before the end.
+    var then = ended && lines.size() == 0 ? LogEntry.Lines.Then.ENDED : LogEntry.Lines.Then.MORE;
     return new LogEntry.Lines(
         from.partition(), "", from.offset(), from.lines() + 1, then, context, Bytes.of(lines));
   }

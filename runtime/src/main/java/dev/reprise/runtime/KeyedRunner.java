@@ -6,6 +6,7 @@ import dev.reprise.data.record.Keys;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.task.AlarmIndex;
 import dev.reprise.engine.task.KeyedTask;
+import dev.reprise.engine.task.Pacer;
 import dev.reprise.engine.task.Tables;
 import dev.reprise.engine.task.Task;
 import dev.reprise.engine.upgrade.StartingState;
@@ -32,15 +33,29 @@ import org.jspecify.annotations.Nullable;
 final class KeyedRunner extends TaskRunner {
   private static final int TIMERS_A_SLICE = 2048;
 
+  /** How long an ordered input waits for timers, and so may a barrier behind it. */
+  private static final long PATIENCE_NANOS = 100_000_000;
+
   private final Inbox inbox;
   private @Nullable KeyedState state;
   private @Nullable AlarmIndex alarms;
+
+  /** A batch whose next piece waits for timers, and the lookups that were started for it. */
+  private Inbox.@Nullable Arrival current;
+
+  /** When a step last began, or left off firing, with no timer due. */
+  private long caughtUpAt = System.nanoTime();
+
+  private Runnable restoreCalls = () -> {};
 
   @SuppressWarnings("NullAway.Init") // The task's own thread sets it first.
   private KeyedTask task;
 
   @SuppressWarnings("NullAway.Init") // Likewise.
   private KeysAhead keysAhead;
+
+  @SuppressWarnings("NullAway.Init") // Likewise.
+  private Pacer pacer;
 
   KeyedRunner(RunningTasks owner, Plan.Task self) {
     super(owner, self);
@@ -87,6 +102,10 @@ final class KeyedRunner extends TaskRunner {
         });
     Tables.read(engine.store(), written, owner.assignment.restore(), plan, self.operator().name())
         .forEach(task.tables()::load);
+    pacer = new Pacer(dataflow, plan, self.operator());
+    if (pacer.mustHearAllChannels()) {
+      inbox.hearAllChannelsFirst();
+    }
     Tables.timeless(dataflow, plan, self).forEach(inbox::ignoreTimeOf);
     return task;
   }
@@ -100,24 +119,28 @@ final class KeyedRunner extends TaskRunner {
   long step(long now) {
     boolean firing = task.timersDue();
     if (firing) {
-      surroundings.prepareTimers(TIMERS_A_SLICE);
-      surroundings.outside.enter();
-      applied(task.fireSlice(TIMERS_A_SLICE));
-      indexAlarms();
+      fireSlice();
+    }
+    if (!task.timersDue()) {
+      caughtUpAt = now;
     }
     long sleep = alarms == null ? Long.MAX_VALUE : ring(alarms);
-    Inbox.Arrival arrival = inbox.poll();
+    Inbox.Arrival arrival = current != null ? current : poll();
+    for (LogEntry.Cause next;
+        (next = pacer.next(task, now - caughtUpAt > PATIENCE_NANOS)) != null; ) {
+      restoreCalls.run();
+      apply(next);
+      indexAlarms();
+      sleep = 0;
+    }
     if (arrival == null) {
       return firing ? 0 : sleep;
     }
+    if (pacer.hasMore()) {
+      return 0;
+    }
+    current = null;
     Batch batch = arrival.batch();
-    var input =
-        new LogEntry.Input(
-            arrival.channel(), batch.watermark(), inbox.watermark(), batch.records());
-    keysAhead.prepare(arrival);
-    surroundings.prepare(input, inbox);
-    apply(input);
-    indexAlarms();
     batch.release();
     Barrier barrier = batch.barrier();
     if (barrier != null) {
@@ -128,6 +151,29 @@ final class KeyedRunner extends TaskRunner {
       }
     }
     return 0;
+  }
+
+  private Inbox.@Nullable Arrival poll() {
+    Inbox.Arrival arrival = inbox.poll();
+    if (arrival != null) {
+      Batch batch = arrival.batch();
+      var input =
+          new LogEntry.Input(
+              arrival.channel(), batch.watermark(), inbox.watermark(), batch.records());
+      keysAhead.prepare(arrival);
+      surroundings.prepare(input, inbox);
+      restoreCalls = surroundings.outside.keepCalls();
+      pacer.take(input, task, () -> inbox.isAlone(arrival.channel()));
+    }
+    current = arrival;
+    return arrival;
+  }
+
+  private void fireSlice() {
+    surroundings.prepareTimers(TIMERS_A_SLICE);
+    surroundings.outside.enter();
+    applied(task.fireSlice(TIMERS_A_SLICE));
+    indexAlarms();
   }
 
   /** Visits a slice of the keys that are due, and returns the nanoseconds until more may be. */
@@ -151,7 +197,7 @@ final class KeyedRunner extends TaskRunner {
 
   @Override
   boolean idle() {
-    return inbox.idle() && !task.timersDue();
+    return inbox.idle() && current == null && !task.timersDue();
   }
 
   @Override

@@ -56,7 +56,7 @@ public final class Planner {
       Surveyor surveyor)
       throws IOException {
     Dataflow dataflow = Dataflow.of(code.get(), parameters);
-    dataflow.checkAnnotations();
+    dataflow.checkAsNew();
     Set<String> reads = new TreeSet<>();
     Set<String> writes = new TreeSet<>();
     for (Plan.Operator operator : dataflow.plan(parallelism, Map.of()).operators()) {

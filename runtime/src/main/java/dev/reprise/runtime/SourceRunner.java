@@ -115,14 +115,22 @@ final class SourceRunner extends TaskRunner {
     long watermark = bounded && intake.start().isEmpty() ? Long.MAX_VALUE : Long.MIN_VALUE;
     LogHeader start = header(watermark, watermark, intake.start());
     Plan plan = owner.assignment.plan();
-    task = new SourceTask(dataflow, plan, start);
+    task = new SourceTask(dataflow, plan, start).refusingFutureTimes();
     surroundings.scoutWith(dataflow, start, null, (copy, _) -> new SourceTask(copy, plan, start));
     return task;
   }
 
   private void take(LogEntry.Lines lines) {
     surroundings.prepare(lines);
-    apply(lines);
+    if (lines.then() != LogEntry.Lines.Then.ENDED || !task.isAlone(lines.partition())) {
+      apply(lines);
+      return;
+    }
+    // Consumers hear the last watermark before the end, however the input was cut into reads.
+    long before = task.outbox().events();
+    apply(lines.withoutEnd());
+    shipper.flush(System.nanoTime());
+    apply(lines.endAfter(task.outbox().events() - before));
   }
 
   private Consumer<LogEntry.Lines> causes() {

@@ -5,6 +5,8 @@ import static dev.reprise.api.Windows.sliding;
 import static dev.reprise.api.Windows.tumbling;
 import static java.time.Duration.ZERO;
 import static java.time.Duration.ofMillis;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Flow;
@@ -17,6 +19,7 @@ import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -46,6 +49,68 @@ class EventTimeTest {
 
   private static Flow<Event> read(Pipeline pipeline) {
     return pipeline.read("in", Event.class).eventTime(Event::time, ofMillis(100));
+  }
+
+  @Test
+  void aKeysTimerFiresBeforeItsLaterRecordEvenInAStorm() throws Exception {
+    int keys = 20_000;
+    write(keys + 50, i -> i % keys, i -> i < keys ? 0 : 1000 + i);
+    PipelineDefinition code =
+        pipeline ->
+            read(pipeline)
+                .keyBy(Long.class, Event::key)
+                .process(
+                    "slow",
+                    Boolean.class,
+                    String.class,
+                    (_, state, out) -> {
+                      out.emit(state.get() == null ? "first" : "too early");
+                      state.set(true);
+                      state.wakeAt(state.time() + 500);
+                    },
+                    (_, state, out) -> {
+                      LockSupport.parkNanos(1);
+                      state.remove();
+                      out.emit(state.watermark() == Long.MAX_VALUE ? "at the end" : "in time");
+                    })
+                .writeTo("seen");
+    try (var run = new LocalPipeline(code, in.toString()).start(1, "slow").finish()) {
+      assertThat(run.committed.get("seen").stream().collect(groupingBy(it -> it, counting())))
+          .isEqualTo(
+              Map.of("\"first\"", keys + 50L, "\"in time\"", (long) keys, "\"at the end\"", 50L));
+    }
+  }
+
+  /** Routes fill up in the middle of a read, and three of the source's tasks have no file. */
+  @Test
+  void stateExpiresBetweenTheRecordsOfOneRead() throws Exception {
+    int events = 30_000;
+    write(events, i -> i % 3, i -> 10 * i);
+    PipelineDefinition code =
+        pipeline ->
+            read(pipeline)
+                .keyBy(Long.class, Event::key)
+                .expireAfter(ofMillis(200))
+                .process(
+                    "first",
+                    Boolean.class,
+                    Long.class,
+                    (event, state, out) -> {
+                      if (state.get() == null) {
+                        out.emit(event.time());
+                        state.set(true);
+                      }
+                    })
+                .writeTo("firsts");
+    // The lifetime and the lag have passed 330 ms after a key's record, and not 300 ms after.
+    long[] firsts = LongStream.range(0, events).filter(i -> i % 33 < 3).map(i -> 10 * i).toArray();
+    for (int tasks : new int[] {1, 4}) {
+      try (var run = new LocalPipeline(code, in.toString()).start(tasks, "first").finish()) {
+        assertThat(
+                run.committed.get("firsts").stream().mapToLong(Long::parseLong).sorted().toArray())
+            .isEqualTo(firsts);
+      }
+    }
   }
 
   @Test

@@ -62,13 +62,13 @@ class IdlenessTest {
       long watermark;
       do {
         watermark = watermark(run);
-      } while (watermark < 200);
-      assertThat(watermark).isEqualTo(200);
+      } while (watermark < 199);
+      assertThat(watermark).isEqualTo(199);
 
       write("empty", 50, 50);
       run.start(2);
       while (lines(run) < 112) {
-        assertThat(watermark(run)).isEqualTo(200);
+        assertThat(watermark(run)).isEqualTo(199);
       }
     }
   }
@@ -79,7 +79,7 @@ class IdlenessTest {
     write("ahead", 5_000, 5_000);
     try (var run = new LocalPipeline(TWO_STEPS, in + "?follow=true&idle=1ms&rate=200").start(2)) {
       for (long watermark = watermark(run); lines(run) < 100; watermark = watermark(run)) {
-        assertThat(watermark).isLessThanOrEqualTo(100);
+        assertThat(watermark).isLessThanOrEqualTo(99);
       }
     }
   }

@@ -48,6 +48,23 @@ public sealed interface LogEntry {
       this(partition, "", offset, firstLine, last ? Then.ENDED : Then.MORE, Bytes.EMPTY, lines);
     }
 
+    /** These lines, with the partition left open. */
+    public Lines withoutEnd() {
+      return new Lines(partition, name, offset, firstLine, Then.MORE, context, lines);
+    }
+
+    /** Says no more than how the partition stands, after these {@code count} lines. */
+    public Lines endAfter(long count) {
+      return new Lines(
+          partition,
+          name,
+          offset + lines.length(),
+          firstLine + count,
+          then,
+          Bytes.EMPTY,
+          Bytes.EMPTY);
+    }
+
     /** Some of these lines, of which the first lay at {@code from} in their array. */
     public Lines part(int from, long line, Bytes some) {
       return new Lines(
@@ -72,7 +89,7 @@ public sealed interface LogEntry {
   record Timers(long time, Bytes key, Bytes fired) implements Cause {}
 
   /**
-   * Visits keys whose processing-time timers were due. The clock decides which of them fire.
+   * Visits keys whose timers were due out of turn. The clock and the watermark decide which fire.
    *
    * @param keys as records without values
    */

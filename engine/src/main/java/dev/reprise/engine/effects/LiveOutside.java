@@ -91,6 +91,12 @@ public final class LiveOutside extends Outside implements AutoCloseable {
     atHand = started;
   }
 
+  /** Returns what gives a later cause the calls that the next one has, and those that it adds. */
+  public Runnable keepCalls() {
+    var kept = new HashMap<>(atHand);
+    return () -> atHand = kept;
+  }
+
   @Override
   protected void expect(DeclaredLookup<?, ?> lookup, List<Question> questions) {
     for (Question question : questions) {
@@ -130,7 +136,7 @@ public final class LiveOutside extends Outside implements AutoCloseable {
     reads = 0;
     ticks.clear();
     asked.clear();
-    atHand.clear();
+    atHand = atHand.isEmpty() ? atHand : new HashMap<>();
   }
 
   @Override

@@ -40,29 +40,21 @@ public final class Dataflow {
   }
 
   /**
-   * Refuses new code whose inputs or outputs rely on another library's annotations. Code that has
-   * already run is not asked, so that it restarts and replays as it was.
+   * Refuses new code that would give wrong answers. Code that has already run is not asked, so that
+   * it restarts and replays as it was.
    */
-  public void checkAnnotations() {
+  public void checkAsNew() {
     for (Stage stage : stages) {
       if (stage.logic() instanceof Logic.Source<?> source) {
         ForeignAnnotations.refuse(source.format(), source.inputType(), false, stage.name());
       }
-      checkOutputs(stage, stage.steps());
-    }
-  }
-
-  private static void checkOutputs(Stage stage, List<Step> steps) {
-    for (Step step : steps) {
-      switch (step) {
-        case Step.Mapped<?, ?> it -> checkOutputs(stage, it.next());
-        case Step.Filtered<?> it -> checkOutputs(stage, it.next());
-        case Step.FlatMapped<?, ?> it -> checkOutputs(stage, it.next());
-        case Step.ToSink<?> it ->
-            ForeignAnnotations.refuse(it.format(), it.type(), true, stage.target(it.port()));
-        case Step.ToEdge _, Step.Forwarded<?> _ -> {}
+      for (Step step : Step.leaves(stage.steps())) {
+        if (step instanceof Step.ToSink<?> it) {
+          ForeignAnnotations.refuse(it.format(), it.type(), true, stage.target(it.port()));
+        }
       }
     }
+    Revisions.check(this);
   }
 
   public Class<?> definedBy() {

@@ -48,6 +48,13 @@ final class DataflowBuilder implements Pipeline {
     sourcesWithoutTime.add(name);
     return new Input<>() {
       private @Nullable String deadLetters;
+      private boolean allowsFutureTimes;
+
+      @Override
+      public Input<T> allowFutureTimes() {
+        allowsFutureTimes = true;
+        return this;
+      }
 
       @Override
       public Input<T> deadLettersTo(String output) {
@@ -60,7 +67,7 @@ final class DataflowBuilder implements Pipeline {
         if (lag.isNegative() || lag.toMillis() > Logic.MAX_TIME) {
           throw new IllegalArgumentException(name + " can't have a watermark lag of " + lag);
         }
-        return source(new EventTime<>(timeMillis, lag.toMillis()));
+        return source(new EventTime<>(timeMillis, lag.toMillis(), allowsFutureTimes));
       }
 
       @Override

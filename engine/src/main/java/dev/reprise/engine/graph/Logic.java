@@ -1,7 +1,9 @@
 package dev.reprise.engine.graph;
 
 import dev.reprise.api.Aggregate;
+import dev.reprise.api.Emitter;
 import dev.reprise.api.Format;
+import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.StateField;
 import dev.reprise.api.WindowedFlow;
@@ -33,7 +35,15 @@ public sealed interface Logic {
     return length.toMillis();
   }
 
-  record EventTime<T>(ToLongFunction<? super T> timeMillis, long lagMillis) {}
+  record EventTime<T>(
+      ToLongFunction<? super T> timeMillis, long lagMillis, boolean allowsFutureTimes) {
+    /**
+     * How far the watermark stays behind the highest time. A record may be the whole lag behind.
+     */
+    public long watermarkDelay() {
+      return lagMillis + 1;
+    }
+  }
 
   /**
    * Which of a source's records go to {@code steps} instead of being handled.
@@ -87,9 +97,20 @@ public sealed interface Logic {
           List.of(),
           0,
           null,
-          (record, _, out) -> out.emit(record),
+          new PassOn<T>(),
           KeyedFlow.OnTimer.none(),
           null);
+    }
+
+    private record PassOn<T>() implements KeyedFlow.OnRecord<T, Boolean, T> {
+      @Override
+      public void handle(T record, KeyState<Boolean> state, Emitter<T> out) {
+        out.emit(record);
+      }
+    }
+
+    boolean onlyPasses() {
+      return onRecord instanceof PassOn;
     }
 
     @Override

@@ -6,9 +6,23 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** A stateless step inside a stage. Steps form a tree, whose leaves write to the stage's ports. */
 public sealed interface Step {
+  /** The steps at the ends of a tree, which write to ports. */
+  static List<Step> leaves(List<Step> steps) {
+    return steps.stream()
+        .flatMap(step ->
+            switch (step) {
+              case Mapped<?, ?> it -> leaves(it.next).stream();
+              case Filtered<?> it -> leaves(it.next).stream();
+              case FlatMapped<?, ?> it -> leaves(it.next).stream();
+              case ToEdge _, Forwarded<?> _, ToSink<?> _ -> Stream.of(step);
+            })
+        .toList();
+  }
+
   record Mapped<T, R>(Function<? super T, ? extends R> function, List<Step> next) implements Step {}
 
   record Filtered<T>(Predicate<? super T> keep, List<Step> next) implements Step {}

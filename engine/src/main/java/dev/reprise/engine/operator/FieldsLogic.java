@@ -54,6 +54,7 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   private final List<Object> views = new ArrayList<>();
   private final @Nullable Waiting<T> waiting;
   private final @Nullable ClockTimers clockTimers;
+  private final TimerChain timerChain;
   private final Runnable callOnTimer = this::callOnTimer;
 
   private @Nullable S value;
@@ -61,6 +62,7 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   private long wake;
   private boolean changed;
   private long treeChanges;
+  private long wakesSet;
 
   @SuppressWarnings("unchecked")
   public // The dataflow's builder has matched the types.
@@ -83,6 +85,7 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
     this.parts = slot.parts();
     this.outbox = chain.outbox;
     this.out = out;
+    this.timerChain = new TimerChain(slot);
     List<TimerSet<?>> onClock = new ArrayList<>();
     for (StateField<?> field : process.fields()) {
       trees.add(new PartTree(parts));
@@ -119,7 +122,22 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   @Override
   public void onTimer() {
     load(false);
-    long now = outbox.time();
+    fireChain();
+    save();
+  }
+
+  private void fireChain() {
+    timerChain.begin(outbox.time());
+    fire(outbox.time());
+    while (timerChain.hasLinks() && timerChain.reaches(firstDue())) {
+      expire();
+      outbox.time(firstDue());
+      fire(outbox.time());
+    }
+    timerChain.end();
+  }
+
+  private void fire(long now) {
     if (waiting != null) {
       waiting.release(now, record -> process.onRecord().handle(record, this, out));
     }
@@ -127,7 +145,7 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
       cancelWake();
       callOnTimer();
     }
-    // A timer that a function sets for an earlier time comes first, as an event of its own.
+    // A timer that a function sets for an earlier time comes first.
     for (TimerSet<?> timers : timerSets) {
       while (timers.first() == now && firstDue() == now) {
         timers.fireFirst(callOnTimer);
@@ -142,12 +160,16 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
       cancelWake();
       trees.forEach(PartTree::clear);
     }
-    save();
   }
 
   @Override
   public void onAlarm() {
     load(true);
+    while (!slot.oldRules && firstDue() != NO_WAKE && firstDue() <= slot.watermark) {
+      expire();
+      outbox.time(firstDue());
+      fireChain();
+    }
     save();
   }
 
@@ -157,7 +179,19 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   }
 
   private void callOnTimer() {
+    long before = timersSet();
     process.onTimer().handle(keyCodec.read(slot.key()), this, out);
+    if (timersSet() != before && timerChain.reaches(firstDue())) {
+      timerChain.link();
+    }
+  }
+
+  private long timersSet() {
+    long count = wakesSet;
+    for (TimerSet<?> timers : timerSets) {
+      count += timers.everSet();
+    }
+    return count;
   }
 
   /** When one of the key's functions must next be called. */
@@ -304,6 +338,7 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   @Override
   public void wakeAt(long timeMillis) {
     wake = Slot.wakeTime(timeMillis);
+    wakesSet++;
     changed = true;
   }
 
@@ -320,6 +355,6 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
 
   @Override
   public long watermark() {
-    return slot.watermark;
+    return timerChain.watermark();
   }
 }

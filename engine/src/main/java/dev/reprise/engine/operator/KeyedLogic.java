@@ -10,7 +10,7 @@ public interface KeyedLogic {
   /** The slot's timer has been cleared. */
   void onTimer();
 
-  /** Visits a key whose processing-time timers may be due. */
+  /** Visits a key out of turn, and fires those of its timers that are due, of either kind. */
   default void onAlarm() {}
 
   /** Null unless the operator has such timers. */

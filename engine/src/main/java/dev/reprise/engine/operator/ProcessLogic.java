@@ -23,6 +23,7 @@ public final class ProcessLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   private final Slot slot;
   private final Outbox outbox;
   private final Emitter<R> out;
+  private final TimerChain chain;
   private @Nullable S value;
   private boolean changed;
 
@@ -40,6 +41,7 @@ public final class ProcessLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
     this.slot = slot;
     this.outbox = outbox;
     this.out = out;
+    this.chain = new TimerChain(slot);
   }
 
   @Override
@@ -52,8 +54,32 @@ public final class ProcessLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   @Override
   public void onTimer() {
     load();
-    onTimer.handle(keyCodec.read(slot.key()), this, out);
+    fire();
     save();
+  }
+
+  @Override
+  public void onAlarm() {
+    load();
+    while (EventTimes.overdue(slot)) {
+      outbox.time(slot.wake);
+      slot.wake = KeyedState.NO_WAKE;
+      fire();
+    }
+    save();
+  }
+
+  private void fire() {
+    K key = keyCodec.read(slot.key());
+    chain.begin(outbox.time());
+    onTimer.handle(key, this, out);
+    while (chain.reaches(slot.wake)) {
+      chain.link();
+      outbox.time(slot.wake);
+      slot.wake = KeyedState.NO_WAKE;
+      onTimer.handle(key, this, out);
+    }
+    chain.end();
   }
 
   private void load() {
@@ -114,6 +140,6 @@ public final class ProcessLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
 
   @Override
   public long watermark() {
-    return slot.watermark;
+    return chain.watermark();
   }
 }

@@ -42,7 +42,14 @@ public final class Slot {
   /** The operator's input watermark. */
   public long watermark;
 
-  public Slot(KeyedState state) {
+  /** Whether the pipeline's code has ever asked for the watermark. */
+  public boolean watermarkRead;
+
+  /** Whether the task replays a recording of release 0.2.0 or before. */
+  final boolean oldRules;
+
+  public Slot(KeyedState state, boolean oldRules) {
+    this.oldRules = oldRules;
     this.state = state;
     this.prefetched = state.prefetched();
   }

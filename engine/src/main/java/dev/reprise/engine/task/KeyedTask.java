@@ -38,6 +38,7 @@ import dev.reprise.state.KeyedState;
 import dev.reprise.store.manifest.Plan;
 import java.util.Arrays;
 import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a keyed operator's records and timers against its state. */
 public final class KeyedTask implements Task {
@@ -55,6 +56,9 @@ public final class KeyedTask implements Task {
   private final Schema keySchema;
   private long emittedWatermark;
   private boolean timersDue = true;
+
+  /** The time of the timer that is firing, so that a route that fills up says how far it is. */
+  private long firing = Long.MIN_VALUE + 1;
 
   private final ByteReader value = new ByteReader();
   private final int[] keyOffsets = new int[AHEAD];
@@ -78,7 +82,7 @@ public final class KeyedTask implements Task {
       throw new IllegalArgumentException("in this code, " + start.operator() + " has no key");
     }
     this.state = state;
-    this.slot = new Slot(state);
+    this.slot = new Slot(state, start.hasOldRules());
     this.outbox = chain.outbox;
     this.trace = outbox.trace();
     this.inputSchema = new Schema.Parser().parse(plan.operator(start.operator()).inputSchema());
@@ -233,8 +237,10 @@ public final class KeyedTask implements Task {
         }
         cursor.moveTo(due, hash, dueKey);
       }
+      firing = due;
       fire(due, hash);
     }
+    firing = Long.MIN_VALUE + 1;
     advance(due);
   }
 
@@ -267,7 +273,10 @@ public final class KeyedTask implements Task {
       } catch (Throwable e) {
         passOnIfPending(e);
         throw new EventFailed(
-            "the clock timer of " + SchemaJson.print(keySchema, slot.key()) + " at " + all.time(),
+            (hasAlarms() ? "the clock timer of " : "the timer of ")
+                + SchemaJson.print(keySchema, slot.key())
+                + " at "
+                + all.time(),
             new LogEntry.Alarms(new Bytes(all.array(), all.start(), all.end())),
             slot.before(),
             e);
@@ -324,6 +333,24 @@ public final class KeyedTask implements Task {
         thrown);
   }
 
+  /** Fires the due timers of these records' keys ahead of the others. Null if they have none. */
+  LogEntry.@Nullable Alarms overdue(Bytes records) {
+    var keys = new ByteWriter();
+    for (var all = new Records().reset(records.array(), records.from(), records.to());
+        all.next(); ) {
+      state.select(all.array(), all.keyOffset(), all.keyLength(), all.keyHash());
+      if (state.wake() != NO_WAKE && state.wake() <= slot.watermark) {
+        Records.begin(keys, all.array(), all.keyOffset(), all.keyLength(), state.wake());
+      }
+    }
+    return keys.size() == 0 ? null : new LogEntry.Alarms(Bytes.of(keys));
+  }
+
+  /** Whether the pipeline's code has ever asked this task for its watermark. */
+  boolean watermarkRead() {
+    return slot.watermarkRead;
+  }
+
   /** Whoever starts the task must load these before its first cause. */
   public Tables tables() {
     return tables;
@@ -341,6 +368,6 @@ public final class KeyedTask implements Task {
 
   @Override
   public long emittedWatermark() {
-    return emittedWatermark;
+    return Math.max(emittedWatermark, firing - 1);
   }
 }

@@ -15,6 +15,7 @@ final class LineLogic<T> implements SourceTask.LineHandler {
 
   private final LineReader<T> wrapped;
   private final Logic.@Nullable EventTime<T> eventTime;
+  private final long watermarkDelay;
   private final Outbox outbox;
   private final Emitter<T> out;
 
@@ -22,11 +23,13 @@ final class LineLogic<T> implements SourceTask.LineHandler {
       LineReader<T> reader,
       LineReader<T> wrapped,
       Logic.@Nullable EventTime<T> eventTime,
+      long watermarkDelay,
       Outbox outbox,
       Emitter<T> out) {
     this.reader = reader;
     this.wrapped = wrapped;
     this.eventTime = eventTime;
+    this.watermarkDelay = watermarkDelay;
     this.outbox = outbox;
     this.out = out;
   }
@@ -48,7 +51,7 @@ final class LineLogic<T> implements SourceTask.LineHandler {
             "the event time " + time + " is out of range; give it in epoch milliseconds");
       }
       outbox.time(time);
-      watermark = time - eventTime.lagMillis();
+      watermark = time - watermarkDelay;
     }
     out.emit(record);
     return watermark;

@@ -47,7 +47,12 @@ public final class SourceTask implements Task {
   private final LineHandler handler;
   private final @Nullable DeadLetters deadLetters;
   private final ByteReader in = new ByteReader();
+  private final long watermarkDelay;
+  private final @Nullable FutureTimes futureTimes;
   private long watermark;
+
+  /** Whether lines are being handled whose times alone decide the watermark. */
+  private boolean readingAlone;
 
   public SourceTask(Dataflow dataflow, Plan plan, LogHeader start) {
     var chain = new Chain(dataflow, plan, start);
@@ -57,6 +62,15 @@ public final class SourceTask implements Task {
     this.operator = plan.operator(start.operator());
     this.outbox = chain.outbox;
     this.decoder = decoder(source, start.hasOldRules());
+    var eventTime = source.eventTime();
+    this.watermarkDelay =
+        eventTime == null
+            ? 0
+            : start.hasOldRules() ? eventTime.lagMillis() : eventTime.watermarkDelay();
+    this.futureTimes =
+        eventTime == null || eventTime.allowsFutureTimes() || start.hasOldRules()
+            ? null
+            : new FutureTimes();
     this.handler =
         chain.specialized.create(
             LineLogic.class,
@@ -64,7 +78,8 @@ public final class SourceTask implements Task {
                 ? JsonLines.reader(source.inputType(), start.hasOldRules())
                 : decoder,
             decoder,
-            source.eventTime(),
+            eventTime,
+            watermarkDelay,
             outbox,
             chain.link(chain.stage.steps()));
     Logic.DeadLetters rule = source.deadLetters();
@@ -81,6 +96,14 @@ public final class SourceTask implements Task {
     return new RecordLines<>(Formats.decoder(source.format(), source.inputType(), oldRules));
   }
 
+  /** Has event times checked against the real clock, as production does and a replay must not. */
+  public SourceTask refusingFutureTimes() {
+    if (futureTimes != null) {
+      futureTimes.clock = System::currentTimeMillis;
+    }
+    return this;
+  }
+
   @Override
   public void apply(LogEntry.Cause cause) {
     if (!(cause instanceof LogEntry.Lines chunk)
@@ -95,7 +118,9 @@ public final class SourceTask implements Task {
     Bytes bytes = chunk.lines();
     in.reset(bytes.array(), bytes.from(), bytes.to());
     long eventsBefore = outbox.events();
-    reached = Math.max(reached, handleLines(name, chunk));
+    readingAlone = watermarkDelay > 0 && isAlone(chunk.partition());
+    reached = handleLines(name, chunk, reached);
+    readingAlone = false;
     long line = chunk.firstLine() + outbox.events() - eventsBefore;
     moveTo(
         new Position(
@@ -113,16 +138,18 @@ public final class SourceTask implements Task {
   }
 
   /**
-   * Returns the highest watermark that a line allows. The loop has a method to itself, so that it
+   * Returns the partition's watermark after the lines. The loop has a method to itself, so that it
    * keeps its compiled code when something new happens to a partition.
    */
-  private long handleLines(String name, LogEntry.Lines chunk) {
-    long reached = Long.MIN_VALUE;
+  private long handleLines(String name, LogEntry.Lines chunk, long reached) {
     for (long line = chunk.firstLine(); in.remaining() > 0; line++) {
       int start = in.position();
       try {
         long allowed =
             deadLetters == null ? handler.handle(in) : deadLetters.handle(name, line, in);
+        if (allowed > reached + FutureTimes.LEAP) {
+          checkLeap(reached, allowed);
+        }
         reached = Math.max(reached, allowed);
       } catch (Pending e) {
         throw e;
@@ -135,6 +162,17 @@ public final class SourceTask implements Task {
       outbox.endEvent();
     }
     return reached;
+  }
+
+  private void checkLeap(long from, long to) {
+    if (futureTimes != null) {
+      futureTimes.check(to + watermarkDelay, from == Long.MIN_VALUE ? from : from + watermarkDelay);
+    }
+  }
+
+  /** Whether this is the only partition that holds the task's watermark back. */
+  public boolean isAlone(int partition) {
+    return furthestBehindFirst.size() == 1 && furthestBehindFirst.first().partition() == partition;
   }
 
   private void moveTo(Position position) {
@@ -202,8 +240,9 @@ public final class SourceTask implements Task {
     return watermark;
   }
 
+  /** A route that fills up in the middle of a cause goes with the watermark of its last line. */
   @Override
   public long emittedWatermark() {
-    return watermark();
+    return readingAlone ? Math.max(watermark, outbox.time() - watermarkDelay) : watermark;
   }
 }

@@ -4,6 +4,7 @@ import dev.reprise.store.manifest.Plan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
@@ -35,6 +36,14 @@ public final class Inbox {
   private final ArrayDeque<Arrival> released = new ArrayDeque<>();
   private int alignedCount;
 
+  /** The channels that records are waiting to hear from. */
+  private final BitSet unheard = new BitSet();
+
+  /** Arrivals that wait for those, and their channels. */
+  private final List<Arrival> early = new ArrayList<>();
+
+  private final BitSet earlyChannels = new BitSet();
+
   /** The merged watermark starts at {@code watermark}, and never falls. */
   public Inbox(List<Plan.Channel> channels, IntFunction<Peer> peers, long watermark) {
     this.channels = channels;
@@ -48,6 +57,20 @@ public final class Inbox {
   /** From now on, a channel holds the watermark back no more than one that has ended. */
   public void ignoreTimeOf(int channel) {
     watermarks.take(channel, Long.MAX_VALUE, System::nanoTime);
+    unheard.clear(channel);
+  }
+
+  /**
+   * Has records wait until every channel has sent something, which at the latest is a barrier. Call
+   * it before {@link #ignoreTimeOf}.
+   */
+  public void hearAllChannelsFirst() {
+    unheard.set(0, aligned.length);
+  }
+
+  /** Whether no other channel holds the watermark back. */
+  public boolean isAlone(int channel) {
+    return watermarks.isAlone(channel);
   }
 
   public void add(int channel, Batch batch) {
@@ -61,12 +84,29 @@ public final class Inbox {
       if (next == null) {
         return null;
       }
+      if (!unheard.isEmpty() && waitsForOthers(next)) {
+        continue;
+      }
       if (!aligned[next.channel]) {
         take(next.channel, next.batch);
         return next;
       }
       held.add(next);
     }
+  }
+
+  private boolean waitsForOthers(Arrival next) {
+    unheard.clear(next.channel);
+    boolean waits = next.batch.length() > 0 || earlyChannels.get(next.channel);
+    if (waits) {
+      early.add(next);
+      earlyChannels.set(next.channel);
+    }
+    if (unheard.isEmpty()) {
+      released.addAll(early);
+      early.clear();
+    }
+    return waits;
   }
 
   /** The batches that are here, in about the order that they will be polled. */

@@ -65,6 +65,16 @@ final class Watermarks {
     merged = Math.max(merged, idle ? highestIdle : inGrace ? Math.min(lowest, lowestIdle) : lowest);
   }
 
+  /** Whether every other channel is idle or has ended. */
+  boolean isAlone(int channel) {
+    for (int other = 0; other < byChannel.length; other++) {
+      if (other != channel && byChannel[other] != Long.MAX_VALUE && !idleChannels.get(other)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   long of(int channel) {
     return byChannel[channel];
   }

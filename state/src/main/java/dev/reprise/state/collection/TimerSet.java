@@ -31,6 +31,7 @@ public final class TimerSet<I> implements TimerState<I> {
   private final Codec<I> codec;
   private final ByteWriter bytes = new ByteWriter();
   private @Nullable I firing;
+  private long everSet;
 
   // The earliest timer, as of so many changes to the tree.
   private byte[] firstKey = NOTHING;
@@ -45,6 +46,11 @@ public final class TimerSet<I> implements TimerState<I> {
   /** The earliest timer's time. */
   public long first() {
     return tree.size() == 0 ? NONE : Timeline.time(firstKey(), 1);
+  }
+
+  /** How many timers have been set through this view, for any key. */
+  public long everSet() {
+    return everSet;
   }
 
   private byte[] firstKey() {
@@ -76,6 +82,7 @@ public final class TimerSet<I> implements TimerState<I> {
     // The two extreme values mean "no timer" and "no watermark yet".
     long time = Math.clamp(timeMillis, Long.MIN_VALUE + 1, NONE - 1);
     byte[] byId = byId(id);
+    everSet++;
     bytes.clear();
     bytes.writeZigzag(time);
     ByteReader old = tree.put(byId, 0, bytes.toArray());

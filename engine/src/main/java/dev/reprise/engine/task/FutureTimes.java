@@ -1,0 +1,33 @@
+package dev.reprise.engine.task;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.function.LongSupplier;
+
+/**
+ * Refuses an event time that can't be right. A watermark never falls, so one such record would make
+ * every later one late, for good.
+ */
+final class FutureTimes {
+  /** A time is looked at only if it is this far beyond the highest of its partition. */
+  static final long LEAP = Duration.ofDays(1).toMillis();
+
+  /** For a partition's first record, and for made-up data that lies in the future as a whole. */
+  private static final long LONG_LEAP = Duration.ofDays(5 * 365).toMillis();
+
+  private static final long YEAR_10000 = Instant.parse("+10000-01-01T00:00:00Z").toEpochMilli();
+
+  /** A replay has no clock, and refuses only what production would have at any time. */
+  LongSupplier clock = () -> YEAR_10000;
+
+  /** {@code highest} is of the partition's earlier records, or {@link Long#MIN_VALUE}. */
+  void check(long time, long highest) {
+    long now = clock.getAsLong();
+    boolean followsTheClock = highest != Long.MIN_VALUE && highest <= now + LEAP;
+    if (time > (followsTheClock ? now + LEAP : Math.max(now, highest) + LONG_LEAP)) {
+      throw new IllegalArgumentException(
+          "the event time %d is in the future, at %s, and would make the records after it late. Give it in epoch milliseconds, set the record aside with `reprise dead-letter`, or call allowFutureTimes() on the input"
+              .formatted(time, Instant.ofEpochMilli(time)));
+    }
+  }
+}
