@@ -43,3 +43,27 @@ since every file of its kind starts so.
 A quote that is never closed made its file look caught up. It went idle, the watermark moved on, and the rows behind the quote would have
 come out late. Such a file now holds the watermark and is named in `status`. Ending the row after some time instead would make the records
 depend on how fast the writer was.
+
+## Files that come back
+
+A file that was read to its end and then missing was forgotten. A folder that was moved away for three seconds therefore had every line read twice.
+
+| Design | Why not |
+|---|---|
+| Believe a deletion only after some time | Any longer outage still doubles the input, and a name that is used again sooner looks like an edit. |
+| Wait when the directory itself is gone | It misses one file that is hidden and put back, and a restart under an empty mount point. It is kept beside the next, because it also holds the watermark. |
+| Remember what was read of each deleted file, in the snapshot | Chosen |
+| Remember it in an object for each file | It has no bound, but each new file costs a blocking read, and the objects would have to roll back with the epoch. |
+
+Only the chosen two were built. A file is its name and its bytes, which is what a file that is deleted and written again between two looks already was. Inodes
+don't survive a remount or exist on S3. One case stays ambiguous: the same bytes, written after the deletion, may be a restored file or the same batch sent on purpose.
+That file waits, and is named in `status`. Failing the task instead would have rolled back the very note of the deletion.
+
+The memory is bounded, since every commit holds it. Dropping the oldest at each deletion would forget most of a large folder that blinks, so an entry goes only when a
+new file comes.
+
+## Going back
+
+The snapshot of an earlier epoch says that a file was read to its end, or has never heard of it, so a step back passed over files that had been deleted since. The command
+now reads each commit from that epoch on, and puts what they read into the snapshot that it restores. Tasks treat that as they treat a rolled-back attempt's notes.
+The check is not made by the command, which may not be able to see the folder.

@@ -17,6 +17,7 @@ import dev.reprise.runtime.source.RateLimit;
 import dev.reprise.runtime.source.Sightings;
 import dev.reprise.runtime.source.Sweeps;
 import dev.reprise.store.manifest.Encoding;
+import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
@@ -265,6 +266,11 @@ final class SourceRunner extends TaskRunner {
   @Override
   List<Position> positions() {
     return intake.withCursors(task.positions());
+  }
+
+  @Override
+  List<FileRead> deletedFiles() {
+    return intake.deletedFiles();
   }
 
   @Override

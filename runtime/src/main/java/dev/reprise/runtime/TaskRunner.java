@@ -20,6 +20,7 @@ import dev.reprise.state.KeyedState;
 import dev.reprise.state.upload.Uploads;
 import dev.reprise.store.Json;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
@@ -270,6 +271,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     }
     long watermark = task.watermark();
     List<Position> positions = positions();
+    List<FileRead> deleted = deletedFiles();
     long handled = task.outbox().events();
     long late = task.outbox().late();
     boolean done = task.emittedWatermark() == Long.MAX_VALUE;
@@ -280,7 +282,16 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
                 staged,
                 (runs, parts) ->
                     new TaskSnapshot(
-                        name, self.index(), watermark, positions, runs, parts, handled, late, done))
+                            name,
+                            self.index(),
+                            watermark,
+                            positions,
+                            runs,
+                            parts,
+                            handled,
+                            late,
+                            done)
+                        .withFiles(deleted, List.of()))
             .thenAccept(snapshot -> owner.epochs.durable(ended, snapshot))
             .exceptionally(e -> failed(ended, e));
     epoch = ended + 1;
@@ -309,6 +320,11 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
         Environment.current(),
         surroundings.origin,
         LogHeader.RULES);
+  }
+
+  /** The followed files that the epoch's snapshot is to remember. */
+  List<FileRead> deletedFiles() {
+    return List.of();
   }
 
   /** The last committed snapshots of this task's operator. */

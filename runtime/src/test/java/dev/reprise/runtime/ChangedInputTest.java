@@ -1,14 +1,18 @@
 package dev.reprise.runtime;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.store.manifest.Position;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -200,6 +204,104 @@ class ChangedInputTest {
 
       assertThat(run.await(Report.Failed.class).exception()).contains("was deleted");
       assertThat(run.start(1).await(Report.Failed.class).exception()).contains("was deleted");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFolderThatIsAwayHoldsItsFilesUntilItIsBack(boolean leavesAnEmptyOne) throws Exception {
+    Path folder = Files.createDirectory(in.resolve("mount"));
+    Files.write(folder.resolve("log"), lines(100, 10));
+    try (var run = new LocalPipeline(COPY, folder + "?follow=true").start(1)) {
+      commitAtLeast(10, run);
+      Path away = Files.move(folder, in.resolve("away"));
+      if (leavesAnEmptyOne) {
+        Files.createDirectory(folder);
+      }
+      while (run.gauge().held() == null) {
+        run.commit();
+      }
+      run.commit();
+      assertThat(run.snapshots.getFirst().positions()).singleElement().matches(at -> !at.idle());
+      Files.write(away.resolve("log"), lines(110, 1), APPEND);
+      Files.move(away, folder, ATOMIC_MOVE);
+      commitAtLeast(11, run);
+      assertThat(run.committed.get("out")).isEqualTo(lines(100, 11));
+    }
+  }
+
+  @Test
+  void filesThatComeBackAreReadOnThroughRestartsAndRescales() throws Exception {
+    for (int file = 0; file < 600; file++) {
+      Files.write(in.resolve("f" + file), lines(1_000 + file, 1));
+    }
+    try (var run = new LocalPipeline(COPY, in + "?follow=true").start(1)) {
+      commitAtLeast(600, run);
+      for (int file = 0; file < 600; file++) {
+        Files.move(in.resolve("f" + file), in.resolve("_f" + file));
+      }
+      commitUntilForgotten(run);
+      run.start(3).commit();
+      Files.write(in.resolve("_f7"), lines(1_600, 1), APPEND);
+      for (int file = 0; file < 600; file++) {
+        Files.move(in.resolve("_f" + file), in.resolve("f" + file));
+      }
+      while (positions(run).size() < 600) {
+        run.commit();
+      }
+      commitAtLeast(601, run.start(2));
+      assertThat(run.committed.get("out")).containsExactlyInAnyOrderElementsOf(lines(1_000, 601));
+      assertThat(positions(run).stream().mapToLong(Position::lines).sum()).isEqualTo(601);
+    }
+  }
+
+  @Test
+  void aFileThatIsWrittenAgainWithTheSameBytesWaitsForAnotherName() throws Exception {
+    Path file = Files.write(in.resolve("drop"), lines(100, 10));
+    try (var run = new LocalPipeline(COPY, in + "?follow=true").start(1)) {
+      commitAtLeast(10, run);
+      Files.delete(file);
+      commitUntilForgotten(run);
+      Path copy = Files.write(in.resolve("_drop"), lines(100, 10));
+      Files.setLastModifiedTime(copy, FileTime.from(Instant.now().plusSeconds(1)));
+      Files.move(copy, file);
+      while (run.gauge().held() == null) {
+        run.commit();
+      }
+      assertThat(run.gauge().held()).contains("drop in " + in, "another name");
+      assertThat(run.committed.get("out")).hasSize(10);
+      Files.move(file, in.resolve("again"));
+      commitAtLeast(20, run);
+      assertThat(run.gauge().held()).isNull();
+    }
+  }
+
+  @Test
+  void onlyNewFilesPushDeletedOnesOutOfTheSnapshots() throws Exception {
+    try (var run = new LocalPipeline(COPY, in + "?follow=true").start(1)) {
+      for (int round = 0; round < 2; round++) {
+        for (int file = 0; file < 600; file++) {
+          Files.write(in.resolve(round + "-" + file), lines(1_000 * round + file + 1_000, 1));
+        }
+        commitAtLeast(600 * (round + 1), run);
+        for (int file = 0; file < 600 && round == 0; file++) {
+          Files.delete(in.resolve("0-" + file));
+        }
+        while (positions(run).size() > 600 * round) {
+          run.commit();
+        }
+        assertThat(run.snapshots.getFirst().deleted()).hasSize(round == 0 ? 600 : 500);
+      }
+    }
+  }
+
+  private static List<Position> positions(LocalPipeline run) {
+    return run.snapshots.stream().flatMap(task -> task.positions().stream()).toList();
+  }
+
+  private static void commitUntilForgotten(LocalPipeline run) throws Exception {
+    while (!positions(run).isEmpty()) {
+      run.commit();
     }
   }
 

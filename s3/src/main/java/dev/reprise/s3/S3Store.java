@@ -230,7 +230,16 @@ final class S3Store implements Deferring {
 
   @Override
   public String version(String name) throws IOException {
-    return call(name, () -> client.headObject(r -> r.bucket(url.bucket()).key(key(name)))).eTag();
+    return head(name).eTag();
+  }
+
+  @Override
+  public long modifiedMillis(String name) throws IOException {
+    return head(name).lastModified().toEpochMilli();
+  }
+
+  private HeadObjectResponse head(String name) throws IOException {
+    return call(name, () -> client.headObject(r -> r.bucket(url.bucket()).key(key(name))));
   }
 
   @Override

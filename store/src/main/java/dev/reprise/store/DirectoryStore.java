@@ -159,6 +159,11 @@ public final class DirectoryStore implements Renaming {
   }
 
   @Override
+  public long modifiedMillis(String name) throws IOException {
+    return Files.getLastModifiedTime(path(name)).toMillis();
+  }
+
+  @Override
   public List<Listed> list(String prefix, String startAfter) throws IOException {
     List<Listed> found = new ArrayList<>();
     collect(Names.folderOf(prefix), prefix, startAfter, found);

@@ -97,6 +97,11 @@ public final class ShardedStore implements Deferring {
     return holder(name).has(name);
   }
 
+  @Override
+  public long modifiedMillis(String name) throws IOException {
+    return holder(name).modifiedMillis(name);
+  }
+
   /** Keeps to one server, and so to one connection, for as long as that answers. */
   @Override
   public void ping(String name) throws IOException {

@@ -65,6 +65,11 @@ public interface Store extends AutoCloseable {
     return UUID.randomUUID().toString();
   }
 
+  /** When the object's content was last written, by the store's clock; 0 if it can't tell. */
+  default long modifiedMillis(String name) throws IOException {
+    return 0;
+  }
+
   /**
    * Throws unless the store answers. It may read {@code name}, but a store on several servers may
    * ask any of them, so that callers don't all wait on one.

@@ -1,6 +1,9 @@
 package dev.reprise.cluster.client;
 
 import dev.reprise.cluster.protocol.Request;
+import dev.reprise.runtime.connect.Connectors;
+import dev.reprise.runtime.connect.FolderUrl;
+import dev.reprise.runtime.source.ReadSince;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
@@ -13,9 +16,11 @@ import dev.reprise.store.manifest.Version;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** The snapshots that an epoch started from, and the version that took them. */
 record Start(long epoch, Version version, List<TaskSnapshot> snapshots) {
@@ -46,6 +51,17 @@ record Start(long epoch, Version version, List<TaskSnapshot> snapshots) {
         epoch,
         history.startingVersion(own),
         new Manifest(store, pipeline).startingSnapshots(history, own));
+  }
+
+  /** The same, but bound to find again all that the pipeline has read since. */
+  Start readingAgain(Store store, History history) throws IOException {
+    Set<String> followed = new HashSet<>();
+    for (var input : version.submission().inputs().entrySet()) {
+      if (Connectors.isFolder(input.getValue()) && FolderUrl.parse(input.getValue()).follow()) {
+        followed.add(input.getKey());
+      }
+    }
+    return new Start(epoch, version, ReadSince.addTo(snapshots, followed, epoch, store, history));
   }
 
   /**

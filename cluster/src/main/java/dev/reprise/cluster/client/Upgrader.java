@@ -96,8 +96,9 @@ final class Upgrader {
       if (refusal != null) {
         throw new IllegalArgumentException(refusal);
       }
+      Start earlier = rewinds ? start.readingAgain(store, history) : null;
       Folders.claim(job, store, url -> forks || !hasWrittenTo(url));
-      Request.Origin origin = rewinds ? start.copy(store, name, id) : null;
+      Request.Origin origin = earlier == null ? null : earlier.copy(store, name, id);
       request =
           forks
               ? new Request.Submit(id, submission, plan, origin)

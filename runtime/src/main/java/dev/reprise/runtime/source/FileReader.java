@@ -85,12 +85,12 @@ final class FileReader implements Source.Reader {
     this.checkedVersion = read.version();
   }
 
-  /** Checks that a followed file still has what attempts that were rolled back saw in it. */
+  /** Checks that a followed file still has what was read of it before a rollback or a step back. */
   void takeUp(boolean isNew) throws IOException {
     for (ReadSoFar reached : source.sightings().claim(name)) {
       read = read.with(0, false);
       if (!source.lost.contains(name) && !has(name, reached)) {
-        throw missing("was deleted or replaced before what was read of it had been committed");
+        throw missing("was deleted or replaced, and what was read of it must be read again");
       }
     }
     if (isNew) {
@@ -100,10 +100,8 @@ final class FileReader implements Source.Reader {
 
   /** Whether a file has the bytes that came last before that place. */
   private boolean has(String file, ReadSoFar reached) throws IOException {
-    var tail = ByteBuffer.allocate(reached.tailBytes());
     try {
-      return folder.read(file, reached.offset() - tail.capacity(), tail) == tail.capacity()
-          && Checked.crc32c(tail.array()) == reached.tailCrc32c();
+      return reached.endsIn(folder, file);
     } catch (NoSuchFileException _) {
       return false;
     }
@@ -163,6 +161,12 @@ final class FileReader implements Source.Reader {
       }
       return noteHoldUp(status, now);
     } catch (NoSuchFileException _) {
+      if (source.isAway()) {
+        lengthSeen = -1;
+        source.holdUps.put(
+            name, "the input folder " + folder.url() + " has gone; its files wait for it");
+        return Status.WAITING;
+      }
       if (!read.all()) {
         if (!source.lost.contains(name)) {
           throw missing("was deleted before all of it had been read");
@@ -172,6 +176,7 @@ final class FileReader implements Source.Reader {
       checkNotRenamed();
       source.ended();
       source.sightings().gone(name);
+      source.deleted().add(name, read, linesRead);
       source.holdUps.remove(name);
       gone = true;
       return Status.GONE;
@@ -206,6 +211,7 @@ final class FileReader implements Source.Reader {
       boolean mayBeKin =
           (other.getKey() + ".").startsWith(stem) || (isNew && (linesRead > 1 || framed == null));
       if (read.offset() > read.from()
+          && !other.getKey().equals(name)
           && (left == 0 || (left > 0 && mayBeKin))
           && has(other.getKey(), read)
           && read.isStillIn(folder, other.getKey(), 0)) {

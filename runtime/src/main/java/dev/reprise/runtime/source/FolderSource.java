@@ -7,7 +7,12 @@ import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.OpenFiles;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Encoding;
+import dev.reprise.store.manifest.FileRead;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -19,6 +24,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +46,15 @@ public final class FolderSource implements Source {
 
   final Set<String> lost;
 
-  /** For each file that has long ended in half a record, a sentence that says so. */
+  /** For each file whose records wait, a sentence that says why. */
   final NavigableMap<String, String> holdUps = new ConcurrentSkipListMap<>();
 
   private @Nullable Sightings sightings;
+  private @Nullable DeletedFiles deleted;
+
+  /** Which directory had the folder's name when it last held a file. */
+  private volatile @Nullable Object directory;
+
   private final @Nullable Encoding encoding;
   private final ByteWriter framedLines = new ByteWriter();
 
@@ -76,6 +87,36 @@ public final class FolderSource implements Source {
 
   Sightings sightings() {
     return Objects.requireNonNull(sightings);
+  }
+
+  /** Starts from the deleted files that a snapshot remembers for this task. */
+  DeletedFiles remember(int parallelism, Stream<FileRead> files) {
+    deleted = new DeletedFiles(this, parallelism, files);
+    return deleted;
+  }
+
+  DeletedFiles deleted() {
+    return Objects.requireNonNull(deleted);
+  }
+
+  /**
+   * Whether the directory is missing, or an empty one is in its place, as under a mount that has
+   * dropped. Its files are then not deleted, and still hold the watermark.
+   */
+  boolean isAway() throws IOException {
+    if (remote) {
+      return false;
+    }
+    Object now = directoryNow();
+    return now == null || (directory != null && !now.equals(directory) && list().lengths.isEmpty());
+  }
+
+  private @Nullable Object directoryNow() throws IOException {
+    try {
+      return Files.readAttributes(Path.of(folder.url()), BasicFileAttributes.class).fileKey();
+    } catch (NoSuchFileException _) {
+      return null;
+    }
   }
 
   /** Names a file whose records wait behind one that does not end. Any thread may ask. */
@@ -115,16 +156,21 @@ public final class FolderSource implements Source {
     }
     lister.rethrow();
     patrol.rethrow();
+    deleted().listed(last.lengths().keySet());
     return List.copyOf(last.lengths().keySet());
   }
 
   Listing list() throws IOException {
     long nanos = System.nanoTime();
+    Object listed = remote ? null : directoryNow();
     Map<String, Long> lengths = new TreeMap<>();
     for (Store.Listed file : folder.list("", "")) {
       if (!HIDDEN.matcher(file.name()).find()) {
         lengths.put(file.name(), file.length());
       }
+    }
+    if (!lengths.isEmpty()) {
+      directory = listed;
     }
     var made = new Listing(nanos, lengths);
     listing = made;

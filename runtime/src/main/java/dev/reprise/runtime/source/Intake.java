@@ -6,6 +6,7 @@ import dev.reprise.api.connect.Source.Status;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogEntry.Lines.Then;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -64,6 +65,7 @@ public final class Intake {
   private final Set<String> own = new HashSet<>();
   private final List<Position> start = new ArrayList<>();
   private final Chunk chunk = new Chunk();
+  private final @Nullable DeletedFiles deleted;
   private int nextNumber;
   private int everyones;
   private int idleLanes;
@@ -89,6 +91,17 @@ public final class Intake {
     List<Plan.Partition> plan = self.operator().partitions();
     plan.forEach(partition -> planned.put(partition.name(), planned.size()));
     nextNumber = everyones = plan.size();
+    if (!bounded && source instanceof FolderSource folder) {
+      deleted =
+          folder.remember(
+              self.operator().parallelism(),
+              restored.stream()
+                  .flatMap(task -> task.deleted().stream())
+                  .filter(file -> owns(file.name())));
+      restored.forEach(task -> task.readAgain().forEach(folder.sightings()::expect));
+    } else {
+      deleted = null;
+    }
     Map<String, Position> saved = new TreeMap<>();
     // Once an unbounded source has run, a planned partition that has no position is gone.
     if (bounded || restored.isEmpty()) {
@@ -164,10 +177,14 @@ public final class Intake {
     everyones = names.isEmpty() ? everyones : names.size();
     for (String name : names) {
       if (!own.contains(name) && owns(name)) {
-        wakeIfAllIdle();
-        int number = number(name);
-        own.add(name);
-        note(open(number, name, Cursor.START), Then.MORE);
+        FileRead from = deleted == null ? new FileRead(name, 0, "", 0, 0) : deleted.startOf(name);
+        if (from != null) {
+          wakeIfAllIdle();
+          own.add(name);
+          Lane lane = open(number(name), name, new Cursor(from.offset(), from.note()));
+          lane.lines = from.lines();
+          note(lane, Then.MORE);
+        }
       }
     }
   }
@@ -277,6 +294,11 @@ public final class Intake {
       }
     }
     return whole;
+  }
+
+  /** The deleted files that the epoch's snapshot is to remember. */
+  public List<FileRead> deletedFiles() {
+    return deleted == null ? List.of() : deleted.save();
   }
 
   /** Where each partition stands now, by name. */

@@ -3,6 +3,7 @@ package dev.reprise.runtime.source;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.FileRead;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -39,6 +40,10 @@ record ReadSoFar(
         note[5] != 0);
   }
 
+  static ReadSoFar of(FileRead file) {
+    return of(new Cursor(file.offset(), file.note()));
+  }
+
   Cursor cursor() {
     return new Cursor(
         offset,
@@ -69,6 +74,13 @@ record ReadSoFar(
         Checked.crc32c(array, start + length - tail, tail),
         version,
         false);
+  }
+
+  /** Whether a file has the bytes that came last before this place. */
+  boolean endsIn(Store folder, String file) throws IOException {
+    var tail = ByteBuffer.allocate(tailBytes);
+    return folder.read(file, offset - tailBytes, tail) == tailBytes
+        && Checked.crc32c(tail.array()) == tailCrc32c;
   }
 
   /** Reads it all again, with a pause after each megabyte. */

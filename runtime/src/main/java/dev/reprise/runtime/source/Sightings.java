@@ -4,6 +4,7 @@ import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.state.upload.Uploads;
 import dev.reprise.store.Json;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.Layout;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -59,12 +60,15 @@ public final class Sightings {
       }
       Note note = Json.parse(store.read(object.name()), Note.class);
       for (Sighting each : note.input.equals(input) ? note.sightings : List.<Sighting>of()) {
-        rolledBack
-            .computeIfAbsent(each.file, _ -> new ArrayList<>())
-            .add(ReadSoFar.of(each.reached));
+        expect(new FileRead(each.file, each.reached.offset(), each.reached.note(), 0, 0));
         noted.merge(each.file, each.reached.offset() > 0, Boolean::logicalOr);
       }
     }
+  }
+
+  /** The file must still have what was read of it. */
+  void expect(FileRead file) {
+    rolledBack.computeIfAbsent(file.name(), _ -> new ArrayList<>()).add(ReadSoFar.of(file));
   }
 
   /** The files that attempts which were rolled back saw, less those that have been claimed. */

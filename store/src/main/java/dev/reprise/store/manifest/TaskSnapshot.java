@@ -1,9 +1,13 @@
 package dev.reprise.store.manifest;
 
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.reprise.store.StoredObject;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One task at the end of an epoch.
@@ -15,6 +19,8 @@ import java.util.Set;
  * @param events the records and timers that it handled in this epoch
  * @param late the records that missed a window in this epoch
  * @param drained whether its input has ended and its timers have fired
+ * @param deleted the followed files that a source remembers, in case they come back
+ * @param readAgain in a snapshot that a pipeline went back to, what the source had read since
  */
 public record TaskSnapshot(
     String operator,
@@ -25,16 +31,63 @@ public record TaskSnapshot(
     List<StagedPart> staged,
     long events,
     long late,
-    boolean drained) {
+    boolean drained,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<FileRead> deleted,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<FileRead> readAgain) {
+  public TaskSnapshot {
+    deleted = deleted == null ? List.of() : deleted;
+    readAgain = readAgain == null ? List.of() : readAgain;
+  }
+
+  /** One that remembers no files. */
+  public TaskSnapshot(
+      String operator,
+      int index,
+      long watermark,
+      List<Position> positions,
+      List<Run> runs,
+      List<StagedPart> staged,
+      long events,
+      long late,
+      boolean drained) {
+    this(operator, index, watermark, positions, runs, staged, events, late, drained, null, null);
+  }
+
+  @Override
+  public List<FileRead> deleted() {
+    return requireNonNull(deleted);
+  }
+
+  @Override
+  public List<FileRead> readAgain() {
+    return requireNonNull(readAgain);
+  }
+
+  public TaskSnapshot withFiles(List<FileRead> nowDeleted, List<FileRead> nowReadAgain) {
+    return new TaskSnapshot(
+        operator,
+        index,
+        watermark,
+        positions,
+        runs,
+        staged,
+        events,
+        late,
+        drained,
+        nowDeleted,
+        nowReadAgain);
+  }
 
   public TaskSnapshot withRuns(List<Run> others) {
     return new TaskSnapshot(
-        operator, index, watermark, positions, others, staged, events, late, drained);
+        operator, index, watermark, positions, others, staged, events, late, drained, deleted,
+        readAgain);
   }
 
   /** The same state in other runs, as of an epoch in which the task did nothing. */
   public TaskSnapshot carriedOver(List<Run> copies) {
-    return new TaskSnapshot(operator, index, watermark, positions, copies, List.of(), 0, 0, false);
+    return new TaskSnapshot(
+        operator, index, watermark, positions, copies, List.of(), 0, 0, false, deleted, readAgain);
   }
 
   /** The objects that hold these snapshots' state. After a rescale, tasks share some. */

@@ -1,0 +1,78 @@
+package dev.reprise.cluster.node;
+
+import static dev.reprise.cluster.node.TestCluster.eventually;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.cluster.client.Job;
+import dev.reprise.cluster.client.Upgrade;
+import dev.reprise.cluster.pipelines.Counting;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Going back to an epoch reads again all that was read since, or stops. */
+class StepBackTest {
+  @TempDir Path dir;
+
+  /** The file grew after the start of that epoch, or came after it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"old", "new"})
+  void aFileThatWasReadSinceAndDeletedMustBePutBack(String name) throws Exception {
+    Path in = Files.createDirectory(dir.resolve("in"));
+    Files.write(in.resolve("old"), List.of("{\"word\":\"a\"}"));
+    Files.write(in.resolve("done"), List.of("{\"word\":\"b\"}"));
+    try (var cluster = new TestCluster(dir, 1)) {
+      ClusterClient client = cluster.client;
+      client.submit(
+          new Job(
+              "words",
+              cluster.jar(Counting.class),
+              Map.of(),
+              Map.of("words", in + "?follow=true"),
+              out("words"),
+              2,
+              Duration.ofMillis(200),
+              null));
+      eventually(() -> client.status("words").sourceRecords() == 2);
+      long epoch = client.status("words").epoch() + 1;
+      Files.write(in.resolve(name), List.of("{\"word\":\"c\"}"), CREATE, APPEND);
+      eventually(() -> client.status("words").sourceRecords() == 3);
+      Files.delete(in.resolve("done"));
+      Files.move(in.resolve(name), dir.resolve("kept"));
+      eventually(() -> client.status("words").sourceRecords() == (name.equals("old") ? 0 : 1));
+
+      client.upgrade(
+          "words",
+          new Upgrade(
+              null,
+              Map.of(),
+              Map.of(),
+              out("again"),
+              0,
+              null,
+              it -> it,
+              List.of(),
+              epoch,
+              false,
+              List.of()));
+      eventually(() -> String.valueOf(client.status("words").problem()).contains("lost=" + name));
+
+      Files.move(dir.resolve("kept"), in.resolve(name));
+      eventually(
+          () -> Files.exists(dir.resolve("out-again")) && !cluster.output("again").isEmpty());
+      assertThat(cluster.output("again")).containsExactly("{\"word\":\"c\",\"n\":1}");
+    }
+  }
+
+  private Map<String, String> out(String name) {
+    return Map.of("counts", dir.resolve("out-" + name).toString());
+  }
+}
