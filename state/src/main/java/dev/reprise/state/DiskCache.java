@@ -8,20 +8,26 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.state.run.RunSource;
+import dev.reprise.data.host.Threads;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Function;
@@ -32,9 +38,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Whole runs on the local disk, within a limit. Nothing depends on it: a file's name is a hash of
+ * Whole runs on the local disk, within a limit. Nothing depends on it: a file's name has a hash of
  * its object's name, length and checksum, every block is checked as it is read, and any failure
  * falls back to the store. So nothing here is synced, and files of an earlier process are used.
+ *
+ * <p>A run that no task uses is kept for a later attempt, but not for longer than the store keeps
+ * it: it may hold data that was purged or has expired.
  */
 final class DiskCache {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCache.class);
@@ -46,6 +55,12 @@ final class DiskCache {
 
   /** Ranking sorts every run under the lock, so a ranking is used for this long. */
   private static final long RANKING_NANOS = 250_000_000;
+
+  private static final Duration SWEEP_EVERY = Duration.ofSeconds(10);
+  private static final int SOUND_RUNS_A_SWEEP = 16;
+
+  /** Bounds what is left when there are too many unused runs to ask the store about each. */
+  private static final Duration LONGEST_UNUSED = Duration.ofMinutes(15);
 
   private record Ranked(CachedRun run, double heat) {}
 
@@ -59,6 +74,7 @@ final class DiskCache {
   private final @Nullable Path dir;
   private final long limit;
   private final ExecutorService downloads;
+  private final Thread sweeper = Threads.shared("state-sweep").newThread(this::keepSweeping);
   private final Map<String, CachedRun> runs = new HashMap<>();
   private ArrayDeque<Ranked> coldest = new ArrayDeque<>();
   private long rankedAt = System.nanoTime() - RANKING_NANOS;
@@ -76,6 +92,7 @@ final class DiskCache {
     this.downloads = downloads;
     if (dir != null) {
       adopt(dir);
+      sweeper.start();
     }
   }
 
@@ -101,7 +118,8 @@ final class DiskCache {
   synchronized Handle open(StoredObject object) {
     String identity = store.url() + "\n" + object;
     byte[] hash = Hashing.murmur3_128().hashBytesTo128Bits(identity.getBytes(UTF_8)).toByteArray();
-    String file = HexFormat.of().formatHex(hash) + SUFFIX;
+    String file =
+        HexFormat.of().formatHex(hash) + "." + URLEncoder.encode(object.name(), UTF_8) + SUFFIX;
     CachedRun run = runs.get(file);
     if (run != null && run.length != object.length()) {
       evict(run);
@@ -112,6 +130,61 @@ final class DiskCache {
       changeRank(run);
     }
     return new Handle(object, run);
+  }
+
+  private void keepSweeping() {
+    try {
+      while (true) {
+        Thread.sleep(SWEEP_EVERY);
+        sweep(System.nanoTime());
+      }
+    } catch (InterruptedException _) {
+      // The cache is closed.
+    }
+  }
+
+  /** Deletes unused runs that are old, or gone from the store. It asks about a few, in turn. */
+  void sweep(long nowNanos) {
+    int sound = 0;
+    for (CachedRun run : unused()) {
+      if (nowNanos - run.unusedSince >= LONGEST_UNUSED.toNanos()) {
+        evictIfUnused(run);
+      } else if (sound < SOUND_RUNS_A_SWEEP) {
+        run.askedAt = nowNanos;
+        if (mayBeStored(run)) {
+          sound++;
+        } else {
+          evictIfUnused(run);
+        }
+      }
+    }
+  }
+
+  private synchronized List<CachedRun> unused() {
+    return runs.values().stream()
+        .filter(run -> run.users == 0)
+        .sorted(Comparator.comparingLong(run -> run.askedAt))
+        .toList();
+  }
+
+  private boolean mayBeStored(CachedRun run) {
+    try {
+      String name = run.file.substring(run.file.indexOf('.'), run.file.lastIndexOf('.'));
+      if (!name.isEmpty()) {
+        store.read(URLDecoder.decode(name.substring(1), UTF_8), 0, ByteBuffer.allocate(1));
+      }
+      return !name.isEmpty();
+    } catch (NoSuchFileException | IllegalArgumentException _) {
+      return false;
+    } catch (IOException _) {
+      return true;
+    }
+  }
+
+  private synchronized void evictIfUnused(CachedRun run) {
+    if (run.users == 0 && run.equals(runs.get(run.file))) {
+      evict(run);
+    }
   }
 
   /** Evicts runs that nobody uses, and then those colder than {@code heat}, if that makes room. */
@@ -247,6 +320,7 @@ final class DiskCache {
 
   synchronized void close() {
     closed = true;
+    sweeper.interrupt();
     downloads.shutdownNow();
   }
 
@@ -258,6 +332,8 @@ final class DiskCache {
     volatile @Nullable FileChannel channel;
     int users;
     boolean obsolete;
+    volatile long unusedSince = sinceNanos;
+    volatile long askedAt = sinceNanos;
 
     // Counted without a lock: they only steer the cache.
     long reads;
@@ -376,6 +452,7 @@ final class DiskCache {
           usedBytes -= run.length;
           closeFile(run);
           run.obsolete = obsolete;
+          run.unusedSince = System.nanoTime();
           if (!obsolete) {
             changeRank(run);
           }

@@ -44,7 +44,7 @@ public final class StateEngine implements AutoCloseable {
   final Semaphore compactionTurns = new Semaphore(Math.max(2, CORES / 2), true);
 
   /**
-   * Starts no thread and takes no memory until a task needs them.
+   * Takes no memory, and starts no thread but the disk cache's, until a task needs them.
    *
    * @param cacheDir null for no disk cache; a failed read is then not tried again
    */

@@ -23,6 +23,7 @@ import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -190,6 +191,22 @@ class StateFaultsTest {
     try (var engine = new StateEngine(store, cache, 2 * MIB, 64 * MIB);
         var state = StateRig.open(engine, runs)) {
       verify(state, 1);
+    }
+  }
+
+  @Test
+  void theDiskKeepsNoRunThatTheStoreHasDeletedOrThatHasLongBeenUnused() throws IOException {
+    String purged = written().getFirst().object().name();
+    int before = cached().size();
+    store.delete(purged);
+    Files.writeString(cache.resolve("0123.run"), "an earlier release's");
+    try (var engine = new StateEngine(store, cache, 2 * MIB, 64 * MIB)) {
+      for (int sweep = 0; sweep < before; sweep++) {
+        engine.disk.sweep(System.nanoTime());
+      }
+      assertThat(cached()).hasSize(before - 1).noneMatch(it -> (it + "").endsWith(purged + ".run"));
+      engine.disk.sweep(System.nanoTime() + Duration.ofMinutes(15).toNanos());
+      assertThat(cached()).isEmpty();
     }
   }
 
