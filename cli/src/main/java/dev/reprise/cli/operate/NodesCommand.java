@@ -52,6 +52,7 @@ public final class NodesCommand implements Callable<Integer> {
             cluster.leaders().entrySet().stream()
                 .filter(leader -> leader.getValue().equals(node))
                 .map(Map.Entry::getKey)
+                .filter(pipeline -> !cluster.resting().contains(pipeline))
                 .sorted()
                 .toList();
         Terminal.print(

@@ -1,5 +1,6 @@
 package dev.reprise.cluster.control;
 
+import dev.reprise.cluster.protocol.Rest;
 import dev.reprise.cluster.leader.Leader;
 import dev.reprise.cluster.protocol.Context;
 import dev.reprise.cluster.protocol.Drain;
@@ -37,6 +38,9 @@ public final class ControlPlane {
 
   /** A leader that has stopped stays here, so that its fence is never used twice. */
   private final Map<String, Leader> leaders = new TreeMap<>();
+
+  /** The fences of the stopped leaders whose {@link Rest} the controller has. */
+  private final Map<String, Fence> rested = new TreeMap<>();
 
   /** Requests that this node may soon have the role for. */
   private final List<Question> parked = new ArrayList<>();
@@ -180,13 +184,19 @@ public final class ControlPlane {
     beatAt = context.now();
     Map<String, Fence> leading = new TreeMap<>();
     Map<String, Fence> deposed = new TreeMap<>();
+    Map<String, Rest> resting = new TreeMap<>();
     Map<String, Demand> demands = new TreeMap<>();
     leaders.forEach((name, leader) -> {
       Demand demand = leader.demand();
       if (demand != null) {
         demands.put(name, demand);
       }
-      if (leader.inOffice() || leader.stopped()) {
+      Rest rest = leader.rest();
+      if (rest != null) {
+        if (!rest.fence().equals(rested.get(name))) {
+          resting.put(name, rest);
+        }
+      } else if (leader.inOffice() || leader.stopped()) {
         (leader.stopped() ? deposed : leading).put(name, leader.fence());
       }
     });
@@ -198,6 +208,7 @@ public final class ControlPlane {
             obeyed ? election.silentMillis() : Context.SILENCE_MILLIS,
             leading,
             deposed,
+            resting,
             demands,
             drain.wanted(),
             context.env.pressure() == Pressure.FULL,
@@ -221,6 +232,9 @@ public final class ControlPlane {
           if (old != null && later.outranks(old.fence())) {
             old.stop();
           }
+          if (old != null && old.rest() != null && !old.fence().outranks(later)) {
+            rested.put(pipeline, old.fence());
+          }
         });
     orders.lead().forEach(this::lead);
     if (!obeyed || (change != null && change.version() != context.roster().version())) {
@@ -232,6 +246,7 @@ public final class ControlPlane {
 
   private void lead(String pipeline, Fence fence) {
     Leader old = leaders.get(pipeline);
+    rested.remove(pipeline);
     if (old != null) {
       if (!fence.outranks(old.fence())) {
         return;

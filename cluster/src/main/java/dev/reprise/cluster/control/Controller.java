@@ -2,6 +2,7 @@ package dev.reprise.cluster.control;
 
 import static dev.reprise.cluster.protocol.Context.SILENCE_MILLIS;
 
+import dev.reprise.cluster.protocol.Rest;
 import dev.reprise.cluster.protocol.Context;
 import dev.reprise.cluster.protocol.Member;
 import dev.reprise.cluster.protocol.Message.Advice;
@@ -29,7 +30,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Knows the live nodes, and keeps one leader appointed for each pipeline in the store.
+ * Knows the live nodes, and keeps one leader appointed for each pipeline in the store that does not
+ * {@link Rest}.
  *
  * <p>It stores nothing. A new controller first gathers heartbeats and adopts the leaders that they
  * name, so that a change of controller disturbs no pipeline.
@@ -84,6 +86,7 @@ final class Controller {
   private final Map<String, Integer> widths = new TreeMap<>();
 
   private final Set<String> vacant = new LinkedHashSet<>();
+  private final Map<String, Rest> resting = new TreeMap<>();
   private final Doubt doubt = new Doubt();
   private final Set<Member> awaited;
   private final boolean inherited;
@@ -132,9 +135,16 @@ final class Controller {
   Reply overview() {
     Map<String, Member> leaders = new TreeMap<>();
     nodes.forEach((member, node) -> node.appointed.keySet().forEach(p -> leaders.put(p, member)));
+    resting.keySet().forEach(pipeline -> leaders.put(pipeline, context.self));
     Map<String, Double> loads = new TreeMap<>();
     nodes.keySet().forEach(member -> loads.put(member.id(), balancer.load(member)));
-    return new Reply.Cluster(context.self, List.copyOf(nodes.keySet()), leaders, loads, draining());
+    return new Reply.Cluster(
+        context.self,
+        List.copyOf(nodes.keySet()),
+        leaders,
+        loads,
+        draining(),
+        List.copyOf(resting.keySet()));
   }
 
   Reply route(Request.Drain request) {
@@ -149,6 +159,13 @@ final class Controller {
 
   /** Where a request belongs, or null if that is not known yet. */
   @Nullable Reply route(Request.OfPipeline request, long askedAt) {
+    Rest rest = resting.get(request.pipeline());
+    if (rest != null && (request instanceof Request.Status || request instanceof Request.Await)) {
+      return new Reply.Done(rest.status());
+    } else if (rest != null) {
+      appoint(request.pipeline(), null, rest.fence());
+      step();
+    }
     if (request instanceof Request.Submit submit) {
       if (!pipelines.containsKey(submit.pipeline()) || vacant.contains(submit.pipeline())) {
         widths.put(submit.pipeline(), submit.plan().operators().getFirst().parallelism());
@@ -181,12 +198,23 @@ final class Controller {
     countQuiet();
     if (ready() && context.now() - balancedAt >= BALANCE_MILLIS) {
       balancedAt = context.now();
+      wakeThoseDue();
       balancer.balance(
           takingWork().stream()
               .filter(node -> balancedAt - node.joinedAt >= Placement.PROBATION_MILLIS)
               .map(node -> node.member)
               .toList(),
           balancedAt);
+    }
+  }
+
+  private void wakeThoseDue() {
+    long now = context.env.wallMillis();
+    boolean full = context.now() < storeFullUntil;
+    for (Rest rest : List.copyOf(resting.values())) {
+      if (now >= rest.untilMillis() || (full && rest.status().captureBytes() > 0)) {
+        appoint(rest.status().name(), null, rest.fence());
+      }
     }
   }
 
@@ -239,6 +267,16 @@ final class Controller {
           }
           if (node.appointed.containsKey(pipeline)) {
             balancer.reported(pipeline, beat.demands().get(pipeline));
+          }
+        });
+    beat.resting()
+        .forEach((pipeline, rest) -> {
+          if (rest.fence().outranks(fence(pipeline))
+              || rest.fence().equals(node.appointed.get(pipeline))) {
+            appoint(pipeline, null, rest.fence());
+            balancer.reported(pipeline, null);
+            vacant.remove(pipeline);
+            resting.put(pipeline, rest);
           }
         });
     beat.deposed()
@@ -330,6 +368,7 @@ final class Controller {
   }
 
   private void appoint(String pipeline, @Nullable Node leader, Fence fence) {
+    resting.remove(pipeline);
     Appointment before = pipelines.get(pipeline);
     Member last = leader != null ? leader.member : before != null ? before.last : null;
     pipelines.put(pipeline, new Appointment(leader, fence, last));
@@ -377,6 +416,7 @@ final class Controller {
             drop.put(pipeline, fence(pipeline));
           }
         });
+    beat.resting().keySet().forEach(pipeline -> drop.put(pipeline, fence(pipeline)));
     Roster.Change news = ready() && rosters.newest().version() != has ? rosters.since(has) : null;
     Advice advice = advice(node == null ? Set.of() : node.appointed.keySet());
     return new Orders(term, news, lead, drop, advice, context.now() < storeFullUntil);

@@ -38,6 +38,10 @@ final class Clients {
     waiting.add(question);
   }
 
+  boolean anyWait() {
+    return !waiting.isEmpty();
+  }
+
   void dismiss() {
     waiting.forEach(question -> question.answer(new Reply.Retry("the pipeline's leader changed")));
     waiting.clear();

@@ -52,6 +52,13 @@ final class Housekeeper {
     return sweeper.evictionsSwept(history);
   }
 
+  /** When an ended pipeline next needs it, or null if it is not done for now. */
+  @Nullable Long nextDue(History history) {
+    return sweeper.done(history) && !reserver.running() && !full()
+        ? Rests.nextDue(history, context.env.wallMillis())
+        : null;
+  }
+
   /** Adds what has expired or been collected. It seldom causes a write unless {@code writing}. */
   void propose(Draft draft, boolean writing, long wroteAt) {
     long now = draft.nowMillis();

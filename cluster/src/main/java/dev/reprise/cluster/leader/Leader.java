@@ -1,5 +1,6 @@
 package dev.reprise.cluster.leader;
 
+import dev.reprise.cluster.protocol.Rest;
 import dev.reprise.cluster.leader.Attempt.Outcome;
 import dev.reprise.cluster.leader.Attempt.Phase;
 import dev.reprise.cluster.protocol.Context;
@@ -72,6 +73,11 @@ public final class Leader {
   private long restartAt;
   private boolean stopped;
 
+  /** Whether it has written more than its fence. */
+  private boolean acted;
+
+  private @Nullable Rest rest;
+
   public Leader(Context context, String pipeline, Fence fence) {
     this.context = context;
     this.pipeline = pipeline;
@@ -91,6 +97,11 @@ public final class Leader {
 
   public boolean stopped() {
     return stopped;
+  }
+
+  /** Not null if it stopped because the pipeline needs no leader. */
+  public @Nullable Rest rest() {
+    return rest;
   }
 
   /** Whether it has read the manifest, and found no reason to stop. */
@@ -126,6 +137,27 @@ public final class Leader {
       }
     }
     step();
+    if (history != null && history.ended()) {
+      considerRest(history);
+    }
+  }
+
+  private void considerRest(History now) {
+    if (!writer.idle()
+        || tasksRun()
+        || clients.anyWait()
+        || !pending.isEmpty()
+        || now.published() < now.lastEpoch()
+        || context.now() - wroteAt < Rests.AFTER_MILLIS) {
+      return;
+    }
+    long wall = context.env.wallMillis();
+    Long due = housekeeper.nextDue(now);
+    if (due != null && due - wall >= Rests.SHORTEST_MILLIS) {
+      long until = acted ? Math.min(due, wall + Rests.LATE_WRITE_MILLIS) : due;
+      rest = new Rest(fence, until, status(now));
+      stop();
+    }
   }
 
   public void ask(Question question) {
@@ -318,7 +350,7 @@ public final class Leader {
         },
         appended -> {
           wroteAt = context.now();
-
+          acted |= !draft.entries().isEmpty();
           adopt(appended.history(), begunAt);
           if (appended.written() && !toDeploy.isEmpty() && !stopped) {
             LOG.info(

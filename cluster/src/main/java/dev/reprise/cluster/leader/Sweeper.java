@@ -76,6 +76,14 @@ final class Sweeper {
     return sweptChange >= history.lastEviction();
   }
 
+  /** Whether it has swept, summarised and trimmed all of an ended pipeline's history. */
+  boolean done(History history) {
+    return sweeps.idle()
+        && summaries.idle()
+        && sweptChange == history.change()
+        && trimmed == history.change();
+  }
+
   long millisSinceEviction() {
     return context.now() - evictionSweptAt;
   }

@@ -27,6 +27,8 @@ public sealed interface Message {
    * @param silentMillis how long ago the node last heard the controller
    * @param leading the pipelines that it leads
    * @param deposed those that it has stopped leading
+   * @param resting those that it has stopped leading because they need no leader, until the
+   *     controller has it drop them
    * @param demands of those that it leads and that have not ended
    */
   record Heartbeat(
@@ -35,6 +37,7 @@ public sealed interface Message {
       long silentMillis,
       Map<String, Fence> leading,
       Map<String, Fence> deposed,
+      Map<String, Rest> resting,
       Map<String, Demand> demands,
       boolean draining,
       boolean storeFull,
@@ -46,7 +49,7 @@ public sealed interface Message {
    *
    * @param roster null if the node has the newest
    * @param lead the pipelines to start leading
-   * @param drop the pipelines that have a later leader, and its fence
+   * @param drop the pipelines that have a later leader, and its fence; or that rest
    */
   record Orders(
       long term,

@@ -12,13 +12,15 @@ public sealed interface Reply {
    *     Unknown}
    * @param loads what each node carries for each of its cores, by id
    * @param draining the ids of the nodes that take no work
+   * @param resting the ended pipelines that need no leader, for which the controller answers
    */
   record Cluster(
       Member controller,
       List<Member> nodes,
       Map<String, Member> leaders,
       Map<String, Double> loads,
-      List<String> draining)
+      List<String> draining,
+      List<String> resting)
       implements Reply {}
 
   record Done(PipelineStatus status) implements Reply {}

@@ -134,6 +134,7 @@ class PacketTest {
                 3,
                 Map.of("p", new Fence(1, 1)),
                 Map.of(),
+                Map.of(),
                 Map.of("p", new Message.Demand(Map.of("a", 0.5), true)),
                 true,
                 false,

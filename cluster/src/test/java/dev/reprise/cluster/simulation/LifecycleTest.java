@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.reprise.cluster.protocol.PipelineStatus.State;
 import dev.reprise.cluster.protocol.Reply;
 import dev.reprise.cluster.protocol.Request;
+import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Retention;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -100,6 +101,32 @@ class LifecycleTest {
     var copies = TaskSnapshot.runs(origin.snapshots());
     assertThat(copies).isNotEmpty();
     rig.timeUntil(() -> copies.stream().noneMatch(run -> rig.world.shared.has(run.name())));
+  }
+
+  @Test
+  void anEndedPipelineHasALeaderOnlyWhileItNeedsOne() {
+    Ledger ledger = rig.start("p", 2, new Retention(7_200_000, Retention.NO_BUDGET));
+    rig.status(new Request.Cancel("p"));
+    assertThat(rig.timeUntil(this::rests)).isLessThan(60_000);
+    assertThat(rig.status("p").state()).isEqualTo(State.CANCELLED);
+    assertThat(rests()).isTrue();
+
+    Epoch first = ledger.history().epochs().getFirst();
+    rig.status(new Request.Purge("p", first.startMillis(), first.startMillis() + 1));
+    assertThat(rests()).isFalse();
+    rig.timeUntil(this::rests);
+    rig.world.kill(rig.controller(), false);
+    rig.timeUntil(this::rests);
+    assertThat(ledger.history().epochs()).isNotEmpty();
+
+    rig.time.run(7_200_000 + 900_000);
+    assertThat(ledger.history().epochs()).isEmpty();
+    assertThat(rests()).isTrue();
+  }
+
+  private boolean rests() {
+    rig.time.run(1_000);
+    return ((Reply.Cluster) rig.world.call(new Request.Overview())).resting().contains("p");
   }
 
   private String refusal(Request request) {
