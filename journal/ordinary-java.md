@@ -84,3 +84,41 @@ compiler and core count, and without Math's intrinsics.
 | 15. Object hashes scatter equal keys (Beam) | `EventTimeTest.aJoinsSidesMeetByTheirKeysBytes` |
 | 16. State is unreadable after an upgrade (Hudi) | `UpgradeTest`, `SamplesTest`, `CodecsTest.unsupportedTypesAreRefusedByField` |
 | 17. Replay orders completions differently (Temporal) | `EffectsTest.everyTaskReplays`, `OperatorsReplayTest.everyTaskReplaysThroughRescales` |
+
+## What a process shares
+
+Four pipelines that ran in plain Java diverged or crashed, and one replay killed a node. Each had reached something that the JDK keeps
+once for a process.
+
+| Symptom | Cause | Now |
+|---|---|---|
+| One log line made `Instant.now()` diverge | The launcher's logging properties reached the pipeline's own copy of the logger, which read the clock on a node and not in a replay | Properties belong to the loader |
+| `ServiceLoader` found nothing in a replay, or in a static initializer on a node | The context loader was set only around events, and after the definition was made | It is set around constructors, `define` and every static initializer |
+| "No suitable driver" for the second pipeline, and for any second attempt | `DriverManager` looks for drivers once | Each loader's are loaded at its first call, and deregistered when it closes |
+| `audit` killed a node with SIGSEGV | The replay drew the same UUID, and rewrote the native library that the node had mapped | Each loader has a temporary folder |
+
+Moving the launcher's flags to a file would have cured the first case, and left every `-D` option of a node as a way to diverge.
+Recording a node's properties would have put credentials in captures. So they are hidden, with a warning in the node's log.
+
+The last case had a relative. That library drew its UUID in a static initializer, which runs in the first event that needs the class. In
+a replay of a later epoch that is another event, whose own draws and clock reads then shift. Initializers now stand outside the event.
+Logs say which rule they were made under.
+
+## Samples that repeat side effects
+
+The sampler trusted `check`, which does not enter libraries, and so appended a library's lines to a file twice.
+
+| Option | Verdict |
+|---|---|
+| Sampling off by default | Safe, but nobody would learn of a divergence before an incident |
+| `check` the whole jar | Jackson and every logger can reach a file, so nothing would be sampled |
+| seccomp or Landlock | The sample reads its store on the thread that runs the code, and filters differ by kernel and architecture |
+| **Refuse calls as they are made** | Chosen. A list of what is allowed, not of what is forbidden, so that an omission costs a sample and not a side effect |
+
+Only the last was built.
+
+## UUIDs
+
+SplitMix64 can be run backwards: one published UUID left 64 candidates for the next, 100 times in 100. A UUID is now an AES block of
+the event and the draw. Numbers stay on SplitMix64, which the JDK's own generators are no better than, but start from a block, or a
+published `Math.random()` would give the key away. The test kit keeps the old values, so that approved output stays.

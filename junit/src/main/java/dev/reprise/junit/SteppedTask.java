@@ -77,7 +77,8 @@ abstract sealed class SteppedTask permits SteppedSource, SteppedKeyed {
     Outbox outbox = task().outbox();
     outbox.beginEpoch(false);
     if (hasCause()) {
-      stepper.outside.around(header(Long.MIN_VALUE, List.of()), outbox, this::applyCause);
+      stepper.outside.around(
+          header(Long.MIN_VALUE, List.of()), outbox, stepper.loader, this::applyCause);
       outbox.checkNoneStrayed();
     }
     ship(outbox);

@@ -30,6 +30,10 @@ final class Stepper implements AutoCloseable {
   final Map<String, String> parameters;
   final Random random;
   final TestOutside outside;
+
+  /** That of the code which the tasks run. */
+  ClassLoader loader = getClass().getClassLoader();
+
   final Store store = new MemoryStore();
   Plan plan;
 
@@ -148,7 +152,9 @@ final class Stepper implements AutoCloseable {
   }
 
   Dataflow define() {
-    return Dataflow.of(code.get(), parameters);
+    Dataflow dataflow = Dataflow.of(code.get(), parameters);
+    loader = dataflow.definedBy().getClassLoader();
+    return dataflow;
   }
 
   KeyedState state(int firstGroup, int lastGroup, List<Run> runs) {

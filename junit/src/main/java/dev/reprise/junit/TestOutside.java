@@ -4,6 +4,7 @@ import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.Origin;
 import dev.reprise.capture.log.Readings;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.engine.effects.ContextLoader;
 import dev.reprise.engine.effects.RecordedOutside;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.replay.Answers;
@@ -21,16 +22,17 @@ final class TestOutside {
     return this;
   }
 
+  /** It is not keyed: a test's values are no secret, and those that it approved must stay. */
   Origin origin() {
-    return new Origin(clock, seeds.nextLong(), seeds.nextLong());
+    return new Origin(clock, seeds.nextLong(), seeds.nextLong(), false);
   }
 
-  void around(LogHeader header, Outbox outbox, Runnable cause) {
+  void around(LogHeader header, Outbox outbox, ClassLoader loader, Runnable cause) {
     var outside = new RecordedOutside(header);
     outside.supply(this::answer);
     outside.play(Bytes.EMPTY, outbox::events);
     outside.enter();
-    try {
+    try (var _ = new ContextLoader(loader)) {
       cause.run();
     } finally {
       outside.leave();

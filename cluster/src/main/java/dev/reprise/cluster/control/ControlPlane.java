@@ -1,6 +1,5 @@
 package dev.reprise.cluster.control;
 
-import dev.reprise.cluster.protocol.Rest;
 import dev.reprise.cluster.leader.Leader;
 import dev.reprise.cluster.protocol.Context;
 import dev.reprise.cluster.protocol.Drain;
@@ -14,6 +13,7 @@ import dev.reprise.cluster.protocol.Message.Orders;
 import dev.reprise.cluster.protocol.Question;
 import dev.reprise.cluster.protocol.Reply;
 import dev.reprise.cluster.protocol.Request;
+import dev.reprise.cluster.protocol.Rest;
 import dev.reprise.cluster.protocol.Roster;
 import dev.reprise.cluster.protocol.Term;
 import dev.reprise.store.manifest.Fence;

@@ -2,7 +2,6 @@ package dev.reprise.cluster.control;
 
 import static dev.reprise.cluster.protocol.Context.SILENCE_MILLIS;
 
-import dev.reprise.cluster.protocol.Rest;
 import dev.reprise.cluster.protocol.Context;
 import dev.reprise.cluster.protocol.Member;
 import dev.reprise.cluster.protocol.Message.Advice;
@@ -12,6 +11,7 @@ import dev.reprise.cluster.protocol.Message.Orders;
 import dev.reprise.cluster.protocol.Placement;
 import dev.reprise.cluster.protocol.Reply;
 import dev.reprise.cluster.protocol.Request;
+import dev.reprise.cluster.protocol.Rest;
 import dev.reprise.cluster.protocol.Roster;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Fence;

@@ -1,6 +1,5 @@
 package dev.reprise.cluster.leader;
 
-import dev.reprise.cluster.protocol.Rest;
 import dev.reprise.cluster.leader.Attempt.Outcome;
 import dev.reprise.cluster.leader.Attempt.Phase;
 import dev.reprise.cluster.protocol.Context;
@@ -9,6 +8,7 @@ import dev.reprise.cluster.protocol.Member;
 import dev.reprise.cluster.protocol.Message;
 import dev.reprise.cluster.protocol.PipelineStatus;
 import dev.reprise.cluster.protocol.Question;
+import dev.reprise.cluster.protocol.Rest;
 import dev.reprise.cluster.protocol.Term;
 import dev.reprise.runtime.Gauge;
 import dev.reprise.store.Store;

@@ -2,7 +2,6 @@ package dev.reprise.cluster.leader;
 
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Epoch;
-import dev.reprise.store.manifest.Fence;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Hold;
 import java.util.stream.LongStream;

@@ -1,11 +1,6 @@
 package dev.reprise.cluster.protocol;
 
-import dev.reprise.store.manifest.Crash;
-import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Fence;
-import dev.reprise.store.manifest.History;
-import dev.reprise.store.manifest.Hold;
-import java.util.stream.LongStream;
 
 /**
  * What the last leader of an ended pipeline leaves with the controller, so that it needs no leader

@@ -1,14 +1,10 @@
 package dev.reprise.engine.code;
 
 import dev.reprise.engine.effects.Poll;
-import java.lang.classfile.Attributes;
-import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.Label;
-import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.attribute.StackMapTableAttribute;
 import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -22,25 +18,12 @@ import java.util.Set;
 
 /** Adds a {@link Poll} to each loop, and to each method that could recurse or fill the heap. */
 final class Polls {
-  private static final ClassFile CLASS_FILES =
-      ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS);
   private static final ClassDesc POLL = ClassDesc.of(Poll.class.getName());
-
-  /** Polls at most double a method, so its jumps stay short and its stack maps whole. */
-  private static final int LONGEST_METHOD = Short.MAX_VALUE / 2;
 
   private Polls() {}
 
   static byte[] addTo(byte[] bytes) {
-    return CLASS_FILES.transformClass(
-        CLASS_FILES.parse(bytes),
-        ClassTransform.transformingMethods((method, element) -> {
-          if (element instanceof CodeAttribute body && body.codeLength() <= LONGEST_METHOD) {
-            method.withCode(code -> copy(body, code));
-          } else {
-            method.with(element);
-          }
-        }));
+    return Bodies.replace(bytes, body -> body.codeLength() <= Bodies.LONGEST, Polls::copy);
   }
 
   private static void copy(CodeModel body, CodeBuilder code) {
@@ -60,8 +43,7 @@ final class Polls {
         code.with(element);
       }
     }
-    body.findAttribute(Attributes.stackMapTable())
-        .ifPresent(maps -> code.with(StackMapTableAttribute.of(maps.entries())));
+    Bodies.keepStackMaps(body, code);
   }
 
   private static boolean makesArray(CodeElement element) {

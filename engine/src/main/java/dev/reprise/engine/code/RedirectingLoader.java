@@ -1,6 +1,7 @@
 package dev.reprise.engine.code;
 
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.engine.effects.Compartment;
 import dev.reprise.engine.effects.Redirected;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,13 +19,32 @@ import org.jspecify.annotations.Nullable;
  * Loads a pipeline's classes and libraries with the {@link Redirects} applied. They see the JDK and
  * the API, but none of Reprise's other classes or libraries.
  */
-public class RedirectingLoader extends URLClassLoader {
+public class RedirectingLoader extends URLClassLoader implements Compartment.Owner {
   static {
     registerAsParallelCapable();
   }
 
-  public RedirectingLoader(URL... jars) {
+  private final Compartment compartment = new Compartment();
+  private final boolean confined;
+
+  /** If {@code confined}, the classes can change nothing outside the process. */
+  public RedirectingLoader(boolean confined, URL... jars) {
     super("pipeline", jars, new ApiOnly());
+    this.confined = confined;
+  }
+
+  @Override
+  public Compartment compartment() {
+    return compartment;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try {
+      compartment.close();
+    } finally {
+      super.close();
+    }
   }
 
   /** Whether a pipeline gets this class from Reprise, whatever its jar holds. */
@@ -61,9 +81,10 @@ public class RedirectingLoader extends URLClassLoader {
     }
   }
 
-  private static byte[] rewrite(String name, byte[] bytes) {
+  private byte[] rewrite(String name, byte[] bytes) {
     try {
-      return Polls.addTo(Rewriter.rewrite(bytes));
+      byte[] redirected = Initializers.enclose(Polls.addTo(Rewriter.rewrite(bytes)));
+      return confined ? Confinement.addTo(redirected) : redirected;
     } catch (IllegalArgumentException e) {
       throw new LinkageError("can't read the class " + name + ": " + e.getMessage(), e);
     }

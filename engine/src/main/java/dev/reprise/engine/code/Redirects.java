@@ -1,13 +1,16 @@
 package dev.reprise.engine.code;
 
+import dev.reprise.engine.effects.Isolated;
 import dev.reprise.engine.effects.PortableMath;
 import dev.reprise.engine.effects.Redirected;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,7 @@ public final class Redirects {
   private static final String ZONE = "Ljava/time/ZoneId;";
   private static final String TIME_ZONE = "Ljava/util/TimeZone;";
   private static final String CLOCK = "Ljava/time/Clock;";
+  private static final String DRIVERS = "sql/DriverManager";
   private static final String FORMAT = STRING + "[Ljava/lang/Object;";
   private static final Redirect AS_IS = (call, code) -> code.invoke(call.opcode, call.method);
   private static final Redirect FORMAT_LOCALE = adding("formatLocale", "()" + LOCALE);
@@ -46,6 +50,7 @@ public final class Redirects {
     randomValues();
     zonesAndLocales();
     calendars();
+    compartment();
     Redirect portable = in(ClassDesc.of(PortableMath.class.getName()), null);
     Redirect strict = in(ClassDesc.of(StrictMath.class.getName()), null);
     add("lang/Math", "sin cos tan sinh tanh exp log log10 cbrt", "D", portable);
@@ -133,6 +138,34 @@ public final class Redirects {
     add("util/Calendar", "getInstance", TIME_ZONE, then(FORMAT_LOCALE, "atNow"));
     add("util/Calendar", "getInstance", TIME_ZONE + LOCALE, then(AS_IS, "atNow"));
     add("util/GregorianCalendar", "<init>", "", then(AS_IS, "insteadOf"));
+  }
+
+  private static void compartment() {
+    Redirect own =
+        (call, code) ->
+            Bodies.callAsCaller(code, Isolated.class, call.method.name().stringValue(), call.type);
+    add("lang/System", "getProperties", "", own);
+    add("lang/System", "getProperty clearProperty", STRING, own);
+    add("lang/System", "getProperty setProperty", STRING + STRING, own);
+    add("lang/Boolean lang/Integer lang/Long", "getBoolean getInteger getLong", STRING, own);
+    for (String otherwise : List.of("I", "J", "Ljava/lang/Integer;", "Ljava/lang/Long;")) {
+      add("lang/Integer lang/Long", "getInteger getLong", STRING + otherwise, own);
+    }
+    for (String parameters :
+        List.of("", STRING, STRING + "Ljava/util/Properties;", STRING + STRING + STRING)) {
+      add(DRIVERS, "getConnection getDriver getDrivers drivers", parameters, after("loadDrivers"));
+    }
+    for (String action : List.of("", "Ljava/sql/DriverAction;")) {
+      add(DRIVERS, "registerDriver", "Ljava/sql/Driver;" + action, after("registersDriver"));
+    }
+  }
+
+  /** Makes the call as it is, after one to a helper. */
+  private static Redirect after(String helper) {
+    return (call, code) -> {
+      Bodies.callAsCaller(code, Isolated.class, helper, ConstantDescs.MTD_void);
+      AS_IS.emit(call, code);
+    };
   }
 
   private static void add(String classes, String names, String parameters, Redirect redirect) {

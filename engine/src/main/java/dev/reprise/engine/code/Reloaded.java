@@ -1,6 +1,7 @@
 package dev.reprise.engine.code;
 
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.engine.effects.ContextLoader;
 import java.io.IOException;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.constantpool.ClassEntry;
@@ -46,8 +47,11 @@ public final class Reloaded {
     return () -> {
       PipelineDefinition original = code.get();
       Constructor<?> constructor = CONSTRUCTORS.get(original.getClass()).orElse(null);
-      try {
-        return constructor == null ? original : copy(original, constructor);
+      if (constructor == null) {
+        return original;
+      }
+      try (var _ = new ContextLoader(constructor.getDeclaringClass().getClassLoader())) {
+        return copy(original, constructor);
       } catch (ReflectiveOperationException e) {
         throw new IllegalArgumentException("can't copy the pipeline's definition: " + e, e);
       }
@@ -125,7 +129,7 @@ public final class Reloaded {
   private static Optional<Constructor<?>> reload(Class<?> type) {
     ClassLoader original = type.getClassLoader();
     var loader =
-        new RedirectingLoader() {
+        new RedirectingLoader(false) {
           @Override
           public @Nullable URL findResource(String name) {
             return original.getResource(name);

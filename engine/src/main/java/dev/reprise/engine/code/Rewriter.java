@@ -1,14 +1,13 @@
 package dev.reprise.engine.code;
 
+import static dev.reprise.engine.code.Bodies.CLASS_FILES;
 import static java.lang.classfile.ClassFile.ACC_PRIVATE;
 import static java.lang.classfile.ClassFile.ACC_STATIC;
 import static java.lang.classfile.ClassFile.ACC_SYNTHETIC;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.reprise.engine.effects.EventRandom;
-import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassBuilder;
-import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
@@ -40,8 +39,6 @@ import java.util.Objects;
  * the compiler's stack maps are kept, and no other class need be loaded to compute new ones.
  */
 final class Rewriter {
-  private static final ClassFile CLASS_FILES =
-      ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS);
   private static final String THREAD_LOCAL_RANDOM = "java/util/concurrent/ThreadLocalRandom";
   private static final String STAND_IN = EventRandom.class.getName().replace('.', '/');
 
@@ -115,8 +112,7 @@ final class Rewriter {
         }
       }
     }
-    body.findAttribute(Attributes.stackMapTable())
-        .ifPresent(maps -> code.with(StackMapTableAttribute.of(maps.entries())));
+    Bodies.keepStackMaps(body, code);
   }
 
   private void copy(InvokeDynamicInstruction site, CodeBuilder code) {

@@ -29,7 +29,9 @@ public final class EventRandom extends Random {
 
   static long draw() {
     Outside outside = Outside.current();
-    return outside == null ? ThreadLocalRandom.current().nextLong() : outside.nextLong();
+    return outside == null || outside.initializing()
+        ? ThreadLocalRandom.current().nextLong()
+        : outside.nextLong();
   }
 
   @Override

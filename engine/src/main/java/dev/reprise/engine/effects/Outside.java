@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,16 +20,19 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class Outside {
   private static final ThreadLocal<@Nullable Outside> CURRENT = new ThreadLocal<>();
-  private static final long GOLDEN_GAMMA = 0x9E3779B97F4A7C15L;
-  private static final Origin UNRECORDED = new Origin(0, 0, 0);
+  private static final Origin UNRECORDED = new Origin(0, 0, 0, false);
 
   private Origin origin = UNRECORDED;
   private Map<String, String> environment = Map.of();
   private @Nullable ZoneId zone;
   private @Nullable Locale locale;
 
-  private long drawingEvent;
-  private long draws;
+  private @Nullable Draws draws;
+
+  /** How many static initializers are running. Those of a log that is not keyed don't count. */
+  private int initializers;
+
+  private long initializersSince;
 
   public Outside() {}
 
@@ -42,7 +46,7 @@ public abstract class Outside {
     environment = header.environment();
     zone = null;
     locale = null;
-    draws = 0;
+    draws = null;
   }
 
   public final void enter() {
@@ -56,7 +60,33 @@ public abstract class Outside {
   /** The number that production gave the event being handled, or a negative one if it had none. */
   protected abstract long event();
 
+  /** Reads the event's clock. */
   protected abstract long millis();
+
+  /** What the clock says, or about that, without counting as a read. */
+  long peek() {
+    return initializersSince;
+  }
+
+  final long now() {
+    return initializing() ? peek() + (System.currentTimeMillis() - initializersSince) : millis();
+  }
+
+  final void initializerBegan() {
+    if (origin.keyed() && initializers++ == 0) {
+      initializersSince = System.currentTimeMillis();
+    }
+  }
+
+  final void initializerEnded() {
+    if (origin.keyed()) {
+      initializers--;
+    }
+  }
+
+  final boolean initializing() {
+    return initializers > 0;
+  }
 
   /** Says that the code has been blocked, so that the clock has moved on. */
   void waited() {}
@@ -72,20 +102,19 @@ public abstract class Outside {
     return origin == UNRECORDED;
   }
 
-  /** A function of the seed, the event and how many it has drawn. Draws use each half in turn. */
   final long nextLong() {
-    long event = event();
-    draws = event == drawingEvent ? draws + 1 : 1;
-    drawingEvent = event;
-    long seed = (draws & 1) == 0 ? origin.seedLow() : origin.seedHigh();
-    return mix(mix(seed + event * GOLDEN_GAMMA) + draws * GOLDEN_GAMMA);
+    return draws().nextLong(event());
   }
 
-  /** The finalizer of SplitMix64. */
-  private static long mix(long z) {
-    z = (z ^ (z >>> 30)) * 0xBF58476D1CE4E5B9L;
-    z = (z ^ (z >>> 27)) * 0x94D049BB133111EBL;
-    return z ^ (z >>> 31);
+  final UUID nextUuid() {
+    return draws().nextUuid(event());
+  }
+
+  private Draws draws() {
+    if (draws == null) {
+      draws = new Draws(origin);
+    }
+    return draws;
   }
 
   final ZoneId zone() {

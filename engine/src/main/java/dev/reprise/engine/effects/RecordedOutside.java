@@ -83,6 +83,11 @@ public final class RecordedOutside extends Outside {
     return clock;
   }
 
+  @Override
+  long peek() {
+    return clock;
+  }
+
   private boolean isPast(Readings.Tick tick) {
     return tick.event() < readingEvent || (tick.event() == readingEvent && tick.read() < reads);
   }

@@ -29,12 +29,12 @@ public final class Redirected {
 
   public static long currentTimeMillis() {
     Outside outside = Outside.current();
-    return outside == null ? System.currentTimeMillis() : outside.millis();
+    return outside == null ? System.currentTimeMillis() : outside.now();
   }
 
   public static Instant now() {
     Outside outside = Outside.current();
-    return outside == null ? Instant.now() : Instant.ofEpochMilli(outside.millis());
+    return outside == null ? Instant.now() : Instant.ofEpochMilli(outside.now());
   }
 
   public static InstantSource system() {
@@ -94,10 +94,7 @@ public final class Redirected {
 
   public static UUID randomUUID() {
     Outside outside = Outside.current();
-    return outside == null
-        ? UUID.randomUUID()
-        : new UUID(
-            (outside.nextLong() & ~0xF000L) | 0x4000, (outside.nextLong() >>> 2) | Long.MIN_VALUE);
+    return outside == null || outside.initializing() ? UUID.randomUUID() : outside.nextUuid();
   }
 
   public static ZoneId systemDefault() {

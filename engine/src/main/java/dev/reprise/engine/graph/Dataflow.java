@@ -2,6 +2,7 @@ package dev.reprise.engine.graph;
 
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.data.format.ForeignAnnotations;
+import dev.reprise.engine.effects.ContextLoader;
 import dev.reprise.store.manifest.Plan;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,7 @@ public final class Dataflow {
 
   public static Dataflow of(PipelineDefinition definition, Map<String, String> parameters) {
     var builder = new DataflowBuilder(parameters);
-    try {
+    try (var _ = new ContextLoader(definition.getClass().getClassLoader())) {
       definition.define(builder);
     } catch (IllegalArgumentException refusal) {
       throw refusal;

@@ -2,8 +2,8 @@ package dev.reprise.engine.graph;
 
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.code.RedirectingLoader;
+import dev.reprise.engine.effects.ContextLoader;
 import java.io.IOException;
-import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -11,25 +11,35 @@ import java.util.Objects;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A pipeline's jar, in a {@link RedirectingLoader} of its own. Each {@link #get} makes a new
  * instance of its definition.
  */
 public final class PipelineCode implements Supplier<PipelineDefinition>, AutoCloseable {
-  private final URLClassLoader loader;
+  private final RedirectingLoader loader;
   private final Supplier<PipelineDefinition> definition;
 
-  private PipelineCode(URLClassLoader loader, Supplier<PipelineDefinition> definition) {
+  private PipelineCode(RedirectingLoader loader, Supplier<PipelineDefinition> definition) {
     this.loader = loader;
     this.definition = definition;
   }
 
   public static PipelineCode load(Path jar) throws IOException {
+    return load(jar, false);
+  }
+
+  /** Loads code that can change nothing outside this process; see {@link #refused}. */
+  public static PipelineCode confined(Path jar) throws IOException {
+    return load(jar, true);
+  }
+
+  private static PipelineCode load(Path jar, boolean confined) throws IOException {
     if (!Files.exists(jar)) {
       throw new NoSuchFileException(jar.toString());
     }
-    var loader = new RedirectingLoader(jar.toUri().toURL());
+    var loader = new RedirectingLoader(confined, jar.toUri().toURL());
     try {
       var found = ServiceLoader.load(PipelineDefinition.class, loader).stream().toList();
       if (found.size() != 1) {
@@ -49,12 +59,17 @@ public final class PipelineCode implements Supplier<PipelineDefinition>, AutoClo
 
   @Override
   public PipelineDefinition get() {
-    try {
+    try (var _ = new ContextLoader(loader)) {
       return definition.get();
     } catch (ServiceConfigurationError e) {
       Throwable thrown = Objects.requireNonNullElse(e.getCause(), e);
       throw new IllegalArgumentException("the pipeline's constructor threw " + thrown, e);
     }
+  }
+
+  /** The first call that confined code was kept from making. What it did after that is void. */
+  public @Nullable String refused() {
+    return loader.compartment().refused();
   }
 
   @Override

@@ -35,9 +35,9 @@ import org.junit.jupiter.api.Test;
 
 class RedirectsTest {
   private static final long NOW = Instant.parse("2001-12-31T20:00:00Z").toEpochMilli();
-  private static final Origin ORIGIN = new Origin(NOW, 1, 2);
+  private static final Origin ORIGIN = new Origin(NOW, 1, 2, true);
 
-  private static <T> T during(Origin origin, long event, Supplier<T> code) {
+  static <T> T during(Origin origin, long event, Supplier<T> code) {
     var header =
         new LogHeader(
             "p",
@@ -91,7 +91,7 @@ class RedirectsTest {
   void randomValuesFollowFromTheSeedAndTheEventAlone() {
     Map<String, String> first = during(ORIGIN, 5, redirected());
     Map<String, String> otherEvent = during(ORIGIN, 6, redirected());
-    Map<String, String> otherSeed = during(new Origin(NOW, 3, 4), 5, redirected());
+    Map<String, String> otherSeed = during(new Origin(NOW, 3, 4, true), 5, redirected());
 
     assertEquals(first, during(ORIGIN, 5, redirected()));
     List<String> drawn = first.keySet().stream().filter(it -> it.startsWith("random")).toList();
@@ -101,6 +101,27 @@ class RedirectsTest {
       assertNotEquals(first.get(name), otherSeed.get(name), name);
     }
     assertEquals(Collections.nCopies(3, new Random(7).nextLong()).toString(), first.get("seeded"));
+  }
+
+  @Test
+  void aLogThatIsNotKeyedKeepsTheValuesOfItsRelease() {
+    assertEquals(
+        "[4000795f-8e33-42a8-ae83-6224e01a4ef3, -1350035877655894411]",
+        during(
+            new Origin(NOW, 1, 2, false),
+            5,
+            () -> List.of(Redirected.randomUUID(), Redirected.seed()).toString()));
+  }
+
+  /** The value is OpenSSL's, for the key 1, 2 and the block 5, 1. */
+  @Test
+  void aUuidIsACipherBlockAndNumbersDoNotGiveItsKeyAway() {
+    assertEquals(
+        "43e30605-443f-4300-9796-64dd8cb6f7d4",
+        during(ORIGIN, 5, Redirected::randomUUID).toString());
+    assertNotEquals(
+        during(new Origin(NOW, 1, 2, false), 5, Redirected::seed),
+        during(ORIGIN, 5, Redirected::seed));
   }
 
   @Test
@@ -155,7 +176,8 @@ class RedirectsTest {
       try (var jar = new JarFile(file.toFile())) {
         for (var entry : jar.stream().filter(it -> it.getName().endsWith(".class")).toList()) {
           byte[] original = jar.getInputStream(entry).readAllBytes();
-          byte[] rewritten = Rewriter.rewrite(original);
+          byte[] rewritten =
+              Confinement.addTo(Initializers.enclose(Polls.addTo(Rewriter.rewrite(original))));
           if (!Arrays.equals(original, rewritten)) {
             changed++;
             assertArrayEquals(errors(original), errors(rewritten), entry.getName());

@@ -1,10 +1,7 @@
 package dev.reprise.replay.audit;
 
-import dev.reprise.engine.code.CodeCheck;
-import dev.reprise.engine.code.Hazard;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.replay.CannotVerify;
-import dev.reprise.replay.Code;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
@@ -19,6 +16,8 @@ import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -58,8 +57,8 @@ public final class Sampler {
   }
 
   /**
-   * Leaves out operators that had no events. Code that does I/O is not run, or it would do it
-   * again.
+   * Leaves out operators that had no events. Nobody asked for this replay, so the code is confined:
+   * an operator is skipped at the first call that could change anything outside the process.
    */
   public static void sample(Store store, String pipeline, long epoch, Consumer<Sampled> each)
       throws IOException {
@@ -69,22 +68,31 @@ public final class Sampler {
       return;
     }
     Capture capture = Capture.read(archive, listed);
-    try (var scratch = new Scratch(store);
-        PipelineCode code = Code.of(capture.code(), scratch)) {
-      boolean doesIo =
-          CodeCheck.of(code.get().getClass(), List.of()).stream()
-              .anyMatch(finding -> finding.hazard() == Hazard.IO);
+    try (var scratch = new Scratch(store)) {
+      Path jar = Files.write(scratch.file(".jar"), capture.code());
       for (String operator : listed.operators()) {
         Plan.Task task = anyWithEvents(capture, operator);
         if (task != null) {
-          var sampler = new Sampler(capture, code, scratch);
-          each.accept(
-              doesIo
-                  ? sampler.result(task, 0, null, "its code does I/O, as `reprise check` shows")
-                  : sampler.sample(task));
+          try (PipelineCode code = PipelineCode.confined(jar)) {
+            each.accept(new Sampler(capture, code, scratch).unlessRefused(task));
+          }
         }
       }
     }
+  }
+
+  private Sampled unlessRefused(Plan.Task task) {
+    try {
+      Sampled sampled = sample(task);
+      if (code.refused() == null) {
+        return sampled;
+      }
+    } catch (Error e) {
+      if (code.refused() == null) {
+        throw e;
+      }
+    }
+    return result(task, 0, null, "its code may do I/O: it calls " + code.refused());
   }
 
   private static Plan.@Nullable Task anyWithEvents(Capture capture, String operator)

@@ -15,6 +15,7 @@ import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,6 +64,24 @@ class AuditorTest {
           .filteredOn(verdict -> verdict.verdict() != Outcome.IDENTICAL)
           .extracting(verdict -> verdict.divergence().task() + verdict.divergence().event())
           .containsExactly("branches[0]0");
+    }
+  }
+
+  @Test
+  void aSampleSkipsAnOperatorThatWouldWriteAFileAndTakesTheOthers() throws Exception {
+    try (var run = new Recording(dir, 6, Bank.Journaling.class).start(1, Recording.ALL)) {
+      run.feed(100, 5).commit().stop();
+      Files.delete(Bank.Journaling.FILE);
+      List<Sampler.Sampled> samples = new ArrayList<>();
+      Sampler.sample(run.store, Recording.NAME, 1, samples::add);
+
+      assertThat(Bank.Journaling.FILE).doesNotExist();
+      assertThat(samples).allMatch(it -> it.divergence() == null).anyMatch(it -> it.events() > 0);
+      assertThat(samples)
+          .filteredOn(it -> it.skipped() != null)
+          .extracting(it -> it.operator() + ": " + it.skipped())
+          .containsExactly(
+              "branches: its code may do I/O: it calls java.nio.file.Files.writeString");
     }
   }
 

@@ -7,6 +7,8 @@ import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.Windows;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 
@@ -193,6 +195,20 @@ public class Bank implements PipelineDefinition {
   }
 
   /** Gives other output each time that it runs. */
+  public static final class Journaling extends Bank {
+    public static final Path FILE = Path.of("target", "journaling.txt");
+
+    @Override
+    protected long add(long total, Posted entry) {
+      try {
+        Files.writeString(FILE, entry.toString());
+      } catch (Throwable _) {
+        // As a logger would.
+      }
+      return super.add(total, entry);
+    }
+  }
+
   public static final class Unrepeatable extends Bank {
     @Override
     protected long add(long total, Posted entry) {

@@ -1,0 +1,81 @@
+package dev.reprise.engine.code;
+
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.CD_void;
+
+import dev.reprise.engine.effects.Confined;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.attribute.StackMapTableAttribute;
+import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.classfile.constantpool.MethodHandleEntry;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.MethodTypeDesc;
+
+/** Has {@link Confined} stop each call that is not known to be harmless, just before it is made. */
+final class Confinement {
+  private Confinement() {}
+
+  static byte[] addTo(byte[] bytes) {
+    return Bodies.replace(bytes, _ -> true, Confinement::copy);
+  }
+
+  private static void copy(CodeModel body, CodeBuilder code) {
+    for (CodeElement element : body) {
+      switch (element) {
+        case InvokeInstruction call when !allowed(call.method()) -> guard(call, code);
+        case InvokeDynamicInstruction site -> {
+          for (var argument : site.invokedynamic().bootstrap().arguments()) {
+            if (argument instanceof MethodHandleEntry target && !allowed(target.reference())) {
+              refuse(target.reference(), code);
+            }
+          }
+          code.with(site);
+        }
+        case StackMapTableAttribute _ -> {}
+        default -> code.with(element);
+      }
+    }
+    Bodies.keepStackMaps(body, code);
+  }
+
+  private static boolean allowed(MemberRefEntry method) {
+    return Confined.allows(method.owner().asInternalName(), signature(method));
+  }
+
+  private static String signature(MemberRefEntry method) {
+    return method.name().stringValue() + method.type().stringValue();
+  }
+
+  private static void guard(InvokeInstruction call, CodeBuilder code) {
+    String owner = call.owner().asInternalName();
+    int arguments = call.typeSymbol().parameterCount();
+    boolean reflects = Confined.reflects(owner, signature(call.method()));
+    if (reflects && owner.endsWith("Lookup")) {
+      check(code.with(call).dup());
+    } else if (reflects || (owner.equals("java/net/URL") && arguments == 0)) {
+      check(
+          switch (arguments) { // Copies the receiver to the top of the stack.
+            case 0 -> code.dup();
+            case 1 -> code.dup2().pop();
+            default -> code.dup2_x1().pop2().dup_x2();
+          });
+      code.with(call);
+    } else {
+      refuse(call.method(), code);
+      code.with(call);
+    }
+  }
+
+  private static void check(CodeBuilder code) {
+    Bodies.callAsCaller(code, Confined.class, "check", MethodTypeDesc.of(CD_void, CD_Object));
+  }
+
+  private static void refuse(MemberRefEntry method, CodeBuilder code) {
+    code.ldc(method.owner().asInternalName().replace('/', '.') + "." + method.name());
+    Bodies.callAsCaller(code, Confined.class, "refuse", MethodTypeDesc.of(CD_void, CD_String));
+  }
+}

@@ -1,0 +1,113 @@
+package dev.reprise.engine.effects;
+
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodHandles.Lookup;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Executable;
+import java.lang.reflect.Member;
+import java.net.URL;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * Keeps code that nobody asked to run from changing anything outside its process. Such code may
+ * call only the parts of the JDK that are known to compute and nothing more, so a way out that
+ * nobody thought of is closed. It guards against accidents, not against code that means to escape.
+ */
+public final class Confined {
+  /** Thrown in place of the call. */
+  public static final class Refused extends Error {
+    private static final long serialVersionUID = 1;
+
+    Refused(String call) {
+      super(call + " is not allowed in a sample");
+    }
+  }
+
+  private static final Set<String> JDK_PACKAGES =
+      ModuleLayer.boot().modules().stream()
+          .flatMap(module -> module.getPackages().stream())
+          .map(name -> name.replace('.', '/'))
+          .collect(Collectors.toUnmodifiableSet());
+
+  private static final Pattern COMPUTES =
+      Pattern.compile(
+          "(java/lang/((annotation|constant|invoke|ref|reflect|runtime)/)?[\\w$]+"
+              + "|java/(util|time|math|text|security|nio/charset)/[\\w/$]+|javax/crypto/[\\w/$]+"
+              + "|java/(io|nio)/[\\w$]+|java/nio/file/Paths?|java/sql/(Date|Time|Timestamp)"
+              + "|java/net/(URI|URL|URLEncoder|URLDecoder|IDN|http/Http\\w+\\$\\w+)"
+              + "|sun/misc/Unsafe|[\\w/$]+(Exception|Error))\\..*"
+              + "|java/net/http/Http(Client|Request)\\.new(Builder|HttpClient)\\(.*");
+
+  /** What reaches out among those, or runs code that has not been rewritten. */
+  private static final Pattern REACHES_OUT =
+      Pattern.compile(
+          "(java/lang/(Process[\\w$]*|ModuleLayer[\\w$]*)"
+              + "|java/io/(File|File(Input|Output)Stream|FileReader|FileWriter|RandomAccessFile"
+              + "|Console|ObjectInputStream)|java/security/SecureClassLoader"
+              + "|java/util/((prefs|spi)/[\\w$]+|logging/(FileHandler|SocketHandler|LogManager)))\\..*"
+              + "|java/lang/(Runtime|System)\\.(exec|load\\w*|inheritedChannel)\\(.*"
+              + "|java/lang/ClassLoader\\.<init>.*"
+              + "|java/lang/invoke/MethodHandles\\$Lookup\\.(define\\w+|bind)\\(.*"
+              + "|java/(io/Print(Stream|Writer)|util/Formatter)\\.<init>\\(Ljava/lang/String;.*"
+              + "|java/net/URL\\.(open\\w+|getContent)\\(.*");
+
+  /** Calls whose target is known only when they are made. */
+  private static final Pattern REFLECTS =
+      Pattern.compile(
+          "java/lang/(Class|reflect/(Method|Constructor))\\.(invoke|newInstance)\\(.*"
+              + "|java/lang/invoke/MethodHandles\\$Lookup\\."
+              + "(find(Static|Virtual|Special|Constructor)|unreflect(Special|Constructor)?)\\(.*");
+
+  private Confined() {}
+
+  /** Takes a method as in {@code java/lang/Math.abs(I)I}. */
+  public static boolean allows(String owner, String method) {
+    String call = owner + "." + method;
+    return !JDK_PACKAGES.contains(owner.substring(0, Math.max(0, owner.lastIndexOf('/'))))
+        || (COMPUTES.matcher(call).matches()
+            && !REACHES_OUT.matcher(call).matches()
+            && !reflects(owner, method));
+  }
+
+  public static boolean reflects(String owner, String method) {
+    return REFLECTS.matcher(owner + "." + method).matches();
+  }
+
+  public static void refuse(String call, Lookup caller) {
+    Compartment.of(caller).refuse(call);
+    throw new Refused(call);
+  }
+
+  /** Refuses a method, a constructor, a class or a handle that the code could not call directly. */
+  public static void check(Object target, Lookup caller) {
+    switch (target) {
+      case Executable called -> {
+        String owner = called.getDeclaringClass().getName();
+        String name = called instanceof Constructor ? "<init>" : called.getName();
+        var type = MethodType.methodType(void.class, called.getParameterTypes());
+        if (!allows(owner.replace('.', '/'), name + type.descriptorString())) {
+          refuse(owner + "." + name, caller);
+        }
+      }
+      case Class<?> made when !allows(made.getName().replace('.', '/'), "<init>()V") ->
+          refuse(made.getName() + ".<init>", caller);
+      case MethodHandle handle -> check(member(handle, caller), caller);
+      case URL url when !url.toString().startsWith("jar:file:") ->
+          refuse("java.net.URL.openConnection", caller);
+      default -> {}
+    }
+  }
+
+  private static Member member(MethodHandle handle, Lookup caller) {
+    try {
+      return MethodHandles.reflectAs(Member.class, handle);
+    } catch (IllegalArgumentException e) {
+      refuse("a method handle for " + handle.type(), caller);
+      throw e;
+    }
+  }
+}
