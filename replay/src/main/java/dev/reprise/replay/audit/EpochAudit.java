@@ -14,17 +14,16 @@ import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.bundle.Tape;
 import dev.reprise.replay.fetch.Fetcher;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.replay.stored.StepReader;
 import dev.reprise.replay.stored.StoredTape;
-import dev.reprise.replay.verify.Player;
 import dev.reprise.replay.verify.Replay;
 import dev.reprise.replay.verify.StateDiff;
 import dev.reprise.replay.verify.Verdict;
 import dev.reprise.replay.verify.Verifier;
-import dev.reprise.state.KeyedState;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Run;
@@ -62,12 +61,11 @@ record EpochAudit(
   /**
    * What one pass over a task's log found.
    *
-   * @param trailer null unless all that the task could check alone matched
+   * @param verdict null unless all that the task could check alone matched
    * @param sent the hash of each route whose bytes are in a consumer's log
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Pass(
-      LogEntry.@Nullable Trailer trailer, Map<Integer, Long> sent, List<Long> received) {}
+  private record Pass(@Nullable Verdict verdict, Map<Integer, Long> sent, List<Long> received) {}
 
   List<Verdict> run() {
     Map<Integer, CompletableFuture<Pass>> passes = new HashMap<>();
@@ -79,18 +77,17 @@ record EpochAudit(
     List<CompletableFuture<Verdict>> verdicts = new ArrayList<>();
     for (Plan.Task task : capture.plan().tasks()) {
       if (capture.epoch().operators().contains(task.operator().name())) {
-        LogEntry.Trailer matched = matched(task, passes);
+        Verdict matched = matched(task, passes);
         verdicts.add(
             matched == null
                 ? CompletableFuture.supplyAsync(() -> exactly(task), cores)
-                : CompletableFuture.completedFuture(identical(task, matched)));
+                : CompletableFuture.completedFuture(matched));
       }
     }
     return verdicts.stream().map(CompletableFuture::join).toList();
   }
 
-  private LogEntry.@Nullable Trailer matched(
-      Plan.Task task, Map<Integer, CompletableFuture<Pass>> passes) {
+  private @Nullable Verdict matched(Plan.Task task, Map<Integer, CompletableFuture<Pass>> passes) {
     Pass own = passOf(task, passes);
     List<Plan.Route> routes = capture.plan().routes(task);
     for (var sent : own.sent.entrySet()) {
@@ -102,7 +99,7 @@ record EpochAudit(
         return null;
       }
     }
-    return own.trailer;
+    return own.verdict;
   }
 
   private static Pass passOf(Plan.Task task, Map<Integer, CompletableFuture<Pass>> passes) {
@@ -135,13 +132,19 @@ record EpochAudit(
   /** Hashes the channels of a task that is not replayed, for its producers' sake. */
   private List<Long> read(Plan.Task task) throws IOException {
     List<HashStream64> channels = hashes(capture.plan().channels(task).size());
-    var steps = new StepReader(capture, task);
-    for (Frame frame; (frame = steps.next()) != null; ) {
+    for (Tape steps = hashingInput(new StepReader(capture, task), channels);
+        steps.next() != null; ) {}
+    return channels.stream().map(HashStream64::getAsLong).toList();
+  }
+
+  private static Tape hashingInput(Tape tape, List<HashStream64> channels) {
+    return () -> {
+      Frame frame = tape.next();
       if (frame instanceof Step step && step.cause() instanceof LogEntry.Input input) {
         add(input.records(), channels.get(input.channel()));
       }
-    }
-    return channels.stream().map(HashStream64::getAsLong).toList();
+      return frame;
+    };
   }
 
   /** Null at the first difference. */
@@ -153,50 +156,28 @@ record EpochAudit(
         && stateBytes <= capture.log(task).rawBytes() * STATE_WORTH_DOWNLOADING) {
       runs = Parallel.map(Runnable::run, runs, scratch::download);
     }
-    int groups = capture.plan().keyGroups();
-    try (KeyedState state =
-        new StartingState(groups, runs, start.upgrade())
-            .open(
-                capture.store(),
-                from ->
-                    scratch.state(
-                        groups, capture.firstGroup(task), capture.lastGroup(task), from))) {
-      return replay(task, state);
+    var copied = new StartingState(start.keyGroups(), runs, start.upgrade());
+    try (var verifier = Verifier.ofStored(capture, task, copied, code, scratch)) {
+      return replay(task, verifier);
     } finally {
       scratch.release(runs);
     }
   }
 
-  private @Nullable Pass replay(Plan.Task task, KeyedState state) throws IOException, CannotVerify {
+  private @Nullable Pass replay(Plan.Task task, Verifier verifier)
+      throws IOException, CannotVerify {
     List<HashStream64> channels = hashes(capture.plan().channels(task).size());
     List<HashStream64> routes = hashes(capture.plan().routes(task).size());
     var tape = new StoredTape(capture, task, false);
-    if (!(tape.next() instanceof Frame.Opening opening)) {
-      return null;
-    }
-    var player = new Player(code, opening, state, null);
-    capture.startingTables(task.operator().name()).forEach(player::load);
-    Frame frame = tape.next();
-    for (; frame instanceof Step step; frame = tape.next()) {
-      if (step.cause() instanceof LogEntry.Input input) {
-        add(input.records(), channels.get(input.channel()));
-      }
-      Player.Played played = player.play(step);
-      List<LogEntry.Output> comparable = new ArrayList<>();
-      for (LogEntry.Output output : played.step().outputs()) {
-        if (tape.reads(output.route())) {
-          comparable.add(output);
-        } else {
-          add(output.records(), routes.get(output.route()));
-        }
-      }
-      if (played.failure() != null
-          || !step.sameAs(played.step().with(comparable))
-          || step.effects().watermark() != played.step().effects().watermark()) {
-        return null;
-      }
-    }
-    if (!(frame instanceof Frame.Closing closing) || !player.trailer().equals(closing.trailer())) {
+    verifier.trusting(outputs -> {
+      List<LogEntry.Output> toConsumers =
+          outputs.stream().filter(it -> !tape.reads(it.route())).toList();
+      toConsumers.forEach(it -> add(it.records(), routes.get(it.route())));
+      return toConsumers;
+    });
+    verifier.play(hashingInput(tape, channels), Long.MAX_VALUE);
+    Verdict verdict = verifier.verdict();
+    if (verdict.verdict() != Verdict.Outcome.IDENTICAL) {
       return null;
     }
     Map<Integer, Long> sent = new HashMap<>();
@@ -205,8 +186,7 @@ record EpochAudit(
         sent.put(route, routes.get(route).getAsLong());
       }
     }
-    return new Pass(
-        player.trailer(), sent, channels.stream().map(HashStream64::getAsLong).toList());
+    return new Pass(verdict, sent, channels.stream().map(HashStream64::getAsLong).toList());
   }
 
   private static List<HashStream64> hashes(int count) {
@@ -217,26 +197,10 @@ record EpochAudit(
     hash.putBytes(bytes.array(), bytes.from(), bytes.length());
   }
 
-  private Contents contents(Plan.Task task) {
-    long epoch = capture.epoch().number();
-    return Contents.ofTask(archive.pipeline(), task, epoch, epoch, 0);
-  }
-
-  private Verdict identical(Plan.Task task, LogEntry.Trailer totals) {
-    Contents contents = contents(task);
-    return new Verdict(
-        Verdict.Outcome.IDENTICAL,
-        contents.scope(),
-        totals.events(),
-        totals.outputs(),
-        Verifier.compared(contents),
-        null);
-  }
-
   /** A second replay that matches does not undo the first that didn't. */
   private Verdict exactly(Plan.Task task) {
-    String scope = contents(task).scope();
     long epoch = capture.epoch().number();
+    String scope = Contents.ofTask(archive.pipeline(), task, epoch, epoch, 0).scope();
     Path file = scratch.file(".bundle");
     try {
       var selection = new Selection.Task(task.operator().name(), epoch, epoch, task.index());

@@ -1,17 +1,14 @@
 package dev.reprise.replay.audit;
 
 import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.engine.upgrade.StartingState;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Scratch;
-import dev.reprise.replay.bundle.Frame;
-import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.describe.Divergence;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.replay.stored.StoredTape;
-import dev.reprise.replay.verify.Comparison;
-import dev.reprise.replay.verify.Player;
-import dev.reprise.state.KeyedState;
+import dev.reprise.replay.verify.Verifier;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Plan;
@@ -108,38 +105,16 @@ public final class Sampler {
   }
 
   private Sampled sample(Plan.Task task) {
-    int groups = capture.plan().keyGroups();
-    int first = capture.firstGroup(task);
-    int last = capture.lastGroup(task);
-    try (KeyedState state =
-        capture
-            .startingState(task)
-            .open(capture.store(), runs -> scratch.state(groups, first, last, runs))) {
-      return replay(task, state);
+    StartingState start = capture.startingState(task);
+    try (var verifier = Verifier.ofStored(capture, task, start, code, scratch)) {
+      verifier.play(new StoredTape(capture, task, true), EVENTS_A_TASK);
+      Divergence found = verifier.divergence();
+      return result(task, verifier.events(), found == null ? null : found.kind().sentence, null);
     } catch (CannotVerify e) {
       return result(task, 0, null, e.getMessage());
     } catch (IOException | RuntimeException e) {
       return result(task, 0, null, new CannotVerify(e).getMessage());
     }
-  }
-
-  private Sampled replay(Plan.Task task, KeyedState state) throws IOException, CannotVerify {
-    var tape = new StoredTape(capture, task, true);
-    if (!(tape.next() instanceof Frame.Opening opening)) {
-      throw new CannotVerify("its log has no header");
-    }
-    var player = new Player(code, opening, state, null);
-    capture.startingTables(task.operator().name()).forEach(player::load);
-    var comparison = new Comparison(player, true);
-    long events = 0;
-    while (events < EVENTS_A_TASK && tape.next() instanceof Step step) {
-      Divergence divergence = comparison.step(step, player.play(step));
-      events += comparison.matched();
-      if (divergence != null) {
-        return result(task, events, divergence.kind().sentence, null);
-      }
-    }
-    return result(task, events, null, null);
   }
 
   private Sampled result(

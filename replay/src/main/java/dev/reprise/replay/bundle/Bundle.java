@@ -114,6 +114,10 @@ public final class Bundle implements Closeable {
     }
   }
 
+  BundleFile.Frames read(Section section) throws IOException {
+    return file.read(section);
+  }
+
   private byte @Nullable [] only(Section section) throws IOException {
     try (var frames = file.read(section)) {
       return frames.next();

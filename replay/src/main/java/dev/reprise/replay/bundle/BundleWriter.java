@@ -42,6 +42,15 @@ public final class BundleWriter implements Closeable {
     }
   }
 
+  /** Adds all of another bundle's cells, without holding them in memory. */
+  public void addCellsOf(Bundle other) throws IOException {
+    try (BundleFile.Frames cells = other.read(Section.STATE)) {
+      for (byte[] cell; (cell = cells.next()) != null; ) {
+        write(Section.STATE, cell, cell.length);
+      }
+    }
+  }
+
   public void add(Cell cell) throws IOException {
     buffer.clear();
     FrameCodec.write(cell, buffer);

@@ -218,6 +218,12 @@ public record Step(
         outputs);
   }
 
+  /** This step with a trace of the same events that knows more of their states. */
+  public Step traced(Trace trace) {
+    var fuller = new LogEntry.Effects(effects.watermark(), trace, effects.readings());
+    return new Step(firstEvent, events, numbers, cause, fuller, outputs);
+  }
+
   public Step with(List<LogEntry.Output> newOutputs) {
     return new Step(firstEvent, events, numbers, cause, effects, newOutputs);
   }

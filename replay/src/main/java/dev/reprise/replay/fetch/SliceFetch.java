@@ -18,8 +18,7 @@ import dev.reprise.replay.describe.Describer;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.replay.stored.SliceReader;
 import dev.reprise.replay.stored.SliceReader.Segment;
-import dev.reprise.replay.verify.Replay;
-import dev.reprise.replay.verify.Verdict;
+import dev.reprise.replay.verify.WholeHashes;
 import dev.reprise.state.Cell;
 import dev.reprise.store.Ahead;
 import dev.reprise.store.ReadAhead;
@@ -245,10 +244,14 @@ public final class SliceFetch {
    */
   private @Nullable Contents shrink(Path from, PipelineCode production, Scratch scratch, Path file)
       throws IOException, CannotVerify {
-    try (Bundle bundle = Bundle.open(from)) {
-      if (Replay.run(bundle, production, scratch, null).verdict() != Verdict.Outcome.IDENTICAL) {
-        return null;
-      }
+    WholeHashes.Copy verified;
+    try (Bundle recorded = Bundle.open(from)) {
+      verified = WholeHashes.copy(recorded, production, scratch);
+    }
+    if (!verified.reproduced()) {
+      return null;
+    }
+    try (Bundle bundle = Bundle.open(verified.file())) {
       long last = Trimmer.placeOfOutput(bundle);
       long first = last + 1 - EVENTS_BEFORE_AN_OUTPUT;
       return Trimmer.trim(bundle, production, scratch, first, last, jar(), file);

@@ -17,6 +17,7 @@ import dev.reprise.replay.bundle.Counts;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Tape;
 import dev.reprise.replay.describe.Describer;
+import dev.reprise.replay.verify.WholeHashes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -124,7 +125,10 @@ public final class Keeper {
       Answers answers = Answers.of(options.answers);
       var shrinker =
           new Shrinker(answers.givenTo(buggy), answers.givenTo(fixed), scratch, progress);
-      Shrinker.Shrunk shrunk = shrinker.shrink(bundle);
+      Shrinker.Shrunk shrunk;
+      try (Bundle exact = Bundle.open(WholeHashes.copy(bundle, buggy, scratch).file())) {
+        shrunk = shrinker.shrink(exact);
+      }
       if (!options.disguised.isEmpty()) {
         shrunk = disguise(shrinker, shrunk, options.disguised);
       }

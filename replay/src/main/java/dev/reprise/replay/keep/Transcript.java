@@ -5,8 +5,10 @@ import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.engine.task.EventFailed;
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.Code;
 import dev.reprise.replay.EventId;
 import dev.reprise.replay.Parts;
 import dev.reprise.replay.Scratch;
@@ -94,8 +96,12 @@ public record Transcript(
     }
     List<Output> outputs = new ArrayList<>();
     Set<Bytes> keys = new LinkedHashSet<>();
-    try (var verifier = new Verifier(bundle, code, scratch)) {
-      Verdict verdict = verifier.listen((player, step) -> note(player, step, outputs, keys)).run();
+    try (PipelineCode production = Code.ifAny(bundle, scratch);
+        var verifier = new Verifier(bundle, code, scratch)) {
+      Verdict verdict =
+          verifier
+              .listen((player, step) -> note(player, step, outputs, keys))
+              .run(bundle, production);
       Player player = verifier.player();
       List<String> states = new ArrayList<>();
       for (Bytes key : keys) {
@@ -118,7 +124,8 @@ public record Transcript(
     List<Output> outputs = new ArrayList<>();
     Map<List<Object>, Handled> last = new LinkedHashMap<>();
     LogHeader log = null;
-    try (Parts parts = Parts.of(bundle, scratch);
+    try (PipelineCode production = Code.ifAny(bundle, scratch);
+        Parts parts = Parts.of(bundle, scratch);
         var rerun = new Rerun(parts, code, scratch, Rerun.ALL_STATES)) {
       for (Rerun.Round round; (round = rerun.next()) != null; ) {
         for (Handled event : round.played()) {
@@ -139,7 +146,7 @@ public record Transcript(
                           it.writes().cell(Objects.requireNonNull(it.after()))))
               .toList();
       return new Transcript(
-          Replay.run(bundle, code, scratch, null),
+          Replay.run(bundle, code, production, scratch, null),
           outputs,
           states,
           thrown(rerun.failure()),

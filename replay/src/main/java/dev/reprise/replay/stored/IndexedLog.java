@@ -1,6 +1,5 @@
 package dev.reprise.replay.stored;
 
-import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogIndex;
 import dev.reprise.capture.log.LogReader;
 import dev.reprise.capture.log.Mark;
@@ -120,13 +119,8 @@ final class IndexedLog {
     return read(0, marks.getFirst().offset());
   }
 
-  List<LogEntry> entries(int segment) throws IOException {
-    LogReader reader = read(marks.get(segment).offset(), marks.get(segment + 1).offset());
-    List<LogEntry> entries = new ArrayList<>();
-    for (LogEntry entry; (entry = reader.next()) != null; ) {
-      entries.add(entry);
-    }
-    return entries;
+  LogReader entries(int segment) throws IOException {
+    return read(marks.get(segment).offset(), marks.get(segment + 1).offset());
   }
 
   private LogReader read(long from, long to) throws IOException {

@@ -1,6 +1,7 @@
 package dev.reprise.replay.stored;
 
 import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.LogReader;
 import dev.reprise.capture.log.Mark;
 import dev.reprise.capture.log.SegmentNotes;
 import dev.reprise.data.bytes.ByteWriter;
@@ -19,7 +20,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -165,41 +165,26 @@ public final class SliceReader {
   /** Some events of one segment. Their outputs are read only when {@link #steps} is called. */
   public final class Segment {
     private final int number;
-    private final List<LogEntry> entries;
+    private final List<LogEntry> betweenSteps = new ArrayList<>();
     private final List<Picked> picked = new ArrayList<>();
 
     private Segment(int number, Predicate<Step> worthSplitting, Predicate<Placed> wanted)
         throws IOException {
       this.number = number;
-      this.entries = log.entries(number);
-      Mark start = log.mark(number);
-      long events = start.events();
-      long[] sent = start.sent().stream().mapToLong(Mark.Sent::records).toArray();
-      long[] received = start.received().stream().mapToLong(Long::longValue).toArray();
-      for (Iterator<LogEntry> all = entries.iterator(); all.hasNext(); ) {
-        if (all.next() instanceof LogEntry.Cause cause) {
-          long[] before = sent.clone();
-          Step step = StepReader.step(events, cause, all.hasNext() ? all.next() : null, sent);
-          events += step.events();
-          int channel =
-              cause instanceof LogEntry.Input input && step.events() > 0 ? input.channel() : -1;
-          if (channel >= received.length) {
-            throw new Malformed("the log of " + task + " has a channel that its index lacks");
-          }
-          long arrival = channel < 0 ? 0 : (received[channel] += step.events()) - step.events();
-          List<Placed> some =
-              worthSplitting.test(step) ? place(step, channel, arrival, before) : List.of();
-          picked.add(new Picked(step, some.stream().filter(wanted).toList()));
-        }
+      var walker = new LogWalker(log.entries(number), log.mark(number), betweenSteps::add);
+      for (Step step; (step = walker.next()) != null; ) {
+        List<Placed> some = worthSplitting.test(step) ? place(step, walker) : List.of();
+        picked.add(new Picked(step, some.stream().filter(wanted).toList()));
       }
     }
 
-    private static List<Placed> place(Step step, int channel, long arrival, long[] sent) {
+    private static List<Placed> place(Step step, LogWalker walker) {
+      long[] sent = walker.firstPlaces();
       List<Placed> all = new ArrayList<>();
       for (Event event : step.split(_ -> Bytes.EMPTY)) {
         List<Long> places = new ArrayList<>();
         event.outputs().forEach(output -> places.add(sent[output.route()]++));
-        all.add(new Placed(event, channel, arrival + all.size(), places));
+        all.add(new Placed(event, walker.channel(), walker.arrival() + all.size(), places));
       }
       return all;
     }
@@ -220,7 +205,9 @@ public final class SliceReader {
     /** The key's state before its first event here, if production noted it. */
     public @Nullable Cell anchor() {
       List<Event> events = events().stream().filter(it -> !tables.contains(it.key())).toList();
-      return !events.isEmpty() && entries.getLast() instanceof LogEntry.Anchors anchors
+      return !events.isEmpty()
+              && !betweenSteps.isEmpty()
+              && betweenSteps.getLast() instanceof LogEntry.Anchors anchors
           ? SegmentNotes.anchored(
               anchors, events.getFirst().number(), events.getFirst().key().toArray())
           : null;
@@ -260,43 +247,44 @@ public final class SliceReader {
       if (log.mark(number).sent().size() != routes.size()) {
         throw new Malformed("the index of " + task + "'s log has other routes than the task");
       }
-      Plan.Task consumer = routes.get(route).consumer();
       Mark.Sent from = log.mark(number).sent().get(route);
       Mark.Sent to = log.mark(number + 1).sent().get(route);
-      if (consumer == null) {
-        byte[] lines = StagedPieces.read(capture.store(), capture.staged(task, route), from, to);
-        return new Outputs(new Items(Bytes.of(lines), true), from.records(), to.records());
-      }
-      if (!opening().header().captured().contains(consumer.operator().name())) {
-        return new Outputs(records(entries, route, -1), from.records(), to.records());
-      }
-      int channel = routes.get(route).channel();
-      IndexedLog other =
-          consumers
-              .computeIfAbsent(
-                  consumer.id(), _ -> Ahead.of(() -> new IndexedLog(capture, consumer)))
-              .get();
-      int segment = other.segmentOf(place, mark -> mark.received().get(channel));
-      return new Outputs(
-          records(other.entries(segment), -1, channel),
-          other.mark(segment).received().get(channel),
-          other.mark(segment + 1).received().get(channel));
+      return switch (EdgePlace.of(opening().header(), route, routes.get(route))) {
+        case EdgePlace.Staged _ -> {
+          byte[] lines = StagedPieces.read(capture.store(), capture.staged(task, route), from, to);
+          yield new Outputs(new Items(Bytes.of(lines), true), from.records(), to.records());
+        }
+        case EdgePlace.OwnLog own -> {
+          var joined = new ByteWriter();
+          betweenSteps.forEach(entry -> append(own.recordsIn(entry), joined));
+          yield new Outputs(new Items(Bytes.of(joined), false), from.records(), to.records());
+        }
+        case EdgePlace.ConsumerLog edge -> received(edge, place);
+      };
     }
   }
 
-  /** The records that a segment sent on a route, or took from a channel. */
-  private static Items records(List<LogEntry> entries, int route, int channel) {
+  /** The records of an edge in the consumer's segment that has the one at {@code place}. */
+  private Outputs received(EdgePlace.ConsumerLog edge, long place) throws IOException {
+    Plan.Task consumer = edge.consumer();
+    IndexedLog other =
+        consumers
+            .computeIfAbsent(consumer.id(), _ -> Ahead.of(() -> new IndexedLog(capture, consumer)))
+            .get();
+    int segment = other.segmentOf(place, mark -> mark.received().get(edge.channel()));
     var joined = new ByteWriter();
-    for (LogEntry entry : entries) {
-      Bytes records =
-          switch (entry) {
-            case LogEntry.Output output when output.route() == route -> output.records();
-            case LogEntry.Input input when input.channel() == channel -> input.records();
-            default -> Bytes.EMPTY;
-          };
-      joined.write(records.array(), records.from(), records.length());
+    LogReader entries = other.entries(segment);
+    for (LogEntry entry; (entry = entries.next()) != null; ) {
+      append(edge.recordsIn(entry), joined);
     }
-    return new Items(Bytes.of(joined), false);
+    return new Outputs(
+        new Items(Bytes.of(joined), false),
+        other.mark(segment).received().get(edge.channel()),
+        other.mark(segment + 1).received().get(edge.channel()));
+  }
+
+  private static void append(Bytes records, ByteWriter to) {
+    to.write(records.array(), records.from(), records.length());
   }
 
   /** Consecutive outputs on one route, which are taken in order. */

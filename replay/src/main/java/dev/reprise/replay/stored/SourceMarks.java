@@ -10,7 +10,6 @@ import dev.reprise.replay.bundle.Step;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -18,40 +17,59 @@ import java.util.stream.IntStream;
 final class SourceMarks {
   private static final int SEGMENT_BYTES = 256 << 10;
 
-  private SourceMarks() {}
+  private final StoredLog bytes;
+  private final LogWalker walker;
+  private final List<EdgePlace> places = new ArrayList<>();
+  private final long[] logged;
+  private final List<Mark> marks = new ArrayList<>();
+  private long watermark;
 
-  static List<Mark> read(Capture capture, Plan.Task task) throws IOException {
-    var bytes = new StoredLog(capture.store(), capture.log(task));
+  private SourceMarks(Capture capture, Plan.Task task) throws IOException {
+    this.bytes = new StoredLog(capture.store(), capture.log(task));
     var entries = new LogReader(bytes);
     LogHeader header = StepReader.opening(entries, capture, task).header();
-    List<Plan.Route> routes = capture.plan().routes(task);
-    long[] sent = new long[routes.size()];
-    long[] logged = new long[routes.size()];
-    long events = 0;
-    long watermark = header.emittedWatermark();
-    List<Mark> marks = new ArrayList<>(List.of(mark(bytes.position(), 0, watermark, sent)));
-    for (LogEntry entry; (entry = entries.next()) != null; ) {
-      if (entry instanceof LogEntry.Cause cause) {
-        Step step = StepReader.step(events, cause, entries.next(), sent);
-        events += step.events();
-        watermark = step.effects().watermark();
-      } else if (entry instanceof LogEntry.Output output) {
-        logged[output.route()] += new Items(output.records(), false).skip(Long.MAX_VALUE);
-      }
-      // Outputs that the log holds itself must be in their causes' segment.
-      if (bytes.position() - marks.getLast().offset() >= SEGMENT_BYTES
-          && IntStream.range(0, sent.length)
-              .allMatch(it ->
-                  header.captured().contains(routes.get(it).target()) || logged[it] == sent[it])) {
-        marks.add(mark(bytes.position(), events, watermark, sent));
-      }
+    for (Plan.Route route : capture.plan().routes(task)) {
+      places.add(EdgePlace.of(header, places.size(), route));
     }
-    marks.add(mark(bytes.position(), events, watermark, sent));
-    return marks;
+    this.walker = new LogWalker(entries, 0, places.size(), this::betweenSteps);
+    this.logged = new long[places.size()];
+    this.watermark = header.emittedWatermark();
   }
 
-  private static Mark mark(long offset, long events, long watermark, long[] sent) {
-    var routes = Arrays.stream(sent).mapToObj(records -> new Mark.Sent(records, 0, 0)).toList();
-    return new Mark(offset, 0, events, watermark, watermark, List.of(), routes);
+  static List<Mark> read(Capture capture, Plan.Task task) throws IOException {
+    var source = new SourceMarks(capture, task);
+    source.mark();
+    for (Step step; (step = source.walker.next()) != null; ) {
+      source.watermark = step.effects().watermark();
+      source.markIfDue();
+    }
+    source.mark();
+    return source.marks;
+  }
+
+  private void betweenSteps(LogEntry entry) {
+    for (int route = 0; route < logged.length; route++) {
+      logged[route] += new Items(places.get(route).recordsIn(entry), false).skip(Long.MAX_VALUE);
+    }
+    markIfDue();
+  }
+
+  /** Outputs that the log holds itself must be in their causes' segment. */
+  private void markIfDue() {
+    if (bytes.position() - marks.getLast().offset() >= SEGMENT_BYTES
+        && IntStream.range(0, logged.length)
+            .allMatch(it ->
+                !(places.get(it) instanceof EdgePlace.OwnLog) || logged[it] == walker.sent(it))) {
+      mark();
+    }
+  }
+
+  private void mark() {
+    List<Mark.Sent> sent =
+        IntStream.range(0, logged.length)
+            .mapToObj(it -> new Mark.Sent(walker.sent(it), 0, 0))
+            .toList();
+    marks.add(
+        new Mark(bytes.position(), 0, walker.events(), watermark, watermark, List.of(), sent));
   }
 }

@@ -11,25 +11,24 @@ import dev.reprise.replay.bundle.Tape;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One task's log as frames. Its steps have no outputs, whose bytes are stored elsewhere. */
 public final class StepReader implements Tape {
   private final StoredLog bytes;
-  private final LogReader entries;
+  private final LogWalker walker;
   private final Frame.Opening opening;
-  private final long[] sent;
-  private long events;
+
   private boolean opened;
   private boolean closed;
 
   public StepReader(Capture capture, Plan.Task task) throws IOException {
     this.bytes = new StoredLog(capture.store(), capture.log(task));
-    this.entries = new LogReader(bytes);
-    this.sent = new long[capture.plan().routes(task).size()];
+    var entries = new LogReader(bytes);
     this.opening = opening(entries, capture, task);
+    Plan plan = capture.plan();
+    this.walker =
+        new LogWalker(entries, plan.channels(task).size(), plan.routes(task).size(), _ -> {});
   }
 
   /** Reads a log's first entry, and checks that the log is the one that the manifest says. */
@@ -56,37 +55,23 @@ public final class StepReader implements Tape {
       opened = true;
       return opening;
     }
-    while (!closed) {
-      switch (entries.next()) {
-        case LogEntry.Cause cause -> {
-          Arrays.fill(sent, 0);
-          Step step = step(events, cause, entries.next(), sent);
-          events += step.events();
-          return step;
-        }
-        case LogEntry.Trailer trailer -> {
-          closed = true;
-          return new Frame.Closing(trailer, null);
-        }
-        case LogEntry.Aligned _, LogEntry.Output _, LogEntry.Anchors _ -> {}
-        case null -> throw new Malformed("the log of " + opening.task() + " has no trailer");
-        default -> throw new Malformed("the log of " + opening.task() + " is out of order");
-      }
+    if (closed) {
+      return null;
     }
-    return null;
-  }
-
-  /** Joins a cause to the entry after it, and adds its outputs on each route to {@code sent}. */
-  static Step step(long firstEvent, LogEntry.Cause cause, @Nullable LogEntry next, long[] sent) {
-    if (!(next instanceof LogEntry.Effects effects)) {
-      throw new Malformed("a log has a cause without its effects");
+    Step step = walker.next();
+    if (step != null) {
+      return step;
     }
-    return new Step(firstEvent, effects.trace().count(sent), List.of(), cause, effects, List.of());
+    if (walker.trailer() == null) {
+      throw new Malformed("the log of " + opening.task() + " has no trailer");
+    }
+    closed = true;
+    return new Frame.Closing(walker.trailer(), null);
   }
 
   /** How many outputs the last step sent on a route. */
   long sent(int route) {
-    return sent[route];
+    return walker.sentByStep(route);
   }
 
   /** How much of the log has been read, before compression. */

@@ -19,10 +19,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One task's whole epoch, with each step joined to the bytes that production sent. Each edge is
- * stored once: in the staged output, in the consumer's log, or else in the task's own.
- */
+/** One task's whole epoch, with each step joined to the bytes that production sent. */
 public final class StoredTape implements Tape {
   /** Shared by the consumers' logs, which are all read at once. */
   private static final int READS_AHEAD = 32;
@@ -48,29 +45,27 @@ public final class StoredTape implements Tape {
     List<Plan.Route> all = capture.plan().routes(task);
     for (int number = 0; number < all.size(); number++) {
       int route = number;
-      Plan.Task consumer = all.get(route).consumer();
-      if (consumer == null) {
-        var staged = new StagedPieces(capture.store(), capture.staged(task, route));
-        routes.put(route, new RouteReader(staged, true));
-      } else if (!steps.opening().header().captured().contains(consumer.operator().name())) {
-        ownOutput.put(route, new ArrayDeque<>());
-        routes.put(route, new RouteReader(() -> nextOwn(route), false));
-      } else if (readConsumers) {
-        int ahead = Math.max(2, READS_AHEAD / all.size());
-        var log = new LogReader(new StoredLog(capture.store(), capture.log(consumer), ahead));
-        int channel = all.get(route).channel();
-        routes.put(route, new RouteReader(() -> nextOnChannel(log, channel), false));
+      switch (EdgePlace.of(steps.opening().header(), route, all.get(route))) {
+        case EdgePlace.Staged _ -> {
+          var staged = new StagedPieces(capture.store(), capture.staged(task, route));
+          routes.put(route, new RouteReader(staged, true));
+        }
+        case EdgePlace.OwnLog _ -> routes.put(route, new RouteReader(() -> nextOwn(route), false));
+        case EdgePlace.ConsumerLog place -> {
+          if (readConsumers) {
+            int ahead = Math.max(2, READS_AHEAD / all.size());
+            var log =
+                new LogReader(new StoredLog(capture.store(), capture.log(place.consumer()), ahead));
+            routes.put(route, new RouteReader(() -> nextIn(log, place), false));
+          }
+        }
       }
     }
   }
 
-  private static @Nullable Bytes nextOnChannel(LogReader log, int channel) throws IOException {
-    for (LogEntry entry; (entry = log.next()) != null; ) {
-      if (entry instanceof LogEntry.Input input && input.channel() == channel) {
-        return input.records();
-      }
-    }
-    return null;
+  private static @Nullable Bytes nextIn(LogReader log, EdgePlace place) throws IOException {
+    LogEntry entry = log.next();
+    return entry == null ? null : place.recordsIn(entry);
   }
 
   /** Outputs follow their causes, so a second reader of the log runs ahead to them. */

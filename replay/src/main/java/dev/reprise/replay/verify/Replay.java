@@ -50,11 +50,13 @@ public final class Replay {
     try (Bundle bundle = Bundle.open(file);
         var scratch = new Scratch()) {
       scope = bundle.contents().scope();
-      try (PipelineCode loaded = jar == null ? Code.of(bundle, scratch) : PipelineCode.load(jar)) {
+      try (PipelineCode loaded = jar == null ? Code.of(bundle, scratch) : PipelineCode.load(jar);
+          PipelineCode production = jar == null ? null : Code.ifAny(bundle, scratch)) {
         Supplier<PipelineDefinition> code = answers.givenTo(loaded);
         return bundle.contents().chain() == null
-            ? StateDiff.explain(run(bundle, code, scratch, print), bundle, code, bundle, scratch)
-            : chain(bundle, code, scratch, print);
+            ? StateDiff.explain(
+                run(bundle, code, production, scratch, print), bundle, code, bundle, scratch)
+            : chain(bundle, code, production, scratch, print);
       }
     } catch (CannotVerify e) {
       return Verdict.cannotVerify(scope, e);
@@ -63,22 +65,34 @@ public final class Replay {
     }
   }
 
+  /** Replays with code that is production's, or a bundle that has whole hashes. */
   public static Verdict run(
       Bundle bundle, Supplier<PipelineDefinition> code, Scratch scratch, @Nullable OutputStream out)
       throws IOException, CannotVerify {
+    return run(bundle, code, null, scratch, out);
+  }
+
+  /** {@code production} is as {@link Verifier#run} takes it. */
+  public static Verdict run(
+      Bundle bundle,
+      Supplier<PipelineDefinition> code,
+      @Nullable Supplier<PipelineDefinition> production,
+      Scratch scratch,
+      @Nullable OutputStream out)
+      throws IOException, CannotVerify {
     if (bundle.contents().chain() != null) {
-      return chain(bundle, code, scratch, out);
+      return chain(bundle, code, production, scratch, out);
     }
     try (var verifier = new Verifier(bundle, code, scratch)) {
       if (out == null) {
-        return withStack(verifier.run(), verifier.failure());
+        return withStack(verifier.run(bundle, production), verifier.failure());
       }
       try {
         Verdict verdict =
             verifier
                 .listen((player, step) ->
                     print(player.replay, step.split(player.replay.routes()), true, out))
-                .run();
+                .run(bundle, production);
         return withStack(verdict, verifier.failure());
       } finally {
         out.flush();
@@ -125,7 +139,11 @@ public final class Replay {
 
   /** Until a part diverges, each gets production's input, so they are verified one by one. */
   private static Verdict chain(
-      Bundle bundle, Supplier<PipelineDefinition> code, Scratch scratch, @Nullable OutputStream out)
+      Bundle bundle,
+      Supplier<PipelineDefinition> code,
+      @Nullable Supplier<PipelineDefinition> production,
+      Scratch scratch,
+      @Nullable OutputStream out)
       throws IOException, CannotVerify {
     try (Parts parts = Parts.of(bundle, scratch)) {
       if (out != null) {
@@ -145,12 +163,15 @@ public final class Replay {
       String scope = bundle.contents().scope();
       long events = 0;
       long outputs = 0;
+      boolean byFingerprint = false;
       Verdict unverified = null;
       for (Bundle part : parts.all()) {
         Verdict own =
-            StateDiff.explain(run(part, code, scratch, null), part, code, bundle, scratch);
+            StateDiff.explain(
+                run(part, code, production, scratch, null), part, code, bundle, scratch);
         events += own.events();
         outputs += own.outputs();
+        byFingerprint |= !Verifier.compared(part.contents(), false).equals(own.detail());
         var sum =
             new Verdict(own.verdict(), scope, events, outputs, own.detail(), own.divergence());
         if (own.verdict() == Verdict.Outcome.DIVERGED) {
@@ -165,7 +186,7 @@ public final class Replay {
               scope,
               events,
               outputs,
-              Verifier.compared(bundle.contents()),
+              Verifier.compared(bundle.contents(), byFingerprint),
               null);
     }
   }

@@ -86,7 +86,8 @@ public final class StateDiff {
     Step upToIt = step.only(events).stoppingAt(last);
     List<Event> played = player.play(upToIt).step().split(player.replay.routes());
     return played.size() == events.size()
-            && Comparison.side(played.getLast().state().asShortAs(last.state())).equals(fingerprint)
+            && fingerprint != null
+            && Comparison.side(played.getLast().state()).text().startsWith(fingerprint.text())
         ? player.replay.side(player.cell(last.key().toArray()))
         : fingerprint;
   }

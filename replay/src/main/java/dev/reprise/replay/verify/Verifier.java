@@ -5,6 +5,7 @@ import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Records;
 import dev.reprise.engine.task.EventFailed;
+import dev.reprise.engine.upgrade.StartingState;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
@@ -14,20 +15,29 @@ import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.bundle.Tape;
 import dev.reprise.replay.describe.Divergence;
+import dev.reprise.replay.stored.Capture;
 import dev.reprise.runtime.Environment;
 import dev.reprise.state.Cell;
 import dev.reprise.state.KeyedState;
+import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Plays a bundle's frames, compares each with production, and gives the verdict. */
+/**
+ * Plays production's frames, compares each with what the code does, and gives the verdict. Every
+ * replay, audit and sample is judged here.
+ */
 public final class Verifier implements AutoCloseable {
   /** Hears what the code did, also after a divergence. */
   @FunctionalInterface
@@ -35,14 +45,21 @@ public final class Verifier implements AutoCloseable {
     void played(Player player, Step step) throws IOException;
   }
 
+  /** Gives the cells that the state lacks at the start, many at a time. */
+  @FunctionalInterface
+  private interface Cells {
+    void forEachGroup(Consumer<List<Cell>> action) throws IOException;
+  }
+
   private static final int CELLS_AHEAD = 256;
 
-  private final Bundle bundle;
+  private final Cells cells;
   private final Contents contents;
   private final Supplier<PipelineDefinition> code;
   private final Scratch scratch;
   private @Nullable Listener listener;
 
+  private UnaryOperator<List<LogEntry.Output>> notOnTape = _ -> List.of();
   private @Nullable KeyedState state;
   private @Nullable Player player;
 
@@ -57,9 +74,46 @@ public final class Verifier implements AutoCloseable {
   private long events;
   private long outputs;
 
+  /** Whether some event's state was compared by no more than a fingerprint. */
+  private boolean byFingerprint;
+
+  /** Starts from a bundle's state. */
   public Verifier(Bundle bundle, Supplier<PipelineDefinition> code, Scratch scratch) {
-    this.bundle = bundle;
-    this.contents = bundle.contents();
+    this(bundle.contents(), bundle::forEachGroupOfCells, code, scratch);
+  }
+
+  /** Starts a task's epoch from its state in the store, which {@code start} may have a copy of. */
+  public static Verifier ofStored(
+      Capture capture,
+      Plan.Task task,
+      StartingState start,
+      Supplier<PipelineDefinition> code,
+      Scratch scratch)
+      throws IOException {
+    long epoch = capture.epoch().number();
+    var verifier =
+        new Verifier(
+            Contents.ofTask(
+                capture.version().submission().name(),
+                task,
+                epoch,
+                epoch,
+                capture.closing(task).events()),
+            action -> action.accept(capture.startingTables(task.operator().name())),
+            code,
+            scratch);
+    int groups = capture.plan().keyGroups();
+    verifier.state =
+        start.open(
+            capture.store(),
+            runs -> scratch.state(groups, capture.firstGroup(task), capture.lastGroup(task), runs));
+    return verifier;
+  }
+
+  private Verifier(
+      Contents contents, Cells cells, Supplier<PipelineDefinition> code, Scratch scratch) {
+    this.contents = contents;
+    this.cells = cells;
     this.code = code;
     this.scratch = scratch;
   }
@@ -70,14 +124,46 @@ public final class Verifier implements AutoCloseable {
     return this;
   }
 
-  /** Plays the whole bundle. */
-  public Verdict run() throws IOException, CannotVerify {
-    try (Tape tape = bundle.tape()) {
-      for (Frame frame; !stopped() && (frame = tape.next()) != null; ) {
-        accept(frame);
-      }
+  /**
+   * For a tape that lacks some routes' bytes. Of a step's outputs, {@code checkedElsewhere} returns
+   * those that the caller will compare with production's itself.
+   */
+  public Verifier trusting(UnaryOperator<List<LogEntry.Output>> checkedElsewhere) {
+    notOnTape = checkedElsewhere;
+    return this;
+  }
+
+  /**
+   * Plays a whole bundle, which must be the one that this started from.
+   *
+   * @param production if the code under test is other code, production's, to get {@link
+   *     WholeHashes}
+   */
+  public Verdict run(Bundle bundle, @Nullable Supplier<PipelineDefinition> production)
+      throws IOException, CannotVerify {
+    try (Tape tape =
+        production == null ? bundle.tape() : new WholeHashes(bundle, production, scratch)) {
+      play(tape, Long.MAX_VALUE);
     }
-    return verdict();
+    Verdict verdict = verdict();
+    if (verdict.verdict() == Verdict.Outcome.IDENTICAL
+        && production != null
+        && byFingerprint
+        && contents.cut() == Contents.Cut.SOME_EVENTS) {
+      var unchecked =
+          new CannotVerify(
+              "every output matched, but states can't be compared, since production's own code does"
+                  + " not replay here; see how by replaying without --code");
+      return Verdict.cannotVerify(contents.scope(), unchecked);
+    }
+    return verdict;
+  }
+
+  /** Plays frames until they end, the replay does, or so many events have matched. */
+  public void play(Tape tape, long enoughEvents) throws IOException, CannotVerify {
+    for (Frame frame; !stopped() && events < enoughEvents && (frame = tape.next()) != null; ) {
+      accept(frame);
+    }
   }
 
   private boolean stopped() {
@@ -103,7 +189,7 @@ public final class Verifier implements AutoCloseable {
     if (maySkip ? opening.header().epoch() < expected : opening.header().epoch() != expected) {
       throw new CannotVerify("epoch " + expected + " is not in this bundle");
     }
-    boolean first = state == null;
+    boolean first = player == null;
     if (state == null) {
       int groups = opening.plan().keyGroups();
       state = scratch.state(groups, 0, groups - 1, List.of());
@@ -114,7 +200,7 @@ public final class Verifier implements AutoCloseable {
     nextEvent = 0;
     if (first) {
       Set<Bytes> missing = new HashSet<>(player.production.tables());
-      bundle.forEachGroupOfCells(cells -> load(cells, missing));
+      cells.forEachGroup(group -> load(group, missing));
       if (!missing.isEmpty()) {
         throw new CannotVerify("a broadcast table that the operator reads is not in this bundle");
       }
@@ -124,9 +210,9 @@ public final class Verifier implements AutoCloseable {
     }
   }
 
-  private void load(List<Cell> cells, Set<Bytes> missingTables) {
-    for (int from = 0; from < cells.size(); from += CELLS_AHEAD) {
-      List<Cell> some = cells.subList(from, Math.min(cells.size(), from + CELLS_AHEAD));
+  private void load(List<Cell> group, Set<Bytes> missingTables) {
+    for (int from = 0; from < group.size(); from += CELLS_AHEAD) {
+      List<Cell> some = group.subList(from, Math.min(group.size(), from + CELLS_AHEAD));
       player().expect(some);
       for (Cell cell : some) {
         load(cell, !missingTables.isEmpty() && missingTables.remove(Bytes.of(cell.key())));
@@ -150,7 +236,11 @@ public final class Verifier implements AutoCloseable {
       divergence = compare.crash(recorded, contents.crash(), played);
       events += divergence == null ? 1 : 0;
     } else if (divergence == null) {
-      divergence = compare.step(recorded, played);
+      divergence = compare.step(completed(recorded, played.step()), played);
+      byFingerprint |=
+          recorded.events() > 0
+              && recorded.kind() != Event.Kind.LINE
+              && !recorded.effects().trace().hasWholeHashes();
       events += compare.matched();
       outputs += divergence == null ? recorded.effects().trace().outputs(recorded.events()) : 0;
     }
@@ -164,6 +254,16 @@ public final class Verifier implements AutoCloseable {
       fireOverdue(compare);
     }
     divergence = divergence == null ? watermark : divergence;
+  }
+
+  private Step completed(Step recorded, Step played) {
+    List<LogEntry.Output> trusted = notOnTape.apply(played.outputs());
+    return trusted.isEmpty()
+        ? recorded
+        : recorded.with(
+            Stream.concat(recorded.outputs().stream(), trusted.stream())
+                .sorted(Comparator.comparingInt(LogEntry.Output::route))
+                .toList());
   }
 
   /** Another key's state is not in a slice, so its events can't be played as if it had none. */
@@ -223,7 +323,8 @@ public final class Verifier implements AutoCloseable {
     }
   }
 
-  private Verdict verdict() throws CannotVerify {
+  /** The verdict on the frames so far, which must be all of them unless one diverged. */
+  public Verdict verdict() throws CannotVerify {
     if (divergence != null) {
       return new Verdict(
           Verdict.Outcome.DIVERGED, contents.scope(), events, outputs, environment(), divergence);
@@ -246,21 +347,30 @@ public final class Verifier implements AutoCloseable {
       return Verdict.cannotVerify(contents.scope(), unchecked);
     }
     return new Verdict(
-        Verdict.Outcome.IDENTICAL, contents.scope(), events, outputs, compared(contents), null);
+        Verdict.Outcome.IDENTICAL,
+        contents.scope(),
+        events,
+        outputs,
+        compared(contents, byFingerprint),
+        null);
   }
 
   /** What an identical replay of a bundle has shown. */
-  public static String compared(Contents contents) {
+  static String compared(Contents contents, boolean byFingerprint) {
     if (contents.crash() != null) {
       return "the event threw " + contents.crash() + " again";
     }
     if (contents.wholeTask()) {
-      return "every output, watermark and state change matched, in order, and so did the final"
-          + " counts and state digest";
+      return "every output and watermark matched, in order, and so did the final counts and the"
+          + " digest of every state change";
     }
-    return contents.cut() == Contents.Cut.WHOLE_EPOCHS
-        ? "the key's outputs and state changes matched, and its final state and timer are those of"
-            + " the closing snapshot; other keys are not in this bundle"
+    if (contents.cut() == Contents.Cut.WHOLE_EPOCHS) {
+      return "the key's outputs%s matched, and its final state and timer are those of the closing snapshot; other keys are not in this bundle"
+          .formatted(byFingerprint ? "" : " and state changes");
+    }
+    return byFingerprint
+        ? "their outputs matched; production kept only fingerprints of their states, which agree;"
+            + " other events are not in this bundle"
         : "their outputs and state changes matched; other events are not in this bundle";
   }
 
@@ -275,6 +385,11 @@ public final class Verifier implements AutoCloseable {
           }
         });
     return differences.isEmpty() ? null : "production ran with " + String.join(", ", differences);
+  }
+
+  /** How many events have matched. */
+  public long events() {
+    return events;
   }
 
   /** The player of the current or last epoch. */
