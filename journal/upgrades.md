@@ -63,3 +63,17 @@ An epoch goes to the sink of the version that committed it, so a sink that refus
 The choice is part of the submission and is carried through later upgrades, because a version that never ran an attempt, as none does while the backlog is full, is
 forgotten when the next replaces it. It works after `cancel` too, since that is what someone on call tries first. An upgrade without it used to wait for an attempt that could
 not start; it now returns, and its status names the sink and the flag.
+
+## What keys and aggregates mean
+
+Two sums that changed places passed every check of types, and the open window added each to the other's total. A key function that began to lower the case
+of its keys left the old state behind in the same silence. The code can't be compared, since any recompilation renumbers lambdas, so both versions are run.
+
+| Records to try | Finding |
+|---|---|
+| Made up from the schema | They need no capture, but would refuse a harmless `strip()` for spaces that the input never has. Not built. |
+| The consumer's log, whose rows have key and value | It needs no task, but after `mapValues` the value no longer has what the key was made from. Not built. |
+| The producer's log, run from empty state | Chosen. It covers any steps before `keyBy`, and the sides of a join for nothing. |
+
+An aggregate that changed but matches no other is let through, since that is what a fix looks like. Code that hangs is given 15 s and then counts as untried,
+because an upgrade is how one gets away from such code.

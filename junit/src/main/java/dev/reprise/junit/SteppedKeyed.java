@@ -140,7 +140,7 @@ final class SteppedKeyed extends SteppedTask {
     inbox.add(channel, batch);
     inbox.poll();
     var input = new LogEntry.Input(channel, batch.watermark(), inbox.watermark(), batch.records());
-    pacer.take(input, task, () -> inbox.isAlone(channel));
+    pacer.take(noted(input), task, () -> inbox.isAlone(channel));
   }
 
   @Override

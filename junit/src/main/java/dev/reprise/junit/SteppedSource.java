@@ -52,7 +52,7 @@ final class SteppedSource extends SteppedTask {
     Position from = readable.get(stepper.random.nextInt(readable.size()));
     // One record at a time at first, which gives a short test the most interleavings.
     int most = Math.clamp(from.lines() / 16, 1, 256);
-    task.apply(input.read(from, 1 + stepper.random.nextInt(most)));
+    task.apply(noted(input.read(from, 1 + stepper.random.nextInt(most))));
   }
 
   @Override

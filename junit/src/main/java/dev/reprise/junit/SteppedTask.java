@@ -1,15 +1,18 @@
 package dev.reprise.junit;
 
+import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.engine.task.Task;
+import dev.reprise.runtime.DryRun;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.TaskSnapshot;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +28,7 @@ abstract sealed class SteppedTask permits SteppedSource, SteppedKeyed {
   long epoch = 1;
   private long sentWatermark = Long.MIN_VALUE;
   private int busySteps;
+  private final List<LogEntry.Cause> firstCauses = new ArrayList<>();
 
   SteppedTask(Stepper stepper, Plan.Task self) {
     this.stepper = stepper;
@@ -61,6 +65,18 @@ abstract sealed class SteppedTask permits SteppedSource, SteppedKeyed {
     return snapshots.stream()
         .filter(it -> it.operator().equals(self.operator().name()) && it.index() == self.index())
         .findAny();
+  }
+
+  /** Keeps a cause for an upgrade to be tried on, as production's captures do. */
+  final <C extends LogEntry.Cause> C noted(C cause) {
+    if (firstCauses.size() < DryRun.EVENTS) {
+      firstCauses.add(cause);
+    }
+    return cause;
+  }
+
+  final DryRun.Sample sample() {
+    return new DryRun.Sample(stepper.plan, header(Long.MIN_VALUE, List.of()), firstCauses);
   }
 
   long watermark() {

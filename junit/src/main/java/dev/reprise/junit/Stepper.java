@@ -5,6 +5,8 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.graph.Stage;
 import dev.reprise.engine.task.EventFailed;
+import dev.reprise.runtime.DryRun;
+import dev.reprise.runtime.Meanings;
 import dev.reprise.runtime.Succession;
 import dev.reprise.state.KeyedState;
 import dev.reprise.state.StateEngine;
@@ -15,6 +17,8 @@ import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.TaskSnapshot;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -108,11 +112,20 @@ final class Stepper implements AutoCloseable {
   }
 
   /** Replaces the code, once nothing is in flight. */
-  void upgrade(Supplier<PipelineDefinition> next, List<String> dropped) {
+  void upgrade(Supplier<PipelineDefinition> next, List<String> dropped, List<String> kept) {
     Plan written = plan;
     Plan upgraded = plan(Dataflow.of(next.get(), parameters));
     List<TaskSnapshot> snapshots = tasks.stream().map(SteppedTask::snapshot).toList();
     String refusal = Succession.refusal(written, snapshots, Map.of(), upgraded, Map.of(), dropped);
+    if (refusal == null) {
+      var was = new Meanings.Code(code, parameters, written);
+      var is = new Meanings.Code(next, parameters, upgraded);
+      try {
+        refusal = Meanings.refusal(was, is, snapshots, this::samples, kept);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
     if (refusal != null) {
       throw new IllegalArgumentException(refusal);
     }
@@ -122,6 +135,13 @@ final class Stepper implements AutoCloseable {
     code = next;
     plan = upgraded;
     deploy(written, snapshots);
+  }
+
+  private List<DryRun.Sample> samples(String operator) {
+    return tasks.stream()
+        .filter(task -> task.self.operator().name().equals(operator))
+        .map(SteppedTask::sample)
+        .toList();
   }
 
   /** Steps tasks until none has anything to do. */

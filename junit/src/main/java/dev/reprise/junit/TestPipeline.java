@@ -35,6 +35,7 @@ public final class TestPipeline implements AutoCloseable {
   private final Map<String, Integer> partitions = new HashMap<>();
   private final TestOutside outside = new TestOutside();
   private int parallelism = 3;
+  private List<String> kept = List.of();
   private long seed = Long.getLong("reprise.seed", 1);
   private @Nullable Stepper stepper;
 
@@ -150,7 +151,14 @@ public final class TestPipeline implements AutoCloseable {
    * @throws IllegalArgumentException if that would be refused
    */
   public TestPipeline upgrade(Supplier<PipelineDefinition> next, String... dropped) {
-    run().stepper().upgrade(Reloaded.of(next), List.of(dropped));
+    run().stepper().upgrade(Reloaded.of(next), List.of(dropped), kept);
+    kept = List.of();
+    return this;
+  }
+
+  /** Has the next {@link #upgrade} keep these operators' state, as {@code --keep-state} does. */
+  public TestPipeline keepState(String... operators) {
+    kept = List.of(operators);
     return this;
   }
 

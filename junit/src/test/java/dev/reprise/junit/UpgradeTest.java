@@ -2,6 +2,7 @@ package dev.reprise.junit;
 
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.Aggregate;
@@ -11,6 +12,7 @@ import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.StateField;
 import dev.reprise.api.Windows;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -202,6 +204,91 @@ class UpgradeTest {
                     .keyBy(Long.class, Event::n)
                     .process("sum", Old.class, Long.class, (_, _, _) -> {}),
         "its key");
+  }
+
+  private static void refusesOnceItHasState(
+      Supplier<PipelineDefinition> was, Supplier<PipelineDefinition> is, String... words) {
+    try (var test = TestPipeline.of(was)) {
+      test.send("in", new Event("a", 5, 1), new Event("B", 6, 2), new Event("a", 7, 3));
+      assertThatThrownBy(() -> test.upgrade(is))
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageContainingAll(words)
+          .hasMessageContaining("--keep-state op");
+      test.upgrade(was).keepState("op").upgrade(is);
+    }
+  }
+
+  private static Supplier<PipelineDefinition> twoTotals(
+      boolean sessions, Aggregate<Event, Long> first, Aggregate<Event, Long> second) {
+    return () ->
+        pipeline ->
+            (sessions
+                    ? events(pipeline).sessions(ofMillis(10))
+                    : events(pipeline).window(Windows.tumbling(ofMillis(10))))
+                .aggregate("op", Long.class, first, second, (_, _, a, b) -> 100 * a + b)
+                .writeTo("out");
+  }
+
+  @Test
+  void aggregatesThatChangePlacesAreRefusedAndOneThatIsFixedIsNot() {
+    Aggregate<Event, Long> least = Aggregate.min(Event::n);
+    Aggregate<Event, Long> most = Aggregate.max(Event::n);
+    for (boolean sessions : new boolean[] {false, true}) {
+      refusesOnceItHasState(
+          twoTotals(sessions, least, most),
+          twoTotals(sessions, most, least),
+          "aggregate 1",
+          "aggregate 2");
+    }
+    try (var test = TestPipeline.of(twoTotals(false, least, most))) {
+      test.send("in", new Event("a", 5, 1))
+          .upgrade(twoTotals(false, least, Aggregate.max(it -> 2 * it.n())));
+      assertThat(test.send("in", new Event("a", 5, 4)).finish().lines("out"))
+          .containsExactly("108");
+    }
+  }
+
+  /** The key is made behind another operator, and is no part of the value. */
+  private static Supplier<PipelineDefinition> keyedBy(UnaryOperator<String> key, long least) {
+    return () ->
+        pipeline ->
+            events(pipeline)
+                .operator("before")
+                .filter(it -> it.n() >= least)
+                .keyBy(it -> key.apply(it.key()))
+                .mapValues(Long.class, Event::n)
+                .process("op", Long.class, Long.class, (n, state, _) -> state.set(n));
+  }
+
+  @Test
+  void aKeyFunctionThatGivesOtherKeysIsRefusedAndAnotherFilterIsNot() {
+    refusesOnceItHasState(
+        keyedBy(key -> key, 0),
+        keyedBy(key -> key.toLowerCase(Locale.ROOT), 0),
+        "\"B\" now has \"b\"");
+    try (var test = TestPipeline.of(keyedBy(key -> key, 0))) {
+      test.send("in", new Event("a", 5, 1), new Event("b", 6, 2));
+      assertThatCode(() -> test.upgrade(keyedBy(String::strip, 2))).doesNotThrowAnyException();
+    }
+  }
+
+  private static Supplier<PipelineDefinition> joining(long leftRemainder) {
+    return () ->
+        pipeline -> {
+          var all = pipeline.read("in", Event.class).eventTime(Event::ts, ofMillis(99));
+          all.filter(it -> it.n() % 2 == leftRemainder)
+              .keyBy(Event::key)
+              .join(
+                  all.filter(it -> it.n() % 2 != leftRemainder).keyBy(Event::key),
+                  ofMillis(-9),
+                  ofMillis(9))
+              .inner("op", Long.class, (left, right) -> left.n() - right.n());
+        };
+  }
+
+  @Test
+  void aJoinWhoseSidesChangePlacesIsRefused() {
+    refusesOnceItHasState(joining(0), joining(1), "left and right");
   }
 
   @Test

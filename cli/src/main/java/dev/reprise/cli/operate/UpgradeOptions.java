@@ -48,6 +48,13 @@ final class UpgradeOptions {
   List<String> dropped = new ArrayList<>();
 
   @Option(
+      names = "--keep-state",
+      paramLabel = "OP",
+      description =
+          "Keep an operator's state, though its keys or the order of its aggregates have changed.")
+  List<String> kept = new ArrayList<>();
+
+  @Option(
       names = "--from-epoch",
       paramLabel = "N",
       description = "Go back to the start of a listed epoch, and read the input again from there.")
@@ -86,6 +93,7 @@ final class UpgradeOptions {
         dropped,
         fromEpoch == null ? 0 : fromEpoch,
         republish,
-        List.of());
+        List.of(),
+        kept);
   }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param capture given the operators that are recorded, as in a {@link Job}, gives the same for the
  *     new version
  * @param dropped the operators whose state may be lost
+ * @param kept the operators whose state stays, though their keys or aggregates have changed
  * @param fromEpoch the first epoch to run again
  * @param republish whether output that was committed may be published again
  * @param redirected the outputs whose unpublished epochs go where the new version publishes
@@ -28,13 +29,25 @@ public record Upgrade(
     List<String> dropped,
     long fromEpoch,
     boolean republish,
-    List<String> redirected) {
+    List<String> redirected,
+    List<String> kept) {
 
   /** Changes only these, and carries on from the last committed epoch. */
   public static Upgrade of(
       @Nullable Path jar, Map<String, String> parameters, Map<String, String> outputs) {
     return new Upgrade(
-        jar, parameters, Map.of(), outputs, 0, null, it -> it, List.of(), 0, false, List.of());
+        jar,
+        parameters,
+        Map.of(),
+        outputs,
+        0,
+        null,
+        it -> it,
+        List.of(),
+        0,
+        false,
+        List.of(),
+        List.of());
   }
 
   public Upgrade redirecting(List<String> names) {
@@ -49,6 +62,7 @@ public record Upgrade(
         dropped,
         fromEpoch,
         republish,
-        names);
+        names,
+        kept);
   }
 }

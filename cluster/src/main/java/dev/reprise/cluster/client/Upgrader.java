@@ -4,6 +4,7 @@ import dev.reprise.cluster.protocol.PipelineStatus;
 import dev.reprise.cluster.protocol.Request;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
+import dev.reprise.runtime.Meanings;
 import dev.reprise.runtime.Succession;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Identity;
@@ -97,6 +98,7 @@ final class Upgrader {
         throw new IllegalArgumentException(refusal);
       }
       Start earlier = rewinds ? start.readingAgain(store, history) : null;
+      checkMeanings(start, jar, submission, plan);
       Folders.claim(job, store, url -> forks || !hasWrittenTo(url));
       Request.Origin origin = earlier == null ? null : earlier.copy(store, name, id);
       request =
@@ -111,6 +113,32 @@ final class Upgrader {
       throw e;
     }
     return client.ask(request);
+  }
+
+  private void checkMeanings(Start start, Path jar, Submission submission, Plan plan)
+      throws IOException {
+    Submission was = start.version().submission();
+    if (start.snapshots().isEmpty()
+        || (was.code().equals(submission.code())
+            && was.parameters().equals(submission.parameters()))) {
+      return;
+    }
+    Path oldJar = Files.createTempFile("reprise-", ".jar");
+    try (var before = PipelineCode.confined(Files.write(oldJar, Checked.read(store, was.code())));
+        var after = PipelineCode.confined(jar)) {
+      String refusal =
+          Meanings.refusal(
+              new Meanings.Code(before, was.parameters(), start.version().plan()),
+              new Meanings.Code(after, submission.parameters(), plan),
+              start.snapshots(),
+              new CapturedSamples(store, history),
+              change.kept());
+      if (refusal != null) {
+        throw new IllegalArgumentException(refusal);
+      }
+    } finally {
+      Files.delete(oldJar);
+    }
   }
 
   private Job job(Path jar, Version start) throws IOException {

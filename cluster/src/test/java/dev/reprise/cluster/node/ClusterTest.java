@@ -313,6 +313,7 @@ class ClusterTest {
             List.of(),
             0,
             false,
+            List.of(),
             List.of()));
     eventually(() -> cluster.output("words").equals(TestCluster.counts(1)));
     eventually(() -> notesOfFiles() == 0);

@@ -62,6 +62,7 @@ class StepBackTest {
               List.of(),
               epoch,
               false,
+              List.of(),
               List.of()));
       eventually(() -> String.valueOf(client.status("words").problem()).contains("lost=" + name));
 

@@ -96,6 +96,19 @@ class UpgradeTest {
     assertThat(cluster.output("more")).hasSize(101).allMatch(it -> it.endsWith("\"n\":2}"));
   }
 
+  @Test
+  void otherKeysForTheCapturedRecordsAreRefused() throws Exception {
+    client.submit(cluster.job("words", cluster.jar(Tallying.class), 2, 100_000, 500));
+    eventually(() -> client.status("words").epoch() >= 3);
+    client.stop("words");
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () -> client.upgrade("words", Upgrade.of(null, Map.of("prefix", "x"), Map.of())))
+        .withMessageContainingAll("now has \"xw", "--keep-state tally");
+    client.upgrade("words", Upgrade.of(null, Map.of("unused", "x"), Map.of()));
+  }
+
   private Upgrade withSecondInput(Job job, long fromEpoch) {
     return new Upgrade(
         null,
@@ -108,6 +121,7 @@ class UpgradeTest {
         List.of(),
         fromEpoch,
         false,
+        List.of(),
         List.of());
   }
 

@@ -88,6 +88,18 @@ public sealed interface Logic {
       KeyedFlow.OnTimer<K, S, R> onTimer,
       KeyedFlow.@Nullable OnTimer<K, S, R> onEnd)
       implements Keyed {
+    /** A field's property, since one of the schema's own would count as another type. */
+    private static final String LIFETIME = "lifetime_ms";
+
+    /** How long the state that has this schema lives, or {@link Long#MAX_VALUE}. */
+    public static long lifetimeOf(Schema state) {
+      return state.getType() == Schema.Type.RECORD
+              && !state.getFields().isEmpty()
+              && state.getFields().getFirst().getObjectProp(LIFETIME) instanceof Number millis
+          ? millis.longValue()
+          : Long.MAX_VALUE;
+    }
+
     /** Passes each record on, and keeps nothing. */
     static <K, T> Processed<K, T, Boolean, T> passing(Class<K> keyType, Carried<T> input) {
       return new Processed<>(
@@ -115,13 +127,16 @@ public sealed interface Logic {
 
     @Override
     public Schema stateSchema() {
-      return isPlain()
-          ? Codecs.of(stateType).schema()
-          : TreeSchemas.withFields(
-              Codecs.of(stateType).schema(),
-              fields,
-              outOfOrder == null ? null : input.schema(),
-              onEnd != null);
+      Schema value = Codecs.of(stateType).schema();
+      if (isPlain()) {
+        return value;
+      }
+      Schema waiting = outOfOrder == null ? null : input.schema();
+      Schema state = TreeSchemas.withFields(value, fields, waiting, onEnd != null);
+      if (lifetimeMillis > 0) {
+        state.getFields().getFirst().addProp(LIFETIME, lifetimeMillis);
+      }
+      return state;
     }
 
     /** Whether a key's value is the pipeline's own and nothing more. */

@@ -1,5 +1,6 @@
 package dev.reprise.engine.upgrade;
 
+import dev.reprise.engine.graph.Logic;
 import dev.reprise.state.Cell;
 import dev.reprise.state.KeyedState;
 import dev.reprise.state.Runs;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param upgrade null unless the snapshot's bytes are of another version
  */
-public record StartingState(int keyGroups, List<Run> runs, @Nullable StateUpgrade upgrade) {
+public record StartingState(int keyGroups, List<Run> runs, @Nullable UnaryOperator<Cell> upgrade) {
   /** {@code written} is the plan that took the snapshots, which are of any operators. */
   public static StartingState of(
       Plan written, List<TaskSnapshot> all, Plan.Operator operator, int firstGroup, int lastGroup) {
@@ -28,9 +29,30 @@ public record StartingState(int keyGroups, List<Run> runs, @Nullable StateUpgrad
     return new StartingState(
         written.keyGroups(),
         Runs.forTask(own, firstGroup, lastGroup),
-        own.isEmpty()
-            ? null
-            : StateUpgrade.between(written.operator(operator.name()), operator, watermark));
+        own.isEmpty() ? null : rewrite(written.operator(operator.name()), operator, watermark));
+  }
+
+  /**
+   * A quiet key is erased by its timer, which was set for the old lifetime or not at all. So with a
+   * shorter one every key is woken once, and then sets the timer that it needs.
+   */
+  private static @Nullable UnaryOperator<Cell> rewrite(
+      Plan.Operator was, Plan.Operator is, long watermark) {
+    StateUpgrade types = StateUpgrade.between(was, is, watermark);
+    if (is.kind() != Plan.Kind.PROCESS || lifetime(is) >= lifetime(was)) {
+      return types;
+    }
+    long soon = Math.min(watermark, KeyedState.NO_WAKE - 2) + 1;
+    return stored -> {
+      Cell cell = types == null ? stored : types.apply(stored);
+      return cell.value() == null || cell.wake() <= soon
+          ? cell
+          : new Cell(cell.key(), cell.value(), soon, cell.parts());
+    };
+  }
+
+  private static long lifetime(Plan.Operator operator) {
+    return Logic.Processed.lifetimeOf(StateUpgrade.parse(operator.stateSchema()));
   }
 
   public SnapshotReader reader(Store store) {

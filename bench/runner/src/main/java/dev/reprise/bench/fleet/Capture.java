@@ -31,6 +31,7 @@ final class Capture extends FleetBench.Step {
             List.of(),
             0,
             false,
+            List.of(),
             List.of());
     try (var client = ClusterClient.connect(store)) {
       System.out.println(

@@ -1,0 +1,81 @@
+package dev.reprise.cluster.client;
+
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.LogReader;
+import dev.reprise.capture.log.StoredLog;
+import dev.reprise.runtime.DryRun;
+import dev.reprise.runtime.Meanings;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.TaskLog;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The first records of an operator's newest logs. */
+record CapturedSamples(Store store, History history) implements Meanings.Samples {
+  private static final int MOST_LOGS = 32;
+  private static final int ENOUGH_BYTES = 256 << 10;
+
+  @Override
+  public List<DryRun.Sample> of(String operator) throws IOException {
+    var manifest = new Manifest(store, history.version().submission().name());
+    List<DryRun.Sample> samples = new ArrayList<>();
+    int logs = 0;
+    for (Epoch epoch : history.epochs().reversed()) {
+      if (epoch.status() != Epoch.Status.LISTED
+          || !epoch.operators().contains(operator)
+          || epoch.sizes().events() == 0) {
+        continue;
+      }
+      Plan plan = history.version(epoch.attempt()).plan();
+      try {
+        for (TaskLog log : manifest.capture(epoch).logs()) {
+          if (log.operator().equals(operator)) {
+            if (logs++ == MOST_LOGS || bytes(samples) >= ENOUGH_BYTES) {
+              return samples;
+            }
+            read(plan, log, samples);
+          }
+        }
+      } catch (NoSuchFileException e) {
+        break; // It has just expired, and so have all before it.
+      }
+    }
+    return samples;
+  }
+
+  private void read(Plan plan, TaskLog log, List<DryRun.Sample> samples) throws IOException {
+    var reader = new LogReader(new StoredLog(store, log, 1));
+    if (!(reader.next() instanceof LogEntry.Header start)) {
+      return;
+    }
+    List<LogEntry.Cause> causes = new ArrayList<>();
+    long bytes = 0;
+    for (LogEntry entry; bytes < ENOUGH_BYTES / 4 && (entry = reader.next()) != null; ) {
+      if (entry instanceof LogEntry.Cause cause && bytes(cause) > 0) {
+        causes.add(cause);
+        bytes += bytes(cause);
+      }
+    }
+    if (!causes.isEmpty()) {
+      samples.add(new DryRun.Sample(plan, start.header(), causes));
+    }
+  }
+
+  private static long bytes(List<DryRun.Sample> samples) {
+    return samples.stream().flatMap(it -> it.causes().stream()).mapToLong(it -> bytes(it)).sum();
+  }
+
+  private static long bytes(LogEntry.Cause cause) {
+    return switch (cause) {
+      case LogEntry.Lines lines -> lines.lines().length();
+      case LogEntry.Input input -> input.records().length();
+      default -> 0;
+    };
+  }
+}

@@ -1,0 +1,265 @@
+package dev.reprise.runtime;
+
+import dev.reprise.api.Aggregate;
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.LogHeader;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.codec.Codec;
+import dev.reprise.data.codec.Codecs;
+import dev.reprise.data.record.Records;
+import dev.reprise.engine.effects.RecordedOutside;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.Joined;
+import dev.reprise.engine.graph.Logic;
+import dev.reprise.engine.graph.Sessions;
+import dev.reprise.engine.output.Outbox;
+import dev.reprise.engine.task.EventFailed;
+import dev.reprise.engine.task.KeyedTask;
+import dev.reprise.engine.task.SourceTask;
+import dev.reprise.engine.task.Task;
+import dev.reprise.state.KeyedState;
+import dev.reprise.state.StateEngine;
+import dev.reprise.state.StateSpec;
+import dev.reprise.state.upload.UploadQueue;
+import dev.reprise.store.MemoryStore;
+import dev.reprise.store.manifest.Plan;
+import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one version of an operator on a few real records, from empty state and with no way out, to
+ * see what its keys and its aggregates mean.
+ */
+public final class DryRun {
+  /** How many events of an operator are worth trying. */
+  public static final int EVENTS = 2000;
+
+  private static final int PATIENCE_SECONDS = 15;
+
+  /** Some of what one task of {@code plan} consumed. */
+  public record Sample(Plan plan, LogHeader header, List<LogEntry.Cause> causes) {
+    private Object id() {
+      return List.of(header.epoch(), header.task());
+    }
+  }
+
+  /** One event, and an operator that it sent records to. */
+  record Sending(Object event, String consumer) {}
+
+  /** The keys that each event gave. */
+  final Map<Sending, List<Bytes>> keys = new LinkedHashMap<>();
+
+  /** The sides of a join that each event sent records to. */
+  final Map<Sending, List<Bytes>> sides = new LinkedHashMap<>();
+
+  /** For each aggregate, by name, the total that it gave for each pair of records. */
+  final Map<String, List<Bytes>> totals = new LinkedHashMap<>();
+
+  private final Dataflow dataflow;
+
+  /**
+   * Returns null if the code hangs or can't read the samples, since an upgrade may be the cure for
+   * just that.
+   *
+   * @param withKeys whether to look for keys, which takes a task
+   */
+  static @Nullable DryRun of(Meanings.Code code, List<Sample> samples, boolean withKeys)
+      throws InterruptedIOException {
+    var run =
+        new FutureTask<>(() -> new DryRun(code.definition(), code.parameters(), samples, withKeys));
+    Thread.ofPlatform().daemon().name("dry run").start(run);
+    try {
+      return run.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
+    } catch (TimeoutException e) {
+      run.cancel(true);
+      return null;
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof IllegalArgumentException || e.getCause() instanceof Error) {
+        return null;
+      }
+      throw new IllegalStateException("the code could not be tried", e.getCause());
+    } catch (InterruptedException e) {
+      run.cancel(true);
+      throw new InterruptedIOException();
+    }
+  }
+
+  private DryRun(
+      Supplier<PipelineDefinition> code,
+      Map<String, String> parameters,
+      List<Sample> samples,
+      boolean withKeys) {
+    var outside = new RecordedOutside(samples.getFirst().header);
+    outside.enter();
+    try (var states = new StateEngine(new MemoryStore(), null, 1L << 30, 0)) {
+      this.dataflow = Dataflow.of(code.get(), parameters);
+      Thread.currentThread().setContextClassLoader(dataflow.definedBy().getClassLoader());
+      for (Sample sample : samples) {
+        addUp(sample);
+        if (withKeys) {
+          run(sample, states, outside);
+        }
+      }
+    } finally {
+      outside.leave();
+    }
+  }
+
+  private void run(Sample sample, StateEngine states, RecordedOutside outside) {
+    Plan plan = sample.plan;
+    if (plan.operator(sample.header.operator()).kind() == Plan.Kind.SOURCE) {
+      feed(new SourceTask(dataflow, plan, sample.header), sample, outside);
+      return;
+    }
+    int groups = plan.keyGroups();
+    var names = new AtomicLong();
+    try (var queue = new UploadQueue(states.store());
+        var uploads = queue.open();
+        KeyedState state =
+            states.open(
+                new StateSpec(
+                    groups,
+                    0,
+                    groups - 1,
+                    List.of(),
+                    uploads,
+                    _ -> "run-" + names.getAndIncrement()))) {
+      var task = new KeyedTask(dataflow, plan, sample.header, state);
+      feed(task, sample, outside);
+      task.apply(new LogEntry.Input(0, Logic.MAX_TIME, Logic.MAX_TIME, Bytes.EMPTY));
+      for (int i = 0; i < EVENTS && task.timersDue(); i++) {
+        LogEntry.Timers timer = task.fireSlice(1);
+        noteKeys(
+            List.of(sample.id(), timer.time(), Bytes.of(timer.key().toArray())), task.outbox());
+      }
+    } catch (EventFailed e) {
+      // A timer that fails stays first, so those before it must do.
+    }
+  }
+
+  private void feed(Task task, Sample sample, RecordedOutside outside) {
+    List<LogEntry.Cause> events = singly(sample.causes);
+    for (int i = 0; i < events.size(); i++) {
+      long number = i;
+      outside.play(Bytes.EMPTY, () -> number);
+      try {
+        task.apply(events.get(i));
+        noteKeys(List.of(sample.id(), i), task.outbox());
+      } catch (EventFailed e) {
+        // It may need state or a lookup that it does not have here. Other events will tell.
+        forgetOutputs(task.outbox());
+      }
+    }
+  }
+
+  /** A cause for each line or record. */
+  private static List<LogEntry.Cause> singly(List<LogEntry.Cause> causes) {
+    List<LogEntry.Cause> events = new ArrayList<>();
+    for (LogEntry.Cause cause : causes) {
+      if (cause instanceof LogEntry.Lines chunk) {
+        Bytes lines = chunk.lines();
+        for (int from = lines.from(), to = from; to < lines.to(); from = to) {
+          while (to < lines.to() && lines.array()[to++] != '\n') {}
+          var line = new Bytes(lines.array(), from, to);
+          var more = LogEntry.Lines.Then.MORE;
+          events.add(new LogEntry.Lines(0, "sample", 0, 1, more, chunk.context(), line));
+        }
+      } else if (cause instanceof LogEntry.Input input) {
+        Bytes batch = input.records();
+        for (var all = new Records().reset(batch.array(), batch.from(), batch.to()); all.next(); ) {
+          var record = new Bytes(all.array(), all.start(), all.end());
+          events.add(new LogEntry.Input(input.channel(), Long.MIN_VALUE, Long.MIN_VALUE, record));
+        }
+      }
+    }
+    return events.subList(0, Math.min(events.size(), EVENTS));
+  }
+
+  private void noteKeys(Object event, Outbox outbox) {
+    for (int route = 0; route < outbox.routes().size(); route++) {
+      Plan.Route to = outbox.routes().get(route);
+      byte[] sent = to.consumer() == null ? new byte[0] : outbox.buffer(route).toArray();
+      for (var all = new Records().reset(sent, 0, sent.length); all.next(); ) {
+        var sending = new Sending(event, to.target());
+        keys.computeIfAbsent(sending, _ -> new ArrayList<>())
+            .add(new Bytes(sent, all.keyOffset(), all.keyOffset() + all.keyLength()));
+        if (dataflow.stage(to.target()).logic() instanceof Joined) {
+          sides
+              .computeIfAbsent(sending, _ -> new ArrayList<>())
+              .add(new Bytes(sent, all.valueOffset(), all.valueOffset() + 1));
+        }
+      }
+    }
+    forgetOutputs(outbox);
+  }
+
+  private static void forgetOutputs(Outbox outbox) {
+    for (int route = 0; route < outbox.routes().size(); route++) {
+      outbox.buffer(route).clear();
+    }
+  }
+
+  private void addUp(Sample sample) {
+    Plan.Operator operator = sample.plan.operator(sample.header.operator());
+    Logic logic = dataflow.stage(operator.name()).logic();
+    List<? extends Aggregate<?, ?>> aggregates = aggregatesOf(logic);
+    if (aggregates.size() < 2) {
+      return;
+    }
+    Codec<?> codec = logic.input().reading(new Schema.Parser().parse(operator.inputSchema()));
+    List<Plan.Channel> channels =
+        sample.plan.channels(sample.plan.tasks(operator.name()).get(sample.header.task()));
+    List<Object> records = new ArrayList<>();
+    for (LogEntry.Cause event : singly(sample.causes)) {
+      if (event instanceof LogEntry.Input input
+          && channels.get(input.channel()).producer().operator().kind() != Plan.Kind.BROADCAST) {
+        Bytes bytes = input.records();
+        var one = new Records().reset(bytes.array(), bytes.from(), bytes.to());
+        one.next();
+        records.add(codec.read(new ByteReader().reset(one.array(), one.valueOffset(), one.end())));
+      }
+    }
+    for (int place = 0; place < aggregates.size(); place++) {
+      var own = totals.computeIfAbsent("aggregate " + (place + 1), _ -> new ArrayList<>());
+      for (int i = 0; i < records.size(); i++) {
+        own.add(total(aggregates.get(place), records.get(i / 2), records.get(i)));
+      }
+    }
+  }
+
+  /** Those whose totals are told apart by their places alone. */
+  private static List<? extends Aggregate<?, ?>> aggregatesOf(Logic logic) {
+    return switch (logic) {
+      case Logic.Windowed<?, ?, ?> windowed -> windowed.aggregates();
+      case Sessions<?, ?, ?> sessions -> sessions.aggregates();
+      default -> List.of();
+    };
+  }
+
+  @SuppressWarnings("unchecked") // The records are of the aggregate's operator.
+  private static <T, A> Bytes total(Aggregate<T, A> aggregate, Object earlier, Object later) {
+    var out = new ByteWriter();
+    try {
+      A first = aggregate.ofOne().apply((T) earlier);
+      A both = aggregate.merge().apply(first, aggregate.ofOne().apply((T) later));
+      Codecs.of(aggregate.type()).write(both, out);
+    } catch (RuntimeException e) {
+      return Bytes.EMPTY; // Records of different keys need not go together.
+    }
+    return Bytes.of(out);
+  }
+}
