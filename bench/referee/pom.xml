@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>reprise-referee</artifactId>
-  <description>Makes input for parcel-eta and checks its output. It shares no code with any engine.</description>
+  <description>Makes input for the reference pipelines and checks their output. It shares no code with any engine.</description>
 
   <dependencies>
     <dependency>

@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>reprise-bench</artifactId>
-  <description>Times parcel-eta on a local cluster. Start it with bench/run.</description>
+  <description>Times pipelines on a local cluster. Start it with bench/run.</description>
 
   <properties>
     <!-- picocli fills these fields in before a command runs. -->
@@ -41,6 +41,18 @@
       <groupId>dev.reprise</groupId>
       <artifactId>traffic</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.reprise</groupId>
+      <artifactId>order-ledger</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.reprise</groupId>
+      <artifactId>reprise-junit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

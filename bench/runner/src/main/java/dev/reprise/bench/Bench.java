@@ -4,14 +4,13 @@ import dev.reprise.bench.referee.Folders;
 import dev.reprise.bench.referee.Reference;
 import dev.reprise.store.Json;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -29,7 +28,7 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     usageHelpWidth = 100,
     description =
-        "Make input, time parcel-eta on pinned cores, check the output, and delete the data.",
+        "Make input, time a pipeline on pinned cores, check the output, and delete the data.",
     footer = {
       "",
       "Nodes take JVM options from REPRISE_JAVA_OPTS, and peers from YARDSTICK_JAVA_OPTS.",
@@ -45,11 +44,9 @@ public final class Bench implements Callable<Integer> {
 
   enum StoreKind {
     DIR,
-    MINIO
+    MINIO,
+    MINIO_TLS
   }
-
-  private static final Pattern TIMERS = Pattern.compile("([0-9]+) of ([0-9]+) due timers");
-  private static final long CHECKER_BYTES_A_SCAN = 340;
 
   @Option(
       names = "--pipeline",
@@ -63,7 +60,7 @@ public final class Bench implements Callable<Integer> {
   @Option(
       names = "--nexmark",
       paramLabel = "QUERY",
-      description = "Run that query in place of parcel-eta, and print a digest of its results.")
+      description = "Run that query in place of --pipeline, and print a digest of its results.")
   @Nullable Integer nexmark;
 
   @Option(names = "--seed", paramLabel = "N", description = "The input's seed.")
@@ -83,6 +80,18 @@ public final class Bench implements Callable<Integer> {
   @Nullable Path input;
 
   @Option(
+      names = "--save-input",
+      paramLabel = "DIR",
+      description = "Only make the input, there, with an index for the checker.")
+  @Nullable Path savedInput;
+
+  @Option(
+      names = "--checkout",
+      paramLabel = "DIR",
+      description = "Time the Reprise of that checkout instead of this one.")
+  @Nullable Path checkout;
+
+  @Option(
       names = "--engine",
       paramLabel = "NAME",
       description = "reprise, flink, flink_rocksdb or jet.")
@@ -90,7 +99,7 @@ public final class Bench implements Callable<Integer> {
 
   @Option(
       names = "--store",
-      paramLabel = "dir|minio",
+      paramLabel = "dir|minio|minio_tls",
       description =
           "Where state and captures go; output goes to a folder. MinIO runs on the other cores.")
   StoreKind store = StoreKind.DIR;
@@ -116,6 +125,13 @@ public final class Bench implements Callable<Integer> {
   @Option(names = "--audit", description = "Also replay every capture, with the cluster down.")
   boolean audit;
 
+  @Option(
+      names = "--drain",
+      description =
+          "Check and delete output as it appears, on the other cores, and purge each capture once"
+              + " it is listed, so that a long run needs little room.")
+  boolean drain;
+
   @Option(names = "--keep", description = "Keep that folder.")
   boolean keep;
 
@@ -127,18 +143,50 @@ public final class Bench implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    Cores cores = run.cores();
-    if (storeLimit != null && (store != StoreKind.MINIO || !(storeLimit > 0))) {
-      throw new IllegalArgumentException("--store-limit needs --store minio, and to be above 0");
+    if (savedInput != null) {
+      generate(savedInput.toAbsolutePath());
+      if (nexmark == null) {
+        OutputCheck.index(savedInput.toAbsolutePath(), scans);
+      }
+      return 0;
     }
+    Cores cores = run.cores();
+    refuseIf(
+        storeLimit != null && (store != StoreKind.MINIO || !(storeLimit > 0)),
+        "--store-limit needs --store minio, and to be above 0");
+    refuseIf(
+        drain && (audit || run.unchecked || run.killAfter != null),
+        "--drain can't go with --audit, --no-check or --kill-after");
+    refuseIf(checkout != null && run.killAfter != null, "--checkout can't go with --kill-after");
+    refuseIf(
+        engine != Engine.REPRISE
+            && (checkout != null
+                || audit
+                || rate != null
+                || run.killAfter != null
+                || run.nodes > 1
+                || store != StoreKind.DIR),
+        "--checkout, --audit, --rate, --kill-after, --nodes and --store are for Reprise alone");
     var work = new Workspace(run.parent, keep);
     Path in = input == null ? generate(work.dir().resolve("in")) : input.toAbsolutePath();
     pipeline = Reference.of(in);
-    long events = Json.MAPPER.readTree(Folders.meta(in).toFile()).path("scans").asLong();
+    var meta = Json.MAPPER.readTree(Folders.meta(in).toFile());
+    long events = meta.path("scans").asLong();
     int tasks = run.tasks();
     System.out.printf(
-        "engine=%s scans=%d cores=%s parallelism=%d epoch_ms=%d%n",
-        engine.name().toLowerCase(Locale.ROOT), events, cores, tasks, run.epoch.toMillis());
+        Locale.ROOT,
+        "engine=%s scans=%d input_bytes_per_event=%.1f cores=%s parallelism=%d epoch_ms=%d%n",
+        engine.name().toLowerCase(Locale.ROOT),
+        events,
+        meta.path("bytes").asDouble() / events,
+        cores,
+        tasks,
+        run.epoch.toMillis());
+    Path out = Files.createDirectories(work.output());
+    OutputCheck check = nexmark == null ? OutputCheck.of(in, out, events) : OutputCheck.digest(out);
+    if (drain) {
+      check.drainOn(cores.others());
+    }
     Programs.run(
         List.of(
             "sync",
@@ -150,29 +198,31 @@ public final class Bench implements Callable<Integer> {
             ? new ClusterRun(this, work, cores, events).run(in)
             : runPeer(cores, tasks, in, work.output());
 
-    String timers =
-        run.unchecked
-            ? "check=skipped"
-            : nexmark != null
-                ? "results=" + LineDigest.of(work.output().resolve("results"))
-                : "check=pass timers_prompt=" + check(in, work.output(), events);
+    String checked = run.unchecked ? "check=skipped" : check.finish();
     System.out.printf(
         Locale.ROOT,
         "%s wall_s=%.2f cpu_s=%.2f peak_rss_mib=%d%n",
-        timers,
+        checked,
         figures.wallSeconds(),
         figures.cpuSeconds(),
         figures.peakRssMib());
     System.out.printf(
         Locale.ROOT,
-        "%sevents_per_s=%.0f events_per_cpu_s=%.0f gaps=%d%n",
+        "%sevents_per_s=%.0f events_per_cpu_s=%.0f gaps=%d%s%n",
         engine == Engine.REPRISE && run.capture.equals("all") && figures.gaps() == 0
             ? "recorded_"
             : "",
         events / figures.wallSeconds(),
         events / figures.cpuSeconds(),
-        figures.gaps());
+        figures.gaps(),
+        run.unchecked ? " check=skipped" : "");
     return 0;
+  }
+
+  private static void refuseIf(boolean wrong, String why) {
+    if (wrong) {
+      throw new IllegalArgumentException(why);
+    }
   }
 
   private Path generate(Path in) throws IOException, InterruptedException {
@@ -180,8 +230,8 @@ public final class Bench implements Callable<Integer> {
       return NexmarkInput.generate(in, scans, seed);
     }
     var command =
-        Programs.command(
-            "bench/yardstick",
+        OutputCheck.yardstick(
+            1L << 31,
             "gen",
             "--pipeline",
             pipeline,
@@ -194,7 +244,7 @@ public final class Bench implements Callable<Integer> {
             "--zipf",
             zipf);
     generatorOptions.forEach((option, value) -> command.addAll(List.of("--" + option, value)));
-    Programs.run(withHeap(1L << 31, command));
+    Programs.run(command);
     return in;
   }
 
@@ -224,28 +274,6 @@ public final class Bench implements Callable<Integer> {
         number(report, "cpu_s"),
         (long) number(report, "peak_rss_mib"),
         0);
-  }
-
-  /**
-   * Fails unless the output is right. Returns the share of due timers that fired before their
-   * parcel's next scan.
-   */
-  static String check(Path in, Path out, long events, String... options)
-      throws IOException, InterruptedException {
-    var command = Programs.command("bench/yardstick", "check", "--in", in, "--out", out);
-    command.addAll(List.of(options));
-    Matcher timers =
-        TIMERS.matcher(Programs.run(withHeap((1L << 30) + events * CHECKER_BYTES_A_SCAN, command)));
-    return timers.find() && !timers.group(2).equals("0")
-        ? 100 * Long.parseLong(timers.group(1)) / Long.parseLong(timers.group(2)) + "%"
-        : "none_due";
-  }
-
-  /** The referee must not take the options that are meant for a peer. */
-  private static List<String> withHeap(long bytes, List<String> command) {
-    var all = new ArrayList<>(List.of("env", "YARDSTICK_JAVA_OPTS=-Xmx" + (bytes >> 20) + "m"));
-    all.addAll(command);
-    return all;
   }
 
   private static double number(String report, String name) {

@@ -8,11 +8,12 @@ import dev.reprise.fixtures.Throttle;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.Epoch;
-import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -21,14 +22,16 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.stream.IntStream;
 
 /**
- * Runs parcel-eta on node processes, and times it from submission until all is published and
+ * Runs a pipeline on node processes, and times it from submission until all is published and
  * settled.
  */
 final class ClusterRun {
   private static final String NAME = RunOptions.PIPELINE;
+
+  /** Longer than submitting takes. */
+  private static final Duration FIRST_LOOK = Duration.ofSeconds(8);
 
   private final Bench options;
   private final Workspace work;
@@ -47,9 +50,17 @@ final class ClusterRun {
     if (options.store == Bench.StoreKind.DIR) {
       return run(in, work.dir().resolve("store").toString());
     }
+    // Left alone, MinIO keeps what is deleted for five minutes.
+    String[] launcher =
+        cores
+            .others()
+            .pin(List.of("env", "MINIO_API_DELETE_CLEANUP_INTERVAL=1s"))
+            .toArray(String[]::new);
+    Path dir = work.dir().resolve("minio");
     try (var minio =
-        Minio.start(
-            work.dir().resolve("minio"), cores.others().pin(List.of()).toArray(String[]::new))) {
+        options.store == Bench.StoreKind.MINIO
+            ? Minio.start(dir, launcher)
+            : Minio.startTls(dir, launcher)) {
       if (options.storeLimit == null) {
         return run(in, minio.url("store"));
       }
@@ -62,8 +73,8 @@ final class ClusterRun {
 
   private Figures run(Path in, String url) throws Exception {
     var up =
-        Programs.command(
-            "reprise",
+        Programs.reprise(
+            options.checkout,
             "cluster",
             "up",
             "--dir",
@@ -79,34 +90,52 @@ final class ClusterRun {
       up.add("--memory=" + options.memory);
     }
     Programs.run(cores.pin(up));
-    try (Store store = Stores.open(url)) {
-      double seconds;
-      try (var client = ClusterClient.connect(store)) {
-        seconds = time(client, job(in));
+    var tally = new EpochTally(options.run.capture);
+    String otherBytes = "";
+    double seconds;
+    if (options.checkout != null) {
+      Cores aside = Cores.allowed().count() > cores.count() ? cores.others() : cores;
+      seconds =
+          time(
+              new CommandDriver(options.checkout, url, aside, options.run.capture), job(in), tally);
+    } else {
+      try (Store store = Stores.open(url);
+          var client = ClusterClient.connect(store)) {
+        client.nodes(); // Connecting is part of start-up.
+        var manifest = new Manifest(store, NAME);
+        seconds = time(new ClientDriver(client, manifest), job(in), tally);
+        otherBytes = options.drain ? "" : otherBytes(manifest.read().epochs());
       }
-      Programs.run(Programs.command("reprise", "cluster", "down", "--dir", work.cluster()));
-      long gaps = report(new Manifest(store, NAME).read());
-      if (options.audit) {
-        long start = System.nanoTime();
-        Programs.run(cores.pin(Programs.command("reprise", "audit", NAME, "--store", url)));
-        System.out.printf(
-            Locale.ROOT, "audit=identical audit_s=%.2f%n", (System.nanoTime() - start) / 1e9);
-      }
-      return new Figures(
-          seconds,
-          usages.stream().mapToDouble(Usage::cpuSeconds).sum(),
-          usages.stream().mapToLong(Usage::peakRssMib).sum(),
-          gaps);
     }
+    Programs.run(Programs.reprise(options.checkout, "cluster", "down", "--dir", work.cluster()));
+    report(tally, otherBytes);
+    if (options.audit) {
+      long start = System.nanoTime();
+      Programs.run(cores.pin(Programs.reprise(options.checkout, "audit", NAME, "--store", url)));
+      System.out.printf(
+          Locale.ROOT,
+          "audit=identical%s audit_s=%.2f%n",
+          tally.gaps() == 0 ? "" : "_where_listed",
+          (System.nanoTime() - start) / 1e9);
+    }
+    return new Figures(
+        seconds,
+        usages.stream().mapToDouble(Usage::cpuSeconds).sum(),
+        usages.stream().mapToLong(Usage::peakRssMib).sum(),
+        tally.gaps());
   }
 
   private Job job(Path in) throws IOException {
     boolean reference = options.nexmark == null;
+    String jar =
+        reference
+            ? "examples/%1$s/target/%1$s.jar".formatted(options.pipeline)
+            : "bench/nexmark/target/nexmark.jar";
+    // A checkout from before a pipeline was written runs our jar of it.
     return options.run.job(
-        Programs.inHome(
-            reference
-                ? "examples/%1$s/target/%1$s.jar".formatted(options.pipeline)
-                : "bench/nexmark/target/nexmark.jar"),
+        options.checkout != null && Files.exists(options.checkout.resolve(jar))
+            ? options.checkout.resolve(jar)
+            : Programs.inHome(jar),
         reference ? Map.of() : Map.of("query", String.valueOf(options.nexmark)),
         Map.of(
             reference ? options.pipeline.input() : "events",
@@ -115,33 +144,38 @@ final class ClusterRun {
         work);
   }
 
-  private double time(ClusterClient client, Job job) throws Exception {
-    client.nodes(); // Connecting is part of start-up.
+  private double time(Driver driver, Job job, EpochTally tally) throws Exception {
     for (int number = 0; number < options.run.nodes; number++) {
       usages.add(new Usage(work.node(number)));
     }
     long start = System.nanoTime();
-    client.submit(job);
     var end =
         new FutureTask<>(() -> {
-          client.await(NAME);
+          driver.complete(job);
           return System.nanoTime();
         });
     Thread.ofPlatform().daemon().start(end);
-    if (options.run.killAfter != null) {
-      if (endsWithin(end, options.run.killAfter.minusNanos(System.nanoTime() - start))) {
+    if (options.run.killAfter != null && driver instanceof ClientDriver own) {
+      if (endsWithin(end, options.run.killAfter)) {
         throw new IOException("the run ended before a node was killed; lower --kill-after");
       }
-      kill(usages, client.status(NAME));
+      kill(usages, own.client().status(NAME));
     }
-    while (!endsWithin(end, Duration.ofSeconds(3))) {
-      PipelineStatus status = client.status(NAME);
-      if (status.crash() != null) {
-        throw new IOException("a task failed: " + status.crash());
-      }
+    Instant purged = Instant.EPOCH;
+    for (Duration wait = FIRST_LOOK; !endsWithin(end, wait); wait = Duration.ofSeconds(2)) {
+      driver.checkHealth();
       measure();
+      if (options.drain) {
+        tally.add(driver.epochs());
+        Instant settled = tally.settledUntil().orElse(purged);
+        if (settled.isAfter(purged)) {
+          driver.purge(settled);
+          purged = settled;
+        }
+      }
     }
     measure();
+    tally.add(driver.epochs());
     return (end.get() - start) / 1e9;
   }
 
@@ -177,48 +211,31 @@ final class ClusterRun {
     throw new IOException("no node had tasks yet; raise --kill-after");
   }
 
-  /** Prints what the manifest says of the run, and returns its gaps. */
-  private long report(History history) {
-    List<Epoch> epochs = history.epochs();
-    List<String> wanted = history.version().submission().capture();
-    // An epoch starts at the barrier that ends the one before, unless a failure came between.
-    List<Long> commitMillis =
-        IntStream.range(1, epochs.size())
-            .filter(i -> epochs.get(i).attempt() == epochs.get(i - 1).attempt())
-            .mapToObj(i -> epochs.get(i - 1).commitMillis() - epochs.get(i).startMillis())
-            .sorted()
-            .toList();
+  private void report(EpochTally tally, String otherBytes) {
+    System.out.printf(
+        "nodes=%d store=%s ", options.run.nodes, options.store.name().toLowerCase(Locale.ROOT));
+    tally.print();
+    if (options.storeLimit != null) {
+      System.out.printf(
+          Locale.ROOT, "until_last_commit_s=%.2f%n", tally.untilLastCommit().toMillis() / 1e3);
+    }
+    // With gaps, the logs of some events would be shared among all, and look small.
     System.out.printf(
         Locale.ROOT,
-        "nodes=%d store=%s capture=%s attempts=%d epochs=%d listed=%d%n",
-        options.run.nodes,
-        options.store.name().toLowerCase(Locale.ROOT),
-        options.run.capture,
-        history.attempt(),
-        epochs.size(),
-        epochs.stream().filter(epoch -> epoch.status() == Epoch.Status.LISTED).count());
-    if (!commitMillis.isEmpty()) {
-      System.out.printf(
-          "barrier_to_commit_ms_p50=%d barrier_to_commit_ms_max=%d%n",
-          commitMillis.get(commitMillis.size() / 2), commitMillis.getLast());
-    }
-    if (options.storeLimit != null) {
-      // The run's own time also counts the wait for its last logs, which delays no record.
-      long millis = epochs.getLast().commitMillis() - epochs.getFirst().startMillis();
-      System.out.printf(Locale.ROOT, "until_last_commit_s=%.2f%n", millis / 1e3);
-    }
+        "%s=%.1f%s%n",
+        tally.gaps() == 0 ? "log_bytes_per_event" : "log_bytes_with_gaps_per_event",
+        tally.logBytes() / (double) events,
+        otherBytes);
+  }
+
+  private String otherBytes(List<Epoch> epochs) {
     long stateBytes =
         epochs.getLast().sizes().stateBytes()
             + epochs.stream().mapToLong(epoch -> epoch.sizes().supersededBytes()).sum();
-    System.out.printf(
+    return String.format(
         Locale.ROOT,
-        "log_bytes_per_event=%.1f state_bytes_per_event=%.1f output_bytes_per_event=%.1f%n",
-        epochs.stream().mapToLong(epoch -> epoch.sizes().logBytes()).sum() / (double) events,
+        " state_bytes_per_event=%.1f output_bytes_per_event=%.1f",
         stateBytes / (double) events,
         epochs.stream().mapToLong(epoch -> epoch.sizes().outputBytes()).sum() / (double) events);
-    List<Epoch> gaps =
-        epochs.stream().filter(epoch -> !epoch.operators().containsAll(wanted)).toList();
-    gaps.forEach(gap -> System.out.println("  gap in epoch " + gap.number() + ": " + gap.gaps()));
-    return gaps.size();
   }
 }

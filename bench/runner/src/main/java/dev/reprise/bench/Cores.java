@@ -35,7 +35,8 @@ record Cores(List<Integer> numbers) {
     List<Integer> rest =
         allowed().numbers.stream().filter(core -> !numbers.contains(core)).toList();
     if (rest.isEmpty()) {
-      throw new IllegalArgumentException("no core is left for the store's server; lower --cores");
+      throw new IllegalArgumentException(
+          "no core is left for the store's server or the checker; lower --cores");
     }
     return new Cores(rest);
   }
@@ -51,7 +52,7 @@ record Cores(List<Integer> numbers) {
     return numbers.stream().map(Object::toString).collect(joining(","));
   }
 
-  private static Cores allowed() throws IOException {
+  static Cores allowed() throws IOException {
     return listed(Programs.status(ProcessHandle.current().pid(), "Cpus_allowed_list"));
   }
 

@@ -113,7 +113,7 @@ public final class LatencyBench implements Callable<Integer> {
     }
     if (!run.unchecked) {
       // A followed pipeline never ends, so its last windows and timers stay open.
-      Bench.check(input, work.output(), scans, "--prefix");
+      OutputCheck.of(input, work.output(), scans, "--prefix").finish();
     }
     return 0;
   }
@@ -202,9 +202,10 @@ public final class LatencyBench implements Callable<Integer> {
     print("barrier_to_committed_output_ms", nanos.build());
     List<String> wanted = history.version().submission().capture();
     System.out.printf(
-        "attempts=%d epochs=%d gaps=%d%n",
+        "attempts=%d epochs=%d pending=%d gaps=%d%n",
         history.attempt(),
         epochs.size(),
+        epochs.stream().filter(it -> it.status() == Epoch.Status.PENDING).count(),
         epochs.stream()
             .filter(
                 it -> it.status() != Epoch.Status.PENDING && !it.operators().containsAll(wanted))

@@ -38,7 +38,8 @@ final class NexmarkInput {
     IntStream.range(0, files.size())
         .parallel()
         .forEach(p -> new NexmarkInput(seed * files.size() + p).write(files.get(p), p, events));
-    Files.writeString(Folders.meta(folder), "{\"scans\":" + events + "}\n");
+    long bytes = files.stream().mapToLong(file -> file.toFile().length()).sum();
+    Files.writeString(Folders.meta(folder), "{\"scans\":" + events + ",\"bytes\":" + bytes + "}\n");
     return folder;
   }
 

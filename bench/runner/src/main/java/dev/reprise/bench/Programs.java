@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the repository's other commands. */
 final class Programs {
@@ -23,19 +25,53 @@ final class Programs {
     return words;
   }
 
+  /** A checkout's own command, which must not be given this one's jar. */
+  static List<String> reprise(@Nullable Path checkout, Object... arguments) {
+    List<String> words = command("reprise", arguments);
+    if (checkout != null) {
+      words.set(0, checkout.toAbsolutePath().resolve("reprise").toString());
+      words.addAll(0, List.of("env", "-u", "REPRISE_JAR"));
+    }
+    return words;
+  }
+
   /** Shows the command's output as it comes, and returns it. Throws unless the command succeeds. */
   static String run(List<String> command) throws IOException, InterruptedException {
-    var builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+    return finish(start(command), command, line -> System.out.println("  " + line));
+  }
+
+  /** As {@link #run}, but it shows only the errors of a command that fails. */
+  static String runQuietly(List<String> command) throws IOException, InterruptedException {
+    Path errors = Files.createTempFile("reprise-bench-", ".log");
+    try {
+      return finish(builder(command).redirectError(errors.toFile()).start(), command, _ -> {});
+    } catch (IOException e) {
+      throw new IOException(Files.readString(errors) + e.getMessage(), e);
+    } finally {
+      Files.delete(errors);
+    }
+  }
+
+  static Process start(List<String> command) throws IOException {
+    return builder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+  }
+
+  private static ProcessBuilder builder(List<String> command) {
+    var builder = new ProcessBuilder(command);
     builder.environment().putAll(Minio.environment());
-    Process process = builder.start();
+    String trustStore = System.getProperty(Minio.TRUST_STORE);
+    if (trustStore != null) {
+      String option = "-D" + Minio.TRUST_STORE + "=" + trustStore;
+      builder.environment().merge("JAVA_TOOL_OPTIONS", option, (old, added) -> old + " " + added);
+    }
+    return builder;
+  }
+
+  static String finish(Process process, List<String> command, Consumer<String> show)
+      throws IOException, InterruptedException {
     var output = new StringBuilder();
     try (var lines = process.inputReader()) {
-      lines
-          .lines()
-          .forEach(line -> {
-            System.out.println("  " + line);
-            output.append(line).append('\n');
-          });
+      lines.lines().forEach(show.andThen(line -> output.append(line).append('\n')));
     }
     if (process.waitFor() != 0) {
       throw new IOException(

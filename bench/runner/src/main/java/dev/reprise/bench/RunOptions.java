@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
-/** How to run parcel-eta on a local cluster. */
+/** How to run a pipeline on a local cluster. */
 final class RunOptions {
   static final String PIPELINE = "eta";
-  static final List<String> OUTPUTS = List.of("estimates", "stalled", "lanes");
+  static final List<String> OUTPUTS = Reference.PARCEL_ETA.outputs();
 
   @Option(
       names = "--cores",
@@ -73,17 +73,20 @@ final class RunOptions {
   boolean help;
 
   static void main(Object command, String[] args) {
-    System.exit(
-        new CommandLine(command)
-            .setCaseInsensitiveEnumValuesAllowed(true)
-            .registerConverter(Duration.class, Units::duration)
-            .registerConverter(Reference.class, Reference::named)
-            .setExecutionExceptionHandler((e, line, _) -> {
-              boolean plain = e instanceof IOException || e instanceof IllegalArgumentException;
-              System.err.println(line.getCommandName() + ": " + (plain ? e.getMessage() : e));
-              return 2;
-            })
-            .execute(args));
+    System.exit(parser(command).execute(args));
+  }
+
+  static CommandLine parser(Object command) {
+    return new CommandLine(command)
+        .setOverwrittenOptionsAllowed(true)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(Duration.class, Units::duration)
+        .registerConverter(Reference.class, Reference::named)
+        .setExecutionExceptionHandler((e, line, _) -> {
+          boolean plain = e instanceof IOException || e instanceof IllegalArgumentException;
+          System.err.println(line.getCommandName() + ": " + (plain ? e.getMessage() : e));
+          return 2;
+        });
   }
 
   Cores cores() throws IOException {

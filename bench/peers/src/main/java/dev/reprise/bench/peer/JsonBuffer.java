@@ -10,11 +10,16 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.UUID;
 
 /** Prints output lines without allocating. A line may be up to 64 KiB long. */
 public final class JsonBuffer {
   private static final int FULL = 192 << 10;
+  private static final byte[] MINUS = {'-'};
+  private static final byte[] NOTHING = {};
   private static final byte[][] ESTIMATE =
       template("{'scan_id':?,'parcel':'?','since':?,'n':?,'depot':'?','k':?,'eta':?}");
   private static final byte[][] STALLED =
@@ -92,6 +97,43 @@ public final class JsonBuffer {
 
   public JsonBuffer put(byte[] before, String text) {
     bytes.put(before).put(JsonStringEncoder.getInstance().quoteAsUTF8(text));
+    return this;
+  }
+
+  JsonBuffer put(byte[] before, Escaped text) {
+    bytes.put(before).put(text.bytes());
+    return this;
+  }
+
+  JsonBuffer put(byte[] before, UUID id) {
+    bytes.put(before).put(id.toString().getBytes(StandardCharsets.ISO_8859_1));
+    return this;
+  }
+
+  JsonBuffer putMoney(byte[] before, long cents) {
+    bytes.put(before);
+    put(cents < 0 ? MINUS : NOTHING, Math.abs(cents) / 100);
+    return putDigits('.', (int) (Math.abs(cents) % 100), 2);
+  }
+
+  JsonBuffer putTime(byte[] before, long nanos) {
+    var time = LocalDateTime.ofEpochSecond(Math.floorDiv(nanos, 1_000_000_000), 0, ZoneOffset.UTC);
+    put(before, time.getYear())
+        .putDigits('-', time.getMonthValue(), 2)
+        .putDigits('-', time.getDayOfMonth(), 2);
+    putDigits('T', time.getHour(), 2)
+        .putDigits(':', time.getMinute(), 2)
+        .putDigits(':', time.getSecond(), 2);
+    putDigits('.', Math.floorMod(nanos, 1_000_000_000), 9).bytes.put((byte) 'Z');
+    return this;
+  }
+
+  private JsonBuffer putDigits(char before, int number, int width) {
+    int start = bytes.put((byte) before).position();
+    for (int at = start + width - 1, rest = number; at >= start; at--, rest /= 10) {
+      bytes.array()[at] = (byte) ('0' + rest % 10);
+    }
+    bytes.position(start + width);
     return this;
   }
 

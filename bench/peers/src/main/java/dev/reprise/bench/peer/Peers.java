@@ -6,7 +6,7 @@ import dev.reprise.bench.referee.Options;
 import dev.reprise.bench.referee.Referee;
 import java.util.Map;
 
-/** Runs parcel-eta on another engine. */
+/** Runs a pipeline on another engine. */
 public final class Peers {
   private Peers() {}
 

@@ -1,6 +1,7 @@
 package dev.reprise.bench.referee;
 
 import java.util.Arrays;
+import java.util.UUID;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
@@ -20,7 +21,7 @@ final class Dice {
   /** The index is below 16. */
   @SuppressWarnings("EnumOrdinal") // Reordering the choices would change the input.
   long bits(Enum<?> choice, long subject, int index) {
-    return mix(start + (subject << choiceBits + 4 | choice.ordinal() << 4 | index));
+    return mix(start + (subject << (choiceBits + 4) | choice.ordinal() << 4 | index));
   }
 
   /** Uniform in [0, 1). */
@@ -50,6 +51,11 @@ final class Dice {
       sums[i] += sums[i - 1];
     }
     return sums;
+  }
+
+  /** A random UUID's text. */
+  static String uuid(long high, long low) {
+    return new UUID((high & ~0xF000L) | 0x4000, low >>> 2 | Long.MIN_VALUE).toString();
   }
 
   static long mix(long x) {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads JSON Lines: one object a line, each wanted field once. Only a lenient read, which is for
@@ -21,7 +22,7 @@ import java.util.function.Consumer;
  */
 final class JsonLines {
   private static final JsonFactory JSON = new JsonFactory();
-  private static final long CHUNK_BYTES = 32 << 20;
+  private static final long CHUNK_BYTES = 8 << 20;
 
   /** Thrown by a line's consumer to reject that line. */
   static final class BadLine extends RuntimeException {
@@ -49,20 +50,24 @@ final class JsonLines {
   static final class Line {
     private final List<String> names;
     private final boolean lenient;
-    private final JsonToken[] types;
-    private final long[] numbers;
-    private final String[] texts;
+    private final @Nullable JsonValue[] values;
 
     private Line(List<String> names, boolean lenient) {
       this.names = names;
       this.lenient = lenient;
-      types = new JsonToken[names.size()];
-      numbers = new long[names.size()];
-      texts = new String[names.size()];
+      values = new JsonValue[names.size()];
+    }
+
+    JsonValue value(String name) {
+      JsonValue value = values[indexOf(name)];
+      if (value == null) {
+        throw new BadLine(name + " is missing");
+      }
+      return value;
     }
 
     long number(String name) {
-      return numbers[find(name, JsonToken.VALUE_NUMBER_INT, "an integer")];
+      return value(name).whole();
     }
 
     int number(String name, int min, int max) {
@@ -74,21 +79,13 @@ final class JsonLines {
     }
 
     String text(String name) {
-      return texts[find(name, JsonToken.VALUE_STRING, "a string")];
-    }
-
-    private int find(String name, JsonToken type, String typeName) {
-      int field = indexOf(name);
-      if (types[field] != type) {
-        throw new BadLine(name + " is missing or not " + typeName);
-      }
-      return field;
+      return value(name).text();
     }
 
     /** Jackson interns field names, and the wanted names are literals. */
     @SuppressWarnings("ReferenceEquality")
     private int indexOf(String internedName) {
-      for (int field = 0; field < types.length; field++) {
+      for (int field = 0; field < values.length; field++) {
         if (names.get(field) == internedName) {
           return field;
         }
@@ -97,21 +94,19 @@ final class JsonLines {
     }
 
     private void parse(byte[] bytes, int from, int length) throws IOException {
-      Arrays.fill(types, null);
+      Arrays.fill(values, null);
       try (JsonParser json = JSON.createParser(bytes, from, length)) {
         if (json.nextToken() != JsonToken.START_OBJECT) {
           throw new BadLine("not a JSON object");
         }
         for (String name; (name = json.nextFieldName()) != null; json.skipChildren()) {
           int field = indexOf(name);
-          JsonToken type = json.nextToken();
-          if (field < 0 ? !lenient : types[field] != null) {
+          json.nextToken();
+          if (field < 0 ? !lenient : values[field] != null) {
             throw new BadLine("unknown or repeated field " + name);
           }
           if (field >= 0) {
-            types[field] = type;
-            numbers[field] = type == JsonToken.VALUE_NUMBER_INT ? json.getLongValue() : 0;
-            texts[field] = type == JsonToken.VALUE_STRING ? json.getText() : "";
+            values[field] = JsonValue.read(json);
           }
         }
         if (json.nextToken() != null) {
@@ -123,7 +118,7 @@ final class JsonLines {
     }
   }
 
-  private interface RawLines {
+  interface RawLines {
     void accept(byte[] bytes, int from, int length, long offset, boolean terminated)
         throws IOException;
   }
@@ -159,7 +154,7 @@ final class JsonLines {
         });
   }
 
-  private static void split(Chunk chunk, RawLines lines) {
+  static void split(Chunk chunk, RawLines lines) {
     try (var file = new RandomAccessFile(chunk.file.toFile(), "r")) {
       // Begin one byte early: all up to the first newline then belongs to the previous chunk.
       long base = Math.max(0, chunk.from - 1);

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
-import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -118,7 +117,7 @@ final class OrderScript implements Timetable.Script {
     int last = happens(0.06, Choice.REFUNDS, order, 0) ? REFUNDED : DISPATCHED;
     for (int step = PACKED; step <= last; step++) {
       // A step that stalls comes after the order's timer is due.
-      at += (happens(0.03, Choice.STALLS, order, step) ? 12 : 1) * MINUTE_MS;
+      at += (happens(0.03, Choice.STALLS, order, step) ? 12L : 1L) * MINUTE_MS;
       at += dice.below(6 * MINUTE_MS, Choice.WAIT, order, step);
       timetable.book(order, step, at);
     }
@@ -291,9 +290,9 @@ final class OrderScript implements Timetable.Script {
   }
 
   private long price(int product) {
-    long euros =
+    int euros =
         2 + dice.below(4 << dice.below(8, Choice.PRICE, product, 0), Choice.PRICE, product, 1);
-    return euros * 100 + one(List.of(99, 99, 95, 50, 49, 0), Choice.PRICE, product, 2);
+    return euros * 100L + one(List.of(99, 99, 95, 50, 49, 0), Choice.PRICE, product, 2);
   }
 
   private long discount(long order) {
@@ -333,8 +332,7 @@ final class OrderScript implements Timetable.Script {
   }
 
   private String uuid(Choice choice, long subject) {
-    long high = dice.bits(choice, subject, 0) & ~0xF000L | 0x4000;
-    return new UUID(high, dice.bits(choice, subject, 1) >>> 2 | Long.MIN_VALUE).toString();
+    return Dice.uuid(dice.bits(choice, subject, 0), dice.bits(choice, subject, 1));
   }
 
   private String hex(Choice choice, long subject, int index) {

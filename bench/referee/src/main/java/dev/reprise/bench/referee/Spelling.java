@@ -15,7 +15,8 @@ record Spelling(Ids ids, Fields fields) {
   enum Ids {
     SHORT("HG", "D"),
     LONG("urn:harrowgate:parcel:standard:HG", "harrowgate/depots/D"),
-    UNICODE("荷物-", "Dépôt-");
+    UNICODE("荷物-", "Dépôt-"),
+    UUID("", "D");
 
     private final String parcel;
     private final String depot;
@@ -48,7 +49,7 @@ record Spelling(Ids ids, Fields fields) {
     String depot = ids.depot + pad(scan.depot, 4);
     List<String> members = new ArrayList<>();
     members.add("\"scan_id\"" + colon + scan.id);
-    members.add("\"parcel\"" + colon + "\"" + ids.parcel + pad(scan.parcel, 10) + "GB\"");
+    members.add("\"parcel\"" + colon + "\"" + parcel(scan.parcel) + "\"");
     members.add("\"ts\"" + colon + scan.ts);
     members.add("\"depot\"" + colon + "\"" + depot + "\"");
     members.add("\"dest\"" + colon + "\"" + ids.depot + pad(scan.dest, 4) + "\"");
@@ -64,6 +65,12 @@ record Spelling(Ids ids, Fields fields) {
     text.append('{')
         .append(String.join(fields == Fields.FIXED ? "," : ", ", members))
         .append("}\n");
+  }
+
+  private String parcel(long label) {
+    return ids == Ids.UUID
+        ? Dice.uuid(Dice.mix(label), Dice.mix(~label))
+        : ids.parcel + pad(label, 10) + "GB";
   }
 
   private static String pad(long value, int width) {

@@ -1,6 +1,7 @@
 package dev.reprise.bench.referee;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.bench.referee.Checker.Verdict;
 import dev.reprise.bench.referee.ReferenceRun.Bug;
@@ -13,6 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,7 +32,7 @@ class CheckerTest {
   private static final int VICTIM = 7_000;
 
   @TempDir static Path scratch;
-  private static Input in;
+  private static ScanInput in;
   private static Map<String, List<String>> good;
 
   @BeforeAll
@@ -46,7 +49,7 @@ class CheckerTest {
         "0.05",
         "--stalled-parcels",
         "0.2");
-    in = new Input(scratch.resolve("in"));
+    in = new ScanInput(scratch.resolve("in"));
     good = ReferenceRun.run(in, 0, Bug.NONE);
   }
 
@@ -158,6 +161,61 @@ class CheckerTest {
         edited(cut, "lanes", lines -> add(lines, 0, "scans", 1)));
   }
 
+  @Test
+  void aSavedIndexJudgesAlikeUntilTheInputChanges() throws IOException {
+    Path copy = Files.createDirectory(scratch.resolve("indexed"));
+    for (Path partition : Folders.partitions(scratch.resolve("in"))) {
+      Files.copy(partition, copy.resolve(partition.getFileName()));
+    }
+    Checker.index(copy);
+    assertThat(Checker.check(copy, write(good), false).faults()).isZero();
+    Path wrong = write(edited(good, "estimates", lines -> add(lines, VICTIM, "eta", 1)));
+    assertThat(Checker.check(copy, wrong, false).firstFaults())
+        .singleElement()
+        .asString()
+        .contains("has eta=");
+
+    Files.writeString(Folders.partitions(copy).getFirst(), "");
+    assertThatThrownBy(() -> Checker.check(copy, wrong, false)).hasMessageContaining("delete it");
+  }
+
+  @Test
+  void drainingRemembersWhatItDeleted() throws Exception {
+    List<String> all = good.get("estimates");
+    assertThat(drained(all.subList(VICTIM, all.size())).faults()).isZero();
+    assertThat(drained(all.subList(VICTIM - 1, all.size())).firstFaults())
+        .singleElement()
+        .asString()
+        .contains("duplicate estimate");
+    assertThat(drained(all.subList(VICTIM + 1, all.size())).firstFaults())
+        .anyMatch(fault -> fault.contains("has no estimate"));
+  }
+
+  /** Publishes the estimates before the victim, and once they have been deleted, these. */
+  private Verdict drained(List<String> later) throws Exception {
+    Path out =
+        write(edited(good, "estimates", lines -> lines.subList(VICTIM, lines.size()).clear()));
+    var end = new CompletableFuture<Void>();
+    var verdict = new FutureTask<>(() -> new ScanCheck(in, false).check(new Outputs(out, end)));
+    Thread.ofPlatform().daemon().start(verdict);
+    Path part = out.resolve("estimates/part");
+    while (Files.exists(part) && !verdict.isDone()) {
+      Thread.sleep(10);
+    }
+    Files.move(Files.writeString(out.resolve("estimates/.draft"), String.join("", later)), part);
+    end.complete(null);
+    return verdict.get();
+  }
+
+  private static Path write(Map<String, List<String>> output) throws IOException {
+    Path out = Files.createTempDirectory(scratch, "out");
+    for (var folder : output.entrySet()) {
+      Path file = Files.createDirectories(out.resolve(folder.getKey())).resolve("part");
+      Files.writeString(file, String.join("", folder.getValue()));
+    }
+    return out;
+  }
+
   private void edit(String name, String fault, String folder, Consumer<List<String>> change)
       throws IOException {
     expect(name, fault, false, edited(good, folder, change));
@@ -173,12 +231,8 @@ class CheckerTest {
 
   private void expect(String name, String fault, boolean prefix, Map<String, List<String>> output)
       throws IOException {
-    Path out = Files.createTempDirectory(scratch, "out");
-    for (var folder : output.entrySet()) {
-      Path file = Files.createDirectories(out.resolve(folder.getKey())).resolve("part");
-      Files.writeString(file, String.join("", folder.getValue()));
-    }
-    Verdict verdict = new Checker(in, out, prefix).check();
+    Path out = write(output);
+    Verdict verdict = new ScanCheck(in, prefix).check(new Outputs(out, null));
     if (fault == null) {
       assertThat(verdict.faults()).as("%s: %s", name, verdict).isZero();
     } else {
@@ -208,7 +262,7 @@ class CheckerTest {
     String estimate =
         good.get("estimates").stream()
             .skip(VICTIM)
-            .filter(line -> in.delivered[Integer.parseInt(field(line, "scan_id"))])
+            .filter(line -> in.delivered(Integer.parseInt(field(line, "scan_id"))))
             .findFirst()
             .orElseThrow();
     return "{\"parcel\":%s,\"since\":%s,\"n\":%s,\"last_ts\":%s,\"depot\":%s}\n"
@@ -216,7 +270,7 @@ class CheckerTest {
             field(estimate, "parcel"),
             field(estimate, "since"),
             field(estimate, "n"),
-            in.ts[Integer.parseInt(field(estimate, "scan_id"))],
+            in.millis(Integer.parseInt(field(estimate, "scan_id"))),
             field(estimate, "depot"));
   }
 

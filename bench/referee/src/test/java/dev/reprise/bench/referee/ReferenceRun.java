@@ -42,19 +42,19 @@ final class ReferenceRun {
   private final List<String> stalled = new ArrayList<>();
   private final List<String> lanes = new ArrayList<>();
 
-  private final Input in;
+  private final ScanInput in;
   private final Map<Integer, Track> tracks = new HashMap<>();
   private final Map<Integer, Integer> k = new HashMap<>();
   private final Map<Integer, Long> pace = new HashMap<>();
   private final List<ArrayDeque<Progress>> channels =
       Stream.generate(ArrayDeque<Progress>::new).limit(4).toList();
 
-  private ReferenceRun(Input in) {
+  private ReferenceRun(ScanInput in) {
     this.in = in;
   }
 
   /** Returns the lines of each output folder. */
-  static Map<String, List<String>> run(Input in, long seed, Bug bug) {
+  static Map<String, List<String>> run(ScanInput in, long seed, Bug bug) {
     var run = new ReferenceRun(in);
     run.merge(new Random(seed), bug);
     run.countLanes();
@@ -63,10 +63,10 @@ final class ReferenceRun {
 
   private void merge(Random random, Bug bug) {
     var partitions = Stream.generate(ArrayDeque<Integer>::new).limit(Folders.PARTITIONS).toList();
-    IntStream.range(0, in.scans)
+    IntStream.range(0, in.events)
         .boxed()
-        .sorted(Comparator.comparingInt(scan -> in.position[scan]))
-        .forEach(scan -> partitions.get(in.partition[scan]).add(scan));
+        .sorted(Comparator.comparingInt(scan -> in.position(scan)))
+        .forEach(scan -> partitions.get(in.partition(scan)).add(scan));
     long[] watermarks = new long[Folders.PARTITIONS];
     Arrays.fill(watermarks, Long.MIN_VALUE / 2);
 
@@ -100,17 +100,17 @@ final class ReferenceRun {
   }
 
   private void track(int scan) {
-    Track track = tracks.computeIfAbsent(in.parcel[scan], parcel -> new Track());
+    Track track = tracks.computeIfAbsent(in.subject(scan), parcel -> new Track());
     long leg = -1;
     if (++track.n == 1) {
-      track.since = in.ts[scan];
+      track.since = in.millis(scan);
       track.latest = scan;
-    } else if (in.ts[scan] > in.ts[track.latest]) {
-      leg = in.ts[scan] - in.ts[track.latest];
+    } else if (in.millis(scan) > in.millis(track.latest)) {
+      leg = in.millis(scan) - in.millis(track.latest);
       track.latest = scan;
     }
     channels
-        .get(in.parcel[scan] % channels.size())
+        .get(in.subject(scan) % channels.size())
         .add(new Progress(scan, track.since, track.n, leg));
   }
 
@@ -118,16 +118,16 @@ final class ReferenceRun {
     for (var all = tracks.values().iterator(); all.hasNext(); ) {
       Track track = all.next();
       int scan = track.latest;
-      if (in.ts[scan] + 1_800_000 <= watermark) {
+      if (in.millis(scan) + 1_800_000 <= watermark) {
         all.remove();
-        if (!in.delivered[scan]) {
+        if (!in.delivered(scan)) {
           stalled.add(
               json(
                   "{'parcel':'%s','since':%d,'n':%d,'last_ts':%d,'depot':'%s'}",
-                  in.parcels.name(in.parcel[scan]),
+                  in.subjects.name(in.subject(scan)),
                   track.since,
                   track.n,
-                  in.ts[scan],
+                  in.millis(scan),
                   depot(scan)));
         }
       }
@@ -136,35 +136,35 @@ final class ReferenceRun {
 
   private void estimate(Progress progress) {
     int scan = progress.scan;
-    long paceMs = pace.getOrDefault(in.depot[scan], 300_000L);
+    long paceMs = pace.getOrDefault(in.hub(scan), 300_000L);
     if (progress.leg >= 0) {
       paceMs += Math.floorDiv(progress.leg - paceMs, 16);
     }
-    pace.put(in.depot[scan], paceMs);
+    pace.put(in.hub(scan), paceMs);
     estimates.add(
         json(
             "{'scan_id':%d,'parcel':'%s','since':%d,'n':%d,'depot':'%s','k':%d,'eta':%d}",
             scan,
-            in.parcels.name(in.parcel[scan]),
+            in.subjects.name(in.subject(scan)),
             progress.since,
             progress.n,
             depot(scan),
-            k.merge(in.depot[scan], 1, Integer::sum),
-            in.ts[scan] + in.hopsLeft[scan] * paceMs));
+            k.merge(in.hub(scan), 1, Integer::sum),
+            in.millis(scan) + in.hopsLeft(scan) * paceMs));
   }
 
   private void countLanes() {
     var windows = new TreeMap<String, List<Integer>>();
-    for (int scan = 0; scan < in.scans; scan++) {
-      for (long start = in.ts[scan] / 300_000 * 300_000;
-          start + 600_000 > in.ts[scan];
+    for (int scan = 0; scan < in.events; scan++) {
+      for (long start = in.millis(scan) / 300_000 * 300_000;
+          start + 600_000 > in.millis(scan);
           start -= 300_000) {
         String window =
             json(
                     "'depot':'%s','dest':'%s','window_end':%d",
-                    depot(scan), in.places.name(in.dest[scan]), start + 600_000)
+                    depot(scan), in.hubs.name(in.dest(scan)), start + 600_000)
                 .trim();
-        windows.computeIfAbsent(window, key -> new ArrayList<>()).add(in.weight[scan]);
+        windows.computeIfAbsent(window, key -> new ArrayList<>()).add(in.weight(scan));
       }
     }
     windows.forEach((window, weights) ->
@@ -175,7 +175,7 @@ final class ReferenceRun {
   }
 
   private String depot(int scan) {
-    return in.places.name(in.depot[scan]);
+    return in.hubs.name(in.hub(scan));
   }
 
   private static String json(String format, Object... args) {

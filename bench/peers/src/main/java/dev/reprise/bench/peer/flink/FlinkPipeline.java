@@ -31,11 +31,12 @@ import org.apache.flink.streaming.api.functions.sink.filesystem.bucketassigners.
 import org.apache.flink.streaming.api.functions.windowing.WindowFunction;
 import org.apache.flink.streaming.api.windowing.assigners.SlidingEventTimeWindows;
 import org.apache.flink.streaming.api.windowing.windows.TimeWindow;
+import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.util.Collector;
 import org.apache.flink.util.OutputTag;
 
 /**
- * The pipeline on the DataStream API. {@code plain} turns off two savings: lazy timers and the pane
+ * parcel-eta on the DataStream API. {@code plain} turns off two savings: lazy timers and the pane
  * combiner.
  */
 final class FlinkPipeline {
@@ -87,9 +88,8 @@ final class FlinkPipeline {
     DataStream<LaneWindow> parts =
         plain
             ? scans.map(
-                s -> new LaneWindow(s.lane(), PaneCombiner.paneEnd(s), 1, s.weight()),
-                Codec.LANE_WINDOW.info())
-            : scans.transform("combine", Codec.LANE_WINDOW.info(), new PaneCombiner());
+                s -> new LaneWindow(s.lane(), paneEnd(s), 1, s.weight()), Codec.LANE_WINDOW.info())
+            : scans.transform("combine", Codec.LANE_WINDOW.info(), new LaneCombiner());
     WindowFunction<LaneWindow, LaneWindow, Lane, TimeWindow> label =
         (lane, window, sums, collector) -> {
           LaneWindow sum = sums.iterator().next();
@@ -109,6 +109,23 @@ final class FlinkPipeline {
                 Codec.LANE_WINDOW.info())
             .name("lanes");
     ends.write(lanes, "lanes", JsonBuffer::lane);
+  }
+
+  private static long paneEnd(Scan scan) {
+    return (Math.floorDiv(scan.ts(), Model.SLIDE_MS) + 1) * Model.SLIDE_MS;
+  }
+
+  private static final class LaneCombiner extends PaneCombiner<Scan, Lane, LaneWindow> {
+    @Override
+    public void processElement(StreamRecord<Scan> element) {
+      Scan scan = element.getValue();
+      add(scan.lane(), paneEnd(scan), 1, scan.weight());
+    }
+
+    @Override
+    LaneWindow total(Lane lane, long end, long scans, long weight) {
+      return new LaneWindow(lane, end, scans, weight);
+    }
   }
 
   private static final class TrackFunction extends KeyedProcessFunction<Text, Scan, Progress> {

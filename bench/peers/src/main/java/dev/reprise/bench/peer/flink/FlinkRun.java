@@ -3,6 +3,7 @@ package dev.reprise.bench.peer.flink;
 import dev.reprise.bench.peer.Meter;
 import dev.reprise.bench.referee.Folders;
 import dev.reprise.bench.referee.Options;
+import dev.reprise.bench.referee.Reference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,7 +55,9 @@ public final class FlinkRun {
     }
     Configuration config = Configuration.fromMap(settings);
     var env = new StreamExecutionEnvironment(config);
-    if (nexmark == 0) {
+    if (Reference.of(in) == Reference.ORDER_LEDGER) {
+      OrderJob.define(env, in, out, plain);
+    } else if (nexmark == 0) {
       FlinkPipeline.define(
           env, kafka.isEmpty() ? new FlinkPipeline.Folders(in, out) : new KafkaEnds(kafka), plain);
     } else {

@@ -1,9 +1,5 @@
 package dev.reprise.bench.peer.flink;
 
-import dev.reprise.bench.peer.Model;
-import dev.reprise.bench.peer.Model.Lane;
-import dev.reprise.bench.peer.Model.LaneWindow;
-import dev.reprise.bench.peer.Model.Scan;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,31 +9,28 @@ import org.apache.flink.streaming.api.watermark.Watermark;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 
 /**
- * Adds up each lane's five-minute panes before the shuffle, as Flink SQL's two-phase aggregation
- * does. It empties itself ahead of every checkpoint barrier, so it has no state to save.
+ * Adds up two numbers for each key and pane before the shuffle, as Flink SQL's two-phase
+ * aggregation does. It empties itself ahead of every checkpoint barrier, so it has no state to
+ * save.
  */
-final class PaneCombiner extends AbstractStreamOperator<LaneWindow>
-    implements OneInputStreamOperator<Scan, LaneWindow> {
+abstract class PaneCombiner<T, K, R> extends AbstractStreamOperator<R>
+    implements OneInputStreamOperator<T, R> {
   private static final class Sum {
-    long scans;
-    long weight;
+    long first;
+    long second;
   }
 
-  private final TreeMap<Long, Map<Lane, Sum>> panesByEnd = new TreeMap<>();
+  private final TreeMap<Long, Map<K, Sum>> panesByEnd = new TreeMap<>();
 
-  static long paneEnd(Scan scan) {
-    return (Math.floorDiv(scan.ts(), Model.SLIDE_MS) + 1) * Model.SLIDE_MS;
-  }
+  abstract R total(K key, long paneEnd, long first, long second);
 
-  @Override
-  public void processElement(StreamRecord<Scan> element) {
-    Scan scan = element.getValue();
+  final void add(K key, long paneEnd, long first, long second) {
     Sum sum =
         panesByEnd
-            .computeIfAbsent(paneEnd(scan), end -> new HashMap<>(1 << 18))
-            .computeIfAbsent(scan.lane(), lane -> new Sum());
-    sum.scans++;
-    sum.weight += scan.weight();
+            .computeIfAbsent(paneEnd, _ -> new HashMap<>(1 << 18))
+            .computeIfAbsent(key, _ -> new Sum());
+    sum.first += first;
+    sum.second += second;
   }
 
   @Override
@@ -56,9 +49,8 @@ final class PaneCombiner extends AbstractStreamOperator<LaneWindow>
       long end = panesByEnd.firstKey();
       panesByEnd
           .remove(end)
-          .forEach((lane, sum) ->
-              output.collect(
-                  new StreamRecord<>(new LaneWindow(lane, end, sum.scans, sum.weight), end - 1)));
+          .forEach((key, sum) ->
+              output.collect(new StreamRecord<>(total(key, end, sum.first, sum.second), end - 1)));
     }
   }
 }

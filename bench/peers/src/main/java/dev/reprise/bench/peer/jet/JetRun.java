@@ -35,6 +35,7 @@ import dev.reprise.bench.peer.PartitionMerger;
 import dev.reprise.bench.peer.PartitionMerger.Position;
 import dev.reprise.bench.peer.Text;
 import dev.reprise.bench.referee.Options;
+import dev.reprise.bench.referee.Reference;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,6 +52,7 @@ public final class JetRun {
 
   public static void run(Options options) throws IOException {
     Path in = options.folder("in");
+    Options.require(Reference.of(in) == Reference.PARCEL_ETA, "Jet has only parcel-eta");
     int parallelism =
         options.get("parallelism", Runtime.getRuntime().availableProcessors(), Integer::parseInt);
     Duration epoch = options.duration("epoch", Duration.ofSeconds(10));
