@@ -1,19 +1,17 @@
 package dev.reprise.junit;
 
 import dev.reprise.capture.log.LogEntry;
-import dev.reprise.data.record.Keys;
 import dev.reprise.engine.task.AlarmIndex;
 import dev.reprise.engine.task.KeyedTask;
 import dev.reprise.engine.task.Pacer;
 import dev.reprise.engine.task.Tables;
 import dev.reprise.engine.task.Task;
-import dev.reprise.engine.upgrade.StartingState;
+import dev.reprise.engine.task.TaskStart;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Inbox;
 import dev.reprise.runtime.exchange.Peer;
 import dev.reprise.state.Cell;
 import dev.reprise.state.KeyedState;
-import dev.reprise.state.Runs;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.ArrayDeque;
@@ -47,9 +45,8 @@ final class SteppedKeyed extends SteppedTask {
     long watermark = own(snapshots).map(TaskSnapshot::watermark).orElse(Long.MIN_VALUE);
     this.inbox = new Inbox(stepper.plan.channels(self), _ -> NOBODY, watermark);
     this.pacer = new Pacer(stepper.define(), stepper.plan, self.operator());
-    open(written, snapshots, watermark);
-    Tables.read(stepper.store, written, snapshots, stepper.plan, self.operator().name())
-        .forEach(task.tables()::load);
+    var start = new TaskStart(stepper.store, written, snapshots, stepper.plan, self);
+    open(start, start.tables(), watermark);
     Tables.timeless(stepper.define(), stepper.plan, self).forEach(inbox::ignoreTimeOf);
     List<Plan.Channel> channels = stepper.plan.channels(self);
     for (int channel = 0; pacer.mustHearAllChannels() && channel < channels.size(); channel++) {
@@ -60,20 +57,12 @@ final class SteppedKeyed extends SteppedTask {
     }
   }
 
-  private void open(Plan written, List<TaskSnapshot> snapshots, long watermark) {
-    int groups = stepper.plan.keyGroups();
-    int tasks = self.operator().parallelism();
-    int first = Keys.firstGroup(self.index(), groups, tasks);
-    int last = Keys.firstGroup(self.index() + 1, groups, tasks) - 1;
-    state =
-        StartingState.of(written, snapshots, self.operator(), first, last)
-            .open(stepper.store, runs -> stepper.state(first, last, runs));
-    task = new KeyedTask(stepper.define(), stepper.plan, header(watermark, List.of()), state);
-    if (task.hasAlarms()) {
-      List<TaskSnapshot> own =
-          snapshots.stream().filter(it -> it.operator().equals(self.operator().name())).toList();
-      alarms = new AlarmIndex(stepper.state(first, last, Runs.ofAlarms(own, first, last)));
-    }
+  private void open(TaskStart start, List<Cell> tables, long watermark) {
+    TaskStart.Opened opened =
+        start.open(stepper.define(), header(watermark, List.of()), tables, stepper::state);
+    task = opened.task();
+    state = opened.state();
+    alarms = opened.alarms();
   }
 
   void deliver(int channel, Batch batch) {
@@ -153,9 +142,8 @@ final class SteppedKeyed extends SteppedTask {
   void restore() {
     TaskSnapshot snapshot = snapshot();
     close();
-    List<Cell> tables = task.tables().cells();
-    open(stepper.plan, List.of(snapshot), snapshot.watermark());
-    tables.forEach(task.tables()::load);
+    var start = new TaskStart(stepper.store, stepper.plan, List.of(snapshot), stepper.plan, self);
+    open(start, task.tables().cells(), snapshot.watermark());
   }
 
   @Override

@@ -177,10 +177,10 @@ final class Stepper implements AutoCloseable {
     return dataflow;
   }
 
-  KeyedState state(int firstGroup, int lastGroup, List<Run> runs) {
+  KeyedState state(int keyGroups, int firstGroup, int lastGroup, List<Run> runs) {
     return engine.open(
         new StateSpec(
-            plan.keyGroups(),
+            keyGroups,
             firstGroup,
             lastGroup,
             runs,

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Logs of many segments. In epoch 2 the ledger's consumer is not captured. Epoch 3 starts with a
- * backlog, so it has no filters.
+ * backlog.
  */
 class IndexTest {
   @TempDir static Path dir;
@@ -115,9 +115,11 @@ class IndexTest {
   }
 
   @Test
-  void anEpochWithoutFiltersHasTheSameAnswers() throws Exception {
+  void anEpochUnderABacklogIsReadAsSparingly() throws Exception {
     for (String operator : List.of("ledger", "branches")) {
-      findAndReplay(3, operator, new Random(3));
+      List<Long> bytes = findAndReplay(3, operator, new Random(3));
+      assertThat(bytes.getFirst()).as("finding in %s", operator).isLessThan(outputBytes(3) / 10);
+      assertThat(bytes.getLast()).as("fetching from %s", operator).isLessThan(outputBytes(3) / 5);
     }
   }
 

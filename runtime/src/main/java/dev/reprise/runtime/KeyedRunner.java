@@ -2,20 +2,17 @@ package dev.reprise.runtime;
 
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
-import dev.reprise.data.record.Keys;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.task.AlarmIndex;
 import dev.reprise.engine.task.KeyedTask;
 import dev.reprise.engine.task.Pacer;
 import dev.reprise.engine.task.Tables;
 import dev.reprise.engine.task.Task;
-import dev.reprise.engine.upgrade.StartingState;
+import dev.reprise.engine.task.TaskStart;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Inbox;
 import dev.reprise.state.KeyedState;
-import dev.reprise.state.Runs;
-import dev.reprise.state.StateEngine;
 import dev.reprise.state.StateSpec;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
@@ -26,7 +23,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Feeds a keyed task a batch and a slice of timers in turn, so neither holds the other up. */
@@ -67,30 +63,15 @@ final class KeyedRunner extends TaskRunner {
   @Override
   Task open(Dataflow dataflow) {
     Plan plan = owner.assignment.plan();
-    int groups = plan.keyGroups();
-    int first = Keys.firstGroup(self.index(), groups, self.operator().parallelism());
-    int last = Keys.firstGroup(self.index() + 1, groups, self.operator().parallelism()) - 1;
     Plan written = Objects.requireNonNullElse(owner.assignment.restoredPlan(), plan);
-    StateEngine engine = owner.worker.state;
-    Function<List<Run>, KeyedState> opener =
-        runs ->
-            engine.open(
-                new StateSpec(
-                    groups,
-                    first,
-                    last,
-                    runs,
-                    owner.uploads,
-                    epoch -> owner.objectName(epoch, Layout.Kind.STATE)));
-    state =
-        StartingState.of(written, owner.assignment.restore(), self.operator(), first, last)
-            .open(engine.store(), opener);
+    var from =
+        new TaskStart(owner.worker.state.store(), written, owner.assignment.restore(), plan, self);
     LogHeader start = header(inbox.watermark(), Long.MIN_VALUE, List.of());
-    task = new KeyedTask(dataflow, plan, start, state);
+    TaskStart.Opened opened = from.open(dataflow, start, from.tables(), this::openState);
+    task = opened.task();
+    state = opened.state();
+    alarms = opened.alarms();
     keysAhead = new KeysAhead(state, inbox, task.tables()::isFedBy);
-    if (task.hasAlarms()) {
-      alarms = new AlarmIndex(opener.apply(Runs.ofAlarms(restored(), first, last)));
-    }
     surroundings.scoutWith(
         dataflow,
         start,
@@ -100,14 +81,24 @@ final class KeyedRunner extends TaskRunner {
           scout.tables().borrow(task.tables());
           return scout;
         });
-    Tables.read(engine.store(), written, owner.assignment.restore(), plan, self.operator().name())
-        .forEach(task.tables()::load);
+
     pacer = new Pacer(dataflow, plan, self.operator());
     if (pacer.mustHearAllChannels()) {
       inbox.hearAllChannelsFirst();
     }
     Tables.timeless(dataflow, plan, self).forEach(inbox::ignoreTimeOf);
     return task;
+  }
+
+  private KeyedState openState(int keyGroups, int firstGroup, int lastGroup, List<Run> runs) {
+    return owner.worker.state.open(
+        new StateSpec(
+            keyGroups,
+            firstGroup,
+            lastGroup,
+            runs,
+            owner.uploads,
+            epoch -> owner.objectName(epoch, Layout.Kind.STATE)));
   }
 
   void deliver(int channel, Batch batch) {

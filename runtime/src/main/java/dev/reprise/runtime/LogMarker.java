@@ -3,42 +3,30 @@ package dev.reprise.runtime;
 import dev.reprise.capture.buffer.ChunkPool;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.Mark;
-import dev.reprise.capture.log.SegmentFilter;
 import dev.reprise.capture.log.SegmentNotes;
 import dev.reprise.capture.recorder.LogWriter;
 import dev.reprise.engine.task.Task;
 import java.util.Arrays;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Divides one log into segments of about a block each. Like compression, their filters are left out
- * while the pipeline is behind, when they would delay its records.
- */
+/** Divides one log into segments of about a block each, or less where its filter fills first. */
 final class LogMarker {
   private final LogWriter log;
   private final Task task;
   private final Shipper shipper;
-  private final BooleanSupplier behind;
+
   private final long[] received;
   private final boolean noted;
   private @Nullable SegmentNotes notes;
   private long segments;
   private long filters;
   private long events;
-  private long nextMarkAt;
+  private long segmentStart;
 
   /**
    * Starts the first segment, after the log's header. Without {@code noted} there are only marks.
    */
-  LogMarker(
-      LogWriter log,
-      Task task,
-      int index,
-      Shipper shipper,
-      int channels,
-      boolean noted,
-      BooleanSupplier behind) {
+  LogMarker(LogWriter log, Task task, int index, Shipper shipper, int channels, boolean noted) {
     this.noted = noted;
     this.log = log;
     this.task = task;
@@ -46,7 +34,7 @@ final class LogMarker {
     // anchors after it had compiled every handler without them.
     this.segments = index;
     this.shipper = shipper;
-    this.behind = behind;
+
     this.received = new long[channels];
     mark();
     beginSegment();
@@ -58,22 +46,20 @@ final class LogMarker {
       received[input.channel()] += task.outbox().events() - events;
     }
     events = task.outbox().events();
-    if (log.length() >= nextMarkAt || (notes != null && notes.full())) {
+    long length = log.length() - segmentStart;
+    if (length >= ChunkPool.CHUNK_BYTES || (notes != null && notes.full(length))) {
       endSegment();
       beginSegment();
     }
   }
 
   private void beginSegment() {
-    boolean filtered = !behind.getAsBoolean();
+
     boolean anchored = ++segments % SegmentNotes.ANCHOR_PERIOD == 0;
     int routes = task.outbox().routes().size();
-    notes =
-        noted && (filtered || anchored)
-            ? new SegmentNotes(routes, filtered, anchored ? segments : 0)
-            : null;
+    notes = noted ? new SegmentNotes(routes, anchored ? segments : 0) : null;
     task.outbox().trace().takeNotes(notes);
-    nextMarkAt = log.length() + ChunkPool.CHUNK_BYTES;
+    segmentStart = log.length();
   }
 
   /** Must also come just before the trailer. */
@@ -81,11 +67,8 @@ final class LogMarker {
     shipper.settle();
     if (notes != null) {
       log.append(notes.anchors());
-      SegmentFilter filter = notes.filter();
-      if (filter != null) {
-        log.addFilter(filter);
-        filters++;
-      }
+      log.addFilter(notes.filter());
+      filters++;
     }
     mark();
   }

@@ -249,7 +249,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       boolean noted =
           operator.keySchema() != null || operator.ports().stream().anyMatch(Plan.Port::sink);
       int channels = owner.assignment.plan().channels(self).size();
-      marker = new LogMarker(log, task, self.index(), shipper, channels, noted, owner::behind);
+      marker = new LogMarker(log, task, self.index(), shipper, channels, noted);
     }
   }
 

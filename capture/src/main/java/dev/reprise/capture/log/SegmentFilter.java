@@ -25,9 +25,6 @@ import java.util.List;
 public final class SegmentFilter {
   public static final int GROUP = 16;
 
-  /** The bits that 6,000 hashes set, which make it wrong for about one segment in 500. */
-  static final int FULL_BITS = 26_000;
-
   private static final int PAGES = 255;
   private static final int PAGE_WORDS = 8;
   private static final int WORDS = PAGES * PAGE_WORDS;
@@ -45,6 +42,12 @@ public final class SegmentFilter {
       filter[at] |= bits;
     }
     return newBits;
+  }
+
+  /** About how often a filter with so many bits set says "maybe" of a hash that it lacks. */
+  static double shareWrong(int bitsSet) {
+    double set = bitsSet / (double) (WORDS * Long.SIZE);
+    return 0.9 * set * set * set * set; // A fit; words fill unevenly, so it is not the fifth power.
   }
 
   // The top bits of a key's hash choose its task, so they are much the same within one log.

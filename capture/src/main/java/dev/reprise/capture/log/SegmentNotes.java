@@ -28,7 +28,10 @@ public final class SegmentNotes {
   private static final int MAX_ANCHORS_BYTES = 64 << 10;
   private static final int CONSIDERED_BITS = 16;
 
-  private final @Nullable SegmentFilter filter;
+  /** What a look-up may read in vain, on average, for each segment that lacks what it seeks. */
+  private static final int BYTES_IN_VAIN = 6 << 10;
+
+  private final SegmentFilter filter = new SegmentFilter();
   private final ByteWriter anchors = new ByteWriter();
 
   /** A bit for each key that has had its chance of an anchor; none if there are no anchors. */
@@ -42,6 +45,7 @@ public final class SegmentNotes {
   private final int[] lineCounts;
   private long[] lineHashes = new long[0];
   private int bitsSet;
+  private long lineBytes;
   private long lastAnchored;
 
   /**
@@ -50,8 +54,8 @@ public final class SegmentNotes {
    * @param anchorSalt 0 for no anchors; otherwise it differs between segments, so that two keys
    *     don't always share a bit
    */
-  public SegmentNotes(int routes, boolean filtered, long anchorSalt) {
-    this.filter = filtered ? new SegmentFilter() : null;
+  public SegmentNotes(int routes, long anchorSalt) {
+
     this.considered = new long[anchorSalt == 0 ? 0 : (1 << CONSIDERED_BITS) / Long.SIZE];
     this.salt = (anchorSalt * 0x9E3779B97F4A7C15L) | 1;
     this.lineEnds = new int[routes][0];
@@ -60,14 +64,12 @@ public final class SegmentNotes {
 
   /** Notes events' keys. Many at a time are far cheaper, since their cache misses overlap. */
   public void sawKeys(long[] keyHashes, int count) {
-    bitsSet += filter == null ? 0 : filter.add(keyHashes, count);
+    bitsSet += filter.add(keyHashes, count);
   }
 
   /** Notes that a line now ends a sink's buffer. It is hashed later, by {@link #sawLines}. */
   public void endOfLine(int route, int end) {
-    if (filter == null) {
-      return;
-    }
+
     if (lineCounts[route] == lineEnds[route].length) {
       lineEnds[route] = Arrays.copyOf(lineEnds[route], 2 * lineCounts[route] + 64);
     }
@@ -88,6 +90,7 @@ public final class SegmentNotes {
     }
     sawKeys(lineHashes, count);
     lineCounts[route] = 0;
+    lineBytes += start;
   }
 
   /** Whether the state before this event of a key should be anchored. Ask at every event. */
@@ -101,9 +104,12 @@ public final class SegmentNotes {
     return first;
   }
 
-  /** Whether the segment should end, since its filter would soon be wrong too often. */
-  public boolean full() {
-    return bitsSet >= SegmentFilter.FULL_BITS;
+  /**
+   * Whether the segment should end, since its filter would soon cost a look-up too much. A wrong
+   * "maybe" has the segment or its lines read, so the filter of a short one may get fuller.
+   */
+  public boolean full(long logBytes) {
+    return SegmentFilter.shareWrong(bitsSet) * (double) (logBytes + lineBytes) >= BYTES_IN_VAIN;
   }
 
   /** Keeps the state before an event, unless that would take much room. */
@@ -124,7 +130,7 @@ public final class SegmentNotes {
     return new LogEntry.Anchors(Bytes.of(anchors));
   }
 
-  public @Nullable SegmentFilter filter() {
+  public SegmentFilter filter() {
     return filter;
   }
 

@@ -3,6 +3,7 @@ package dev.reprise.replay.stored;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Keys;
 import dev.reprise.engine.task.Tables;
+import dev.reprise.engine.task.TaskStart;
 import dev.reprise.engine.upgrade.StartingState;
 import dev.reprise.state.Cell;
 import dev.reprise.store.Ahead;
@@ -132,17 +133,12 @@ public record Capture(
     return tasks.get(Keys.owner(group(key), plan().keyGroups(), tasks.size()));
   }
 
-  public int firstGroup(Plan.Task task) {
-    return Keys.firstGroup(task.index(), plan().keyGroups(), task.operator().parallelism());
-  }
-
-  public int lastGroup(Plan.Task task) {
-    return Keys.firstGroup(task.index() + 1, plan().keyGroups(), task.operator().parallelism()) - 1;
+  public TaskStart start(Plan.Task task) {
+    return new TaskStart(store, startingPlan, starting, plan(), task);
   }
 
   public StartingState startingState(Plan.Task task) {
-    return StartingState.of(
-        startingPlan, starting, task.operator(), firstGroup(task), lastGroup(task));
+    return start(task).state();
   }
 
   private static List<TaskSnapshot> of(List<TaskSnapshot> snapshots, Plan.Operator operator) {

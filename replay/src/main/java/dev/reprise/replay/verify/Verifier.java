@@ -99,14 +99,10 @@ public final class Verifier implements AutoCloseable {
                 epoch,
                 epoch,
                 capture.closing(task).events()),
-            action -> action.accept(capture.startingTables(task.operator().name())),
+            action -> action.accept(capture.start(task).tables()),
             code,
             scratch);
-    int groups = capture.plan().keyGroups();
-    verifier.state =
-        start.open(
-            capture.store(),
-            runs -> scratch.state(groups, capture.firstGroup(task), capture.lastGroup(task), runs));
+    verifier.state = capture.start(task).openState(start, scratch::state);
     return verifier;
   }
 

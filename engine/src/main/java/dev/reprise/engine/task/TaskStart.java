@@ -1,0 +1,80 @@
+package dev.reprise.engine.task;
+
+import dev.reprise.capture.log.LogHeader;
+import dev.reprise.data.record.Keys;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.upgrade.StartingState;
+import dev.reprise.state.Cell;
+import dev.reprise.state.KeyedState;
+import dev.reprise.state.Runs;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a task starts from: its share of the last snapshots. Nodes, the test kit and replays from a
+ * store all open a task's state through this.
+ *
+ * @param written the plan that took the snapshots
+ * @param snapshots of any operators
+ */
+public record TaskStart(
+    Store store, Plan written, List<TaskSnapshot> snapshots, Plan plan, Plan.Task task) {
+  /** Opens the state of a range of key groups, which starts from some runs. */
+  @FunctionalInterface
+  public interface StateOpener {
+    KeyedState open(int keyGroups, int firstGroup, int lastGroup, List<Run> runs);
+  }
+
+  /** A keyed task that is ready for its first cause, with the state that its runner must close. */
+  public record Opened(KeyedTask task, KeyedState state, @Nullable AlarmIndex alarms) {}
+
+  /** The task's keys' state. */
+  public StartingState state() {
+    return StartingState.of(written, snapshots, task.operator(), firstGroup(), lastGroup());
+  }
+
+  /** The broadcast tables that every task of its operator starts with. */
+  public List<Cell> tables() {
+    return Tables.read(store, written, snapshots, plan, task.operator().name());
+  }
+
+  /** Opens {@link #state}, or a copy of it. */
+  public KeyedState openState(StartingState state, StateOpener opener) {
+    return state.open(store, runs -> open(runs, opener));
+  }
+
+  /** Opens a keyed task. {@code tables} are usually {@link #tables}. */
+  public Opened open(Dataflow dataflow, LogHeader header, List<Cell> tables, StateOpener opener) {
+    KeyedState state = openState(state(), opener);
+    try {
+      var keyed = new KeyedTask(dataflow, plan, header, state);
+      tables.forEach(keyed.tables()::load);
+      return new Opened(keyed, state, keyed.hasAlarms() ? alarms(opener) : null);
+    } catch (RuntimeException | Error e) {
+      state.close();
+      throw e;
+    }
+  }
+
+  private AlarmIndex alarms(StateOpener opener) {
+    List<TaskSnapshot> own =
+        snapshots.stream().filter(it -> it.operator().equals(task.operator().name())).toList();
+    return new AlarmIndex(open(Runs.ofAlarms(own, firstGroup(), lastGroup()), opener));
+  }
+
+  private KeyedState open(List<Run> runs, StateOpener opener) {
+    return opener.open(plan.keyGroups(), firstGroup(), lastGroup(), runs);
+  }
+
+  private int firstGroup() {
+    return Keys.firstGroup(task.index(), plan.keyGroups(), task.operator().parallelism());
+  }
+
+  private int lastGroup() {
+    return Keys.firstGroup(task.index() + 1, plan.keyGroups(), task.operator().parallelism()) - 1;
+  }
+}
