@@ -156,7 +156,7 @@ public final class Scalars {
     return at + 1 + length;
   }
 
-  static void writeString(String value, ByteWriter out) {
+  public static void writeString(String value, ByteWriter out) {
     int length = value.length();
     byte[] to = out.reserve(Varints.MAX_BYTES + length);
     int at = Varints.put(2L * length, to, out.size());
@@ -190,6 +190,17 @@ public final class Scalars {
       }
     }
     return readAnyString(in);
+  }
+
+  /** The string in a range of an array, which goes on for {@link ByteReader#LOOK_AHEAD} bytes. */
+  public static String stringAt(byte[] array, int at, int length) {
+    long word = Unchecked.getLong(array, at);
+    if (Words.holdsCode(word, array, at)) {
+      return Words.takeCode(word, array, at);
+    }
+    return Words.holdsString(word, array, at)
+        ? Words.takeString(word, array, at)
+        : readAnyString(new ByteReader().reset(array, at, at + length));
   }
 
   private static String readAnyString(ByteReader in) {

@@ -320,7 +320,7 @@ public final class Schemas {
     }
   }
 
-  static String where(RecordComponent component) {
+  public static String where(RecordComponent component) {
     return component.getDeclaringRecord().getSimpleName() + "." + component.getName();
   }
 

@@ -1,0 +1,176 @@
+package dev.reprise.data.batch;
+
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.bytes.LittleEndian;
+import dev.reprise.data.bytes.Malformed;
+import dev.reprise.data.bytes.Unchecked;
+import java.util.Arrays;
+
+/** Reads one batch that {@link RowPacker} wrote. However damaged it is, no piece is out of bounds. */
+final class RowUnpacker {
+  private static final Column[] KINDS = Column.values();
+
+  private final ByteReader in = new ByteReader();
+  private final Rows rows;
+
+  RowUnpacker(Bytes batch, Rows into) {
+    this.rows = into;
+    if (batch.to() + Long.BYTES <= batch.array().length) {
+      in.reset(batch.array(), batch.from() + 2, batch.to());
+    } else {
+      in.reset(
+          Arrays.copyOfRange(batch.array(), batch.from(), batch.to() + Long.BYTES),
+          2,
+          batch.length());
+    }
+  }
+
+  static boolean isPacked(Bytes batch) {
+    return batch.length() > 2
+        && batch.array()[batch.from()] == (byte) 0x80
+        && batch.array()[batch.from() + 1] == 0;
+  }
+
+  static int count(Bytes batch) {
+    return count(new ByteReader().reset(batch.array(), batch.from() + 2, batch.to()));
+  }
+
+  private static int count(ByteReader in) {
+    long count = in.readVarint();
+    check(count > 0 && count <= RowPacker.MAX_ROWS, "a count of rows");
+    return (int) count;
+  }
+
+  private static void check(boolean valid, String what) {
+    if (!valid) {
+      throw new Malformed("a packed batch has " + what + " that is out of range");
+    }
+  }
+
+  void unpack() {
+    int count = count(in);
+    int width = in.readByte();
+    check(width >= Rows.VALUE && width <= Rows.MAX_COLUMNS, "a count of columns");
+    var columns = new Column[width];
+    int stride = width * Long.BYTES;
+    rows.clear();
+    byte[] words = rows.words.reserve(count * stride);
+    for (int column = 0; column < width; column++) {
+      int tag = in.readByte();
+      check(tag % 4 < KINDS.length, "a kind of column");
+      columns[column] = KINDS[tag % 4];
+      boolean piece = columns[column] == Column.PIECE;
+      check(column >= Rows.VALUE || columns[column] == Rows.WHOLE[column], "a kind of column");
+      var stripe = new Stripe(words, (long) column * Long.BYTES, stride, count);
+      if (tag / 4 == RowPacker.SAME) {
+        int twin = in.readByte();
+        check(twin < column && (columns[twin] == Column.PIECE) == piece, "a twin column");
+        copy(stripe, (long) (twin - column) * Long.BYTES);
+      } else if (!piece) {
+        numbers(stripe);
+      } else if (tag / 4 == RowPacker.DICTIONARY) {
+        dictionary(stripe);
+      } else {
+        pieces(stripe, tag / 4);
+      }
+    }
+    check(in.remaining() == 0, "a length");
+    if (!Arrays.equals(columns, rows.columns)) {
+      rows.columns = new RowLayout(columns).columns;
+    }
+    rows.stride = stride;
+    rows.count = count;
+  }
+
+  private static void copy(Stripe to, long distance) {
+    byte[] words = to.array();
+    long stride = to.stride();
+    for (long at = to.first(), end = to.end(); at != end; at += stride) {
+      Unchecked.putLong(words, at, Unchecked.getLong(words, at + distance));
+    }
+  }
+
+  private void numbers(Stripe to) {
+    int width = in.readByte();
+    check(width <= Long.BYTES, "a width");
+    long least = in.readZigzag();
+    long mask = LittleEndian.lowBytes(-1, width);
+    byte[] from = in.array();
+    byte[] words = to.array();
+    long stride = to.stride();
+    long next = in.skip((long) to.count() * width);
+    for (long at = to.first(), end = to.end(); at != end; at += stride, next += width) {
+      Unchecked.putLong(words, at, least + (Unchecked.getLong(from, next) & mask));
+    }
+  }
+
+  private void pieces(Stripe to, int form) {
+    numbers(to);
+    if (form == RowPacker.PATTERN) {
+      pattern(to);
+      return;
+    }
+    check(form == RowPacker.PLAIN, "a form");
+    byte[] words = to.array();
+    long stride = to.stride();
+    long bits = 0;
+    long next = rows.pieces.size();
+    for (long at = to.first(), end = to.end(); at != end; at += stride) {
+      long length = Unchecked.getLong(words, at);
+      Unchecked.putLong(words, at, next << 32 | length);
+      bits |= length;
+      next += length;
+    }
+    check(bits >>> 31 == 0, "a length");
+    long bytes = next - rows.pieces.size();
+    rows.pieces.write(in.array(), in.skip(bytes), (int) bytes);
+  }
+
+  private void pattern(Stripe to) {
+    int room = in.readByte() * Long.BYTES;
+    int first = rows.pieces.size();
+    long bytes = (long) to.count() * room;
+    check(room <= RowPacker.MAX_PATTERN_WORDS * Long.BYTES && first + bytes <= Rows.MAX_BYTES, "a length");
+    byte[] words = to.array();
+    long stride = to.stride();
+    long signs = 0;
+    for (long at = to.first(), end = to.end(), next = first; at != end; at += stride, next += room) {
+      long length = Unchecked.getLong(words, at);
+      Unchecked.putLong(words, at, next << 32 | length);
+      signs |= length | (room - length);
+    }
+    check(signs >= 0, "a length");
+    byte[] pieces = rows.pieces.reserve((int) bytes);
+    rows.pieces.size(first + (int) bytes);
+    for (int offset = 0; offset < room; offset += Long.BYTES) {
+      bits(new Stripe(pieces, (long) first + offset, room, to.count()));
+    }
+  }
+
+  private void bits(Stripe to) {
+    long varying = in.readFixedLong();
+    long others = in.readFixedLong();
+    int width = Math.ceilDiv(Long.bitCount(varying), 8);
+    byte[] from = in.array();
+    byte[] words = to.array();
+    long stride = to.stride();
+    long next = in.skip((long) to.count() * width);
+    for (long at = to.first(), end = to.end(); at != end; at += stride, next += width) {
+      Unchecked.putLong(words, at, others | Long.expand(Unchecked.getLong(from, next), varying));
+    }
+  }
+
+  private void dictionary(Stripe to) {
+    int count = count(in);
+    var distinct = new Stripe(new byte[count * Long.BYTES], 0, Long.BYTES, count);
+    pieces(distinct, in.readByte() / 4);
+    numbers(to);
+    for (long at = to.first(); at != to.end(); at += to.stride()) {
+      long index = Unchecked.getLong(to.array(), at);
+      check(index >= 0 && index < count, "an index");
+      Unchecked.putLong(to.array(), at, Unchecked.getLong(distinct.array(), index * Long.BYTES));
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package dev.reprise.data.batch;
+
+import static dev.reprise.data.codec.ClassMaker.call;
+import static java.lang.constant.ConstantDescs.CD_String;
+
+import dev.reprise.data.codec.ClassMaker;
+import dev.reprise.data.codec.Codec;
+import dev.reprise.data.codec.Codecs;
+import dev.reprise.data.codec.Coder;
+import dev.reprise.data.codec.Coders;
+import dev.reprise.data.codec.Kind;
+import dev.reprise.data.codec.Schemas;
+import dev.reprise.data.codec.Shape;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Label;
+import java.lang.classfile.TypeKind;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Generates the {@link RowCodec} of a record. A component that {@link Cells} can hold takes a word
+ * or two, and any other takes a piece, which its own coder writes.
+ */
+final class SplitRows {
+  private static final int ROWS_IN_READ = 1;
+  private static final int RECORD = 1;
+  private static final int KEY = 2;
+  private static final int ROWS = 3;
+
+  /** By the record, and then by the type of its key, if a component has that type too. */
+  private static final ClassValue<Map<Class<?>, Optional<RowCodec<?>>>> CODECS =
+      new ClassValue<>() {
+        @Override
+        protected Map<Class<?>, Optional<RowCodec<?>>> computeValue(Class<?> type) {
+          return new ConcurrentHashMap<>();
+        }
+      };
+
+  /** A component, and its first column. {@code cell} names its methods, unless it is a piece. */
+  private record Field(RecordComponent component, Shape shape, int column, @Nullable String cell) {}
+
+  private final ClassMaker maker;
+  private final Class<?> type;
+  private final Class<?> keyType;
+  private final Codec<?> codec;
+  private final Shape shape;
+  private final List<Field> fields = new ArrayList<>();
+  private final List<Column> columns = new ArrayList<>(List.of(Column.FIXED, Column.PIECE));
+
+  private SplitRows(Class<?> type, Class<?> keyType) {
+    this.maker = new ClassMaker(MethodHandles.lookup(), type);
+    this.type = type;
+    this.keyType = keyType;
+    this.codec = Codecs.of(type);
+    this.shape = Shape.of(codec.schema());
+    for (RecordComponent component : type.getRecordComponents()) {
+      Shape held = shape.member(fields.size()).shape();
+      List<Column> cell = isKeyLike(component, held) ? List.of() : Cells.columns(held.kind(), component.getType());
+      String name = held.kind() == Kind.ENUM ? "Enum" : ClassMaker.directName("", component);
+      fields.add(new Field(component, held, columns.size(), cell.isEmpty() ? null : name));
+      columns.addAll(cell.isEmpty() ? List.of(Column.PIECE) : cell);
+    }
+  }
+
+  /** Null for what is no record, or a record that would gain nothing or have too many columns. */
+  @SuppressWarnings("unchecked")
+  static <T> @Nullable RowCodec<T> of(Class<T> type, Class<?> keyType) {
+    if (!type.isRecord()) {
+      return null;
+    }
+    boolean keyed = List.of(type.getRecordComponents()).stream().anyMatch(it -> it.getType() == keyType);
+    return (RowCodec<T>)
+        CODECS
+            .get(type)
+            .computeIfAbsent(keyed ? keyType : Void.class, key -> new SplitRows(type, key).generate())
+            .orElse(null);
+  }
+
+  private boolean isKeyLike(RecordComponent component, Shape held) {
+    return component.getType() == keyType && held.kind() != Kind.NULLABLE && held.kind() != Kind.ENUM;
+  }
+
+  private Optional<RowCodec<?>> generate() {
+    var layout = new RowLayout(columns.toArray(Column[]::new));
+    if (columns.size() > Rows.MAX_COLUMNS || fields.isEmpty() || layout.columns == Rows.WHOLE) {
+      return Optional.empty();
+    }
+    maker.implement(
+        RowCodec.class,
+        "layout",
+        code -> {
+          maker.push(code, layout, RowLayout.class);
+          code.areturn();
+        });
+    maker.implement(RowCodec.class, "write", this::write);
+    maker.implement(RowCodec.class, "read", this::read);
+    return Optional.of((RowCodec<?>) maker.make(RowCodec.class));
+  }
+
+  private void write(CodeBuilder code) {
+    call(code.aload(RECORD).loadConstant("A " + type.getSimpleName()), Coder.class, "present");
+    code.pop();
+    for (Field field : fields) {
+      if (field.cell == null) {
+        writePiece(code, field);
+        continue;
+      }
+      code.aload(ROWS).loadConstant(field.column);
+      if (field.component.getType().isPrimitive()) {
+        maker.getDirect(code, field.component, RECORD);
+      } else {
+        maker.getBoxed(code, field.component, RECORD);
+        call(code.loadConstant(Schemas.where(field.component)), Coder.class, "present");
+      }
+      call(code, Cells.class, "put" + field.cell);
+    }
+    code.return_();
+  }
+
+  private void writePiece(CodeBuilder code, Field field) {
+    int value = code.allocateLocal(TypeKind.REFERENCE);
+    maker.getBoxed(code, field.component, RECORD);
+    code.astore(value);
+    Label done = code.newLabel();
+    if (isKeyLike(field.component, field.shape)) {
+      Label other = code.newLabel();
+      code.aload(value).aload(KEY).if_acmpne(other);
+      call(code.aload(ROWS).loadConstant(field.column), Rows.class, "putKey");
+      code.goto_(done).labelBinding(other);
+    }
+    if (field.shape.kind() == Kind.STRING) {
+      code.aload(ROWS).loadConstant(field.column).aload(value);
+      call(code.loadConstant(Schemas.where(field.component)), Coder.class, "present");
+      call(code.checkcast(CD_String), Rows.class, "putString");
+    } else {
+      maker.push(code, Coders.of(field.component, field.shape), Coder.class);
+      call(code.aload(value).aload(ROWS).loadConstant(field.column), Rows.class, "beginPiece");
+      call(code.loadConstant(1), Coder.class, "write");
+      call(code.aload(ROWS).loadConstant(field.column), Rows.class, "endPiece");
+    }
+    code.labelBinding(done);
+  }
+
+  private void read(CodeBuilder code) {
+    Label split = code.newLabel();
+    call(code.aload(ROWS_IN_READ), Rows.class, "isWhole");
+    code.ifeq(split);
+    maker.push(code, codec, Codec.class);
+    call(code.aload(ROWS_IN_READ), Rows.class, "value");
+    call(code, Codec.class, "read");
+    code.areturn().labelBinding(split);
+    maker.construct(code, shape, i -> read(code, fields.get(i)));
+    code.areturn();
+  }
+
+  private void read(CodeBuilder code, Field field) {
+    if (field.cell == null && field.shape.kind() != Kind.STRING) {
+      maker.push(code, Coders.of(field.component, field.shape), Coder.class);
+      call(code.aload(ROWS_IN_READ).loadConstant(field.column), Rows.class, "piece");
+      call(code.loadConstant(1), Coder.class, "read");
+      return;
+    }
+    code.aload(ROWS_IN_READ).loadConstant(field.column);
+    if (field.shape.kind() == Kind.ENUM) {
+      maker.push(code, field.component.getType().getEnumConstants(), Object[].class);
+    }
+    if (field.cell == null) {
+      call(code, Rows.class, "string");
+    } else {
+      call(code, Cells.class, "get" + field.cell);
+    }
+  }
+}

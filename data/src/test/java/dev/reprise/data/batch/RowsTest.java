@@ -1,0 +1,203 @@
+package dev.reprise.data.batch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.bytes.Malformed;
+import dev.reprise.data.codec.Codecs;
+import dev.reprise.data.codec.Samples;
+import dev.reprise.data.codec.Samples.Everything;
+import dev.reprise.data.codec.Samples.Simple;
+import dev.reprise.data.record.Records;
+import dev.reprise.fixtures.Fuzz;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Holds rows and their packing to the plain model: each record written by its codec. */
+class RowsTest {
+  record Scan(long id, String parcel, long ts, String depot, boolean delivered) {}
+
+  record Payment(UUID order, UUID event, String memo) {}
+
+  /** One edge, with both of its ends. */
+  private static final class Edge<T, K> {
+    final Class<T> type;
+    final Class<K> keyType;
+    final Function<T, K> keyOf;
+    final RowCodec<T> codec;
+    final Rows written;
+    final Rows read = new Rows();
+    final RowPacker packer = new RowPacker();
+    final ByteWriter model = new ByteWriter();
+
+    Edge(Class<T> type, Class<K> keyType, Function<T, K> keyOf) {
+      this.type = type;
+      this.keyType = keyType;
+      this.keyOf = keyOf;
+      this.codec = RowCodec.of(type, keyType);
+      this.written = new Rows(codec);
+    }
+
+    void write(T value, long time) {
+      K key = keyOf.apply(value);
+      var keyBytes = new ByteWriter();
+      Codecs.of(keyType).write(key, keyBytes);
+      written.begin(time, keyBytes);
+      codec.write(value, key, written);
+      written.end();
+      int start = Records.begin(model, keyBytes.array(), 0, keyBytes.size(), time);
+      Codecs.of(type).write(value, model);
+      Records.finish(model, start);
+    }
+
+    byte[] send(List<T> values, IntFunction<Long> times) {
+      model.clear();
+      IntStream.range(0, values.size()).forEach(i -> write(values.get(i), times.apply(i)));
+      byte[] packed = packer.pack(written).toArray();
+
+      assertThat(Rows.canonical(Bytes.of(packed))).isEqualTo(Bytes.of(model));
+      for (Bytes batch : List.of(Bytes.of(packed), Bytes.of(model))) {
+        read.load(batch, codec);
+        assertThat(read.count()).isEqualTo(values.size());
+        for (int row = 0; row < values.size(); row++) {
+          read.moveTo(row);
+          assertThat(read.time()).isEqualTo(times.apply(row));
+          assertThat(Samples.encode(type, codec.read(read)))
+              .isEqualTo(Samples.encode(type, values.get(row)));
+        }
+      }
+      return packed;
+    }
+  }
+
+  /** Batches of any size, whose values are all different, or few, or mostly alike. */
+  private static <T, K> void check(
+      Class<T> type, Class<K> keyType, Function<T, K> keyOf, Function<Samples, T> sample) {
+    for (int seed = 0; seed < 20; seed++) {
+      var samples = new Samples(seed);
+      var random = new Random(seed);
+      var edge = new Edge<>(type, keyType, keyOf);
+      for (int batch = 0; batch < 12; batch++) {
+        List<T> pool = many(samples.pick(1, 3, 200), () -> sample.apply(samples));
+        List<T> values = many(1 + random.nextInt(samples.pick(3, 30, 150)), () -> pool.get(random.nextInt(pool.size())));
+        List<Long> times = many(values.size(), samples.<Supplier<Long>>pick(samples::number, () -> (long) random.nextInt(999)));
+        edge.send(values, times::get);
+      }
+    }
+  }
+
+  private static <T> List<T> many(int count, Supplier<T> each) {
+    return Stream.generate(each).limit(count).toList();
+  }
+
+  @Test
+  void everyTypeComesBackAsItsCodecWritesIt() {
+    check(Simple.class, String.class, Simple::text, Samples::simple);
+    check(Simple.class, Long.class, Simple::boxed, Samples::simple);
+    check(Everything.class, Simple.class, Everything::simple, Samples::everything);
+    check(Everything.class, UUID.class, Everything::id, Samples::everything);
+    check(Everything.class, String.class, _ -> "", Samples::everything);
+    check(String.class, Integer.class, String::length, Samples::text);
+  }
+
+  @Test
+  void idsOfAnyLengthComeBackFromTheirPattern() {
+    for (int digits = 0; digits < 80; digits += 7) {
+      String prefix = "é-".repeat(digits / 3);
+      check(Scan.class, String.class, Scan::parcel, samples -> new Scan(1, prefix + samples.number(), 2, "D" + samples.pick(1, 22, 333), true));
+    }
+  }
+
+  private static List<Scan> scans(int count) {
+    var random = new Random(1);
+    return IntStream.range(0, count)
+        .mapToObj(i -> new Scan(9_000_000 + i, "P%011d".formatted(random.nextInt(99_999_999)), 1_798_761_600_000L + random.nextInt(60_000), "D%04d".formatted(random.nextInt(500)), random.nextBoolean()))
+        .toList();
+  }
+
+  @Test
+  void neitherTheKeyNorTheTimeIsRepeated() {
+    List<Scan> scans = scans(400);
+    var edge = new Edge<>(Scan.class, String.class, Scan::parcel);
+
+    int bytes = edge.send(scans, i -> scans.get(i).ts()).length;
+
+    assertThat(bytes).isLessThan(400 * 13).isLessThan(edge.model.size() / 4);
+  }
+
+  @Test
+  void anOutlierWidensOnlyItsOwnBatch() {
+    var edge = new Edge<>(Scan.class, String.class, Scan::parcel);
+    int usual = edge.send(scans(400), _ -> 0L).length;
+    var odd = new ArrayList<>(scans(400));
+    odd.set(7, new Scan(Long.MIN_VALUE, "x".repeat(5000), Long.MAX_VALUE, "", false));
+
+    assertThat(edge.send(odd, _ -> 0L).length).isGreaterThan(usual);
+    assertThat(edge.send(scans(400), _ -> 0L)).hasSize(usual);
+  }
+
+  @Test
+  void longStringsThatRecurAreSentOnce() {
+    var random = new Random(1);
+    List<String> memos = List.of("left with a neighbour".repeat(4), "the card has expired", "ok");
+    var edge = new Edge<>(Payment.class, UUID.class, Payment::order);
+    Supplier<UUID> id = () -> new UUID(random.nextLong(), random.nextLong());
+
+    byte[] packed = edge.send(many(300, () -> new Payment(id.get(), id.get(), memos.get(random.nextInt(3)))), _ -> 0L);
+
+    assertThat(packed.length).isLessThan(300 * 34);
+  }
+
+  @Test
+  void aRecordThatIsRefusedLeavesNothingBehind() {
+    var edge = new Edge<>(Scan.class, String.class, Scan::parcel);
+    edge.write(new Scan(1, "a", 1, "b", true), 1);
+
+    assertThatThrownBy(() -> edge.write(new Scan(2, "c", 2, null, true), 2)).hasMessageContaining("depot is null");
+    assertThatThrownBy(() -> edge.write(new Scan(2, "c", 2, "d".repeat(Records.MAX_BYTES), true), 2)).hasMessageContaining("the limit is");
+    edge.write(new Scan(3, "e", 3, "f", false), 3);
+
+    assertThat(Rows.canonical(edge.packer.pack(edge.written))).isEqualTo(Bytes.of(edge.model));
+  }
+
+  @Test
+  void aDamagedBatchIsRefusedOrReadWithinBounds() {
+    var samples = new Samples(1);
+    var scans = new Edge<>(Scan.class, String.class, Scan::parcel);
+    List<Simple> few = many(3, samples::simple);
+    List<byte[]> sound =
+        List.of(
+            scans.send(scans(20), i -> (long) i),
+            new Edge<>(Simple.class, String.class, Simple::text).send(many(40, () -> few.get(samples.pick(0, 1, 2))), _ -> 0L));
+
+    Fuzz.run(
+        4000,
+        fuzz -> {
+          Bytes damaged = Bytes.of(fuzz.damage(fuzz.oneOf(sound)));
+          try {
+            var rows = new Rows();
+            rows.load(damaged, scans.codec);
+            for (int row = 0; row < rows.count(); row++) {
+              rows.moveTo(row);
+              assertThat(rows.keyOffset() + rows.keyLength()).isBetween(0, rows.keys().length);
+            }
+            Rows.canonical(damaged);
+            if (rows.count() > 0) {
+              scans.codec.read(rows);
+            }
+          } catch (Malformed _) {
+            // A refusal is right too.
+          }
+        });
+  }
+}
