@@ -1,8 +1,7 @@
 package dev.reprise.runtime;
 
+import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.ByteWriter;
-import dev.reprise.data.record.Records;
-import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Inbox;
 import dev.reprise.state.KeyedState;
 import java.util.Iterator;
@@ -18,6 +17,7 @@ final class KeysAhead {
 
   private final KeyedState state;
   private final Inbox inbox;
+  private final Rows rows = new Rows();
   private final IntPredicate feedsATable;
 
   /** How many of the batches to come have been looked at. */
@@ -63,13 +63,13 @@ final class KeysAhead {
       if (feedsATable.test(arrival.channel())) {
         return;
       }
-      Batch batch = arrival.batch();
-      var records = new Records().reset(batch.array(), 0, batch.length());
-      for (; count < KEYS && records.next(); count++) {
+      rows.load(arrival.batch().records());
+      for (int row = 0; count < KEYS && row < rows.count(); row++, count++) {
+        rows.moveTo(row);
         offsets[count] = bytes.size();
-        lengths[count] = records.keyLength();
-        hashes[count] = records.keyHash();
-        bytes.write(batch.array(), records.keyOffset(), records.keyLength());
+        lengths[count] = rows.keyLength();
+        hashes[count] = rows.keyHash();
+        bytes.write(rows.keys(), rows.keyOffset(), rows.keyLength());
       }
     }
   }

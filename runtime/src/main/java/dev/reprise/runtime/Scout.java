@@ -5,6 +5,7 @@ import dev.reprise.capture.log.LogEntry.Lines.Then;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.Readings.Answer;
 import dev.reprise.capture.log.Readings.Question;
+import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
@@ -145,7 +146,8 @@ public final class Scout {
     return survey;
   }
 
-  public Survey survey(int channel, Bytes batch, long watermark) {
+  public Survey survey(int channel, Bytes sent, long watermark) {
+    Bytes batch = Rows.canonical(sent);
     var survey = new Survey();
     for (var all = new Records().reset(batch.array(), batch.from(), batch.to()); all.next(); ) {
       var key = new Bytes(all.array(), all.keyOffset(), all.keyOffset() + all.keyLength());

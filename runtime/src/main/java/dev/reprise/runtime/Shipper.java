@@ -2,7 +2,6 @@ package dev.reprise.runtime;
 
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.Mark;
-import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.engine.task.Task;
@@ -118,14 +117,13 @@ final class Shipper {
     while (barrier == null && !edge.outlet.hasCredit()) {
       runner.park(Long.MAX_VALUE);
     }
-    ByteWriter records = outbox.buffer(edge.route);
-    if (records.size() > 0 && runner.mustRecordOutputTo(edge.consumer)) {
-      runner.record(new LogEntry.Output(edge.route, Bytes.of(records)));
+    Bytes records = outbox.takeBatch(edge.route);
+    if (records.length() > 0 && runner.mustRecordOutputTo(edge.consumer)) {
+      runner.record(new LogEntry.Output(edge.route, records));
     }
     long watermark =
-        edge.outlet.toSay(task.emittedWatermark(), records.size() == 0 && runner.idle());
+        edge.outlet.toSay(task.emittedWatermark(), records.length() == 0 && runner.idle());
     edge.outlet.send(Batch.copyOf(records, watermark, barrier));
-    records.clear();
   }
 
   private void stage(Sink sink) {
@@ -146,7 +144,7 @@ final class Shipper {
   void settle() {
     sinks.forEach(this::stage);
     for (Edge edge : edges) {
-      if (outbox.buffer(edge.route).size() > 0 && runner.mustRecordOutputTo(edge.consumer)) {
+      if (!outbox.isEmpty(edge.route) && runner.mustRecordOutputTo(edge.consumer)) {
         send(edge, null);
       }
     }
@@ -170,7 +168,7 @@ final class Shipper {
 
   private void flush(long now, boolean quietChannelsToo) {
     for (Edge edge : edges) {
-      if (outbox.buffer(edge.route).size() > 0 || (quietChannelsToo && hasNews(edge))) {
+      if (!outbox.isEmpty(edge.route) || (quietChannelsToo && hasNews(edge))) {
         send(edge, null);
       }
     }
@@ -202,7 +200,7 @@ final class Shipper {
     long untilWatermarks = watermarksSentAt + lingerNanos * LINGERS_WHEN_BUSY - now;
     long wait = Long.MAX_VALUE;
     for (Edge edge : edges) {
-      if (outbox.buffer(edge.route).size() > 0) {
+      if (!outbox.isEmpty(edge.route)) {
         wait = Math.min(wait, flushedAt + lingerNanos - now);
         break;
       }

@@ -1,5 +1,6 @@
 package dev.reprise.capture.log;
 
+import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
@@ -45,7 +46,7 @@ public final class LogReader {
     return switch (kind) {
       case LogEncoder.HEADER -> header(fields.readVarint(), payload);
       case LogEncoder.LINES -> lines(fields, payload);
-      case LogEncoder.INPUT -> input(fields, payload);
+      case LogEncoder.INPUT -> input(fields, Rows.canonical(payload));
       case LogEncoder.FIRED -> timerColumns.read(watermark + fields.readZigzag(), payload);
       case LogEncoder.EFFECTS ->
           new LogEntry.Effects(watermark(fields), traces.read(payload), rest(fields));
@@ -56,7 +57,8 @@ public final class LogReader {
       case LogEncoder.OLD_EFFECTS ->
           new LogEntry.Effects(fields.readFixedLong(), Trace.ofOldFormat(payload), rest(fields));
       case LogEncoder.ALIGNED -> new LogEntry.Aligned((int) fields.readVarint());
-      case LogEncoder.OUTPUT -> new LogEntry.Output((int) fields.readVarint(), payload);
+      case LogEncoder.OUTPUT ->
+          new LogEntry.Output((int) fields.readVarint(), Rows.canonical(payload));
       case LogEncoder.ALARMS -> new LogEntry.Alarms(payload);
       case LogEncoder.ANCHORS -> new LogEntry.Anchors(payload);
       case LogEncoder.TRAILER ->

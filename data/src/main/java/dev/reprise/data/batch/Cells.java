@@ -67,8 +67,9 @@ final class Cells {
   }
 
   static void putInstant(Rows rows, int column, Object value) {
-    rows.put(column, ((Instant) value).getEpochSecond());
-    rows.put(column + 1, ((Instant) value).getNano());
+    Instant instant = (Instant) value;
+    rows.put(column, instant.getEpochSecond());
+    rows.put(column + 1, instant.getNano());
   }
 
   static Object getInstant(Rows rows, int column) {

@@ -8,7 +8,9 @@ enum Column {
   /** As its eight bytes. */
   FIXED,
 
-  /** It gives the offset, in its high half, and the length of those bytes among the rows' pieces. */
+  /**
+   * It gives the offset, in its high half, and the length of those bytes among the rows' pieces.
+   */
   PIECE;
 
   static long piece(int offset, int length) {

@@ -10,8 +10,8 @@ import java.util.Objects;
 
 /**
  * Packs one edge's batches for a channel, and so for the consumer's log. Each column takes as many
- * whole bytes a row as this batch needs. A batch unpacks alone, so an outlier widens no other, and a
- * reader may start at any.
+ * whole bytes a row as this batch needs. A batch unpacks alone, so an outlier widens no other, and
+ * a reader may start at any.
  *
  * <pre>
  * batch   = 0x80 0x00 | rows: varint | columns: u8 | column...
@@ -72,7 +72,8 @@ public final class RowPacker {
     boolean trial = rows.count >= FEW && untilTrial-- == 0;
     untilTrial = trial ? TRIAL_PERIOD : untilTrial;
     for (int column = 0; column < rows.columns.length; column++) {
-      var words = new Stripe(rows.words.array(), column * Long.BYTES, rows.stride, rows.count);
+      var words =
+          new Stripe(rows.words.array(), (long) column * Long.BYTES, rows.stride, rows.count);
       int kind = rows.columns[column].ordinal();
       int twin = twinOf(rows, column);
       if (twin >= 0) {

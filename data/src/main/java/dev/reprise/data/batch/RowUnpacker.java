@@ -1,14 +1,15 @@
 package dev.reprise.data.batch;
 
 import dev.reprise.data.bytes.ByteReader;
-import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.bytes.Unchecked;
 import java.util.Arrays;
 
-/** Reads one batch that {@link RowPacker} wrote. However damaged it is, no piece is out of bounds. */
+/**
+ * Reads one batch that {@link RowPacker} wrote. However damaged it is, no piece is out of bounds.
+ */
 final class RowUnpacker {
   private static final Column[] KINDS = Column.values();
 
@@ -132,11 +133,15 @@ final class RowUnpacker {
     int room = in.readByte() * Long.BYTES;
     int first = rows.pieces.size();
     long bytes = (long) to.count() * room;
-    check(room <= RowPacker.MAX_PATTERN_WORDS * Long.BYTES && first + bytes <= Rows.MAX_BYTES, "a length");
+    check(
+        room <= RowPacker.MAX_PATTERN_WORDS * Long.BYTES && first + bytes <= Rows.MAX_BYTES,
+        "a length");
     byte[] words = to.array();
     long stride = to.stride();
     long signs = 0;
-    for (long at = to.first(), end = to.end(), next = first; at != end; at += stride, next += room) {
+    for (long at = to.first(), end = to.end(), next = first;
+        at != end;
+        at += stride, next += room) {
       long length = Unchecked.getLong(words, at);
       Unchecked.putLong(words, at, next << 32 | length);
       signs |= length | (room - length);

@@ -6,6 +6,7 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.bytes.Unchecked;
 import dev.reprise.data.codec.Scalars;
+import dev.reprise.data.record.Keys;
 import dev.reprise.data.record.Records;
 import java.util.Arrays;
 
@@ -17,9 +18,10 @@ import java.util.Arrays;
  * row = event time: FIXED | key: PIECE | the value's columns, which its {@link RowCodec} chooses
  * </pre>
  *
- * The value's columns, joined, are its canonical bytes. So rows turn into {@link Records} without
- * a schema, and any record is a row whose value is one piece.
+ * The value's columns, joined, are its canonical bytes. So rows turn into {@link Records} without a
+ * schema, and any record is a row whose value is one piece.
  */
+@SuppressWarnings("ReferenceEquality") // Rows of one piece share their array of columns.
 public final class Rows {
   static final int TIME = 0;
   static final int KEY = 1;
@@ -172,6 +174,10 @@ public final class Rows {
 
   public int keyLength() {
     return Column.length(word(KEY));
+  }
+
+  public long keyHash() {
+    return Keys.hash(keys(), keyOffset(), keyLength());
   }
 
   /** The canonical bytes of the row's value, until the next call. */

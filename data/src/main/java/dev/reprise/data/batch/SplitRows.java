@@ -17,6 +17,7 @@ import java.lang.classfile.TypeKind;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -61,7 +62,8 @@ final class SplitRows {
     this.shape = Shape.of(codec.schema());
     for (RecordComponent component : type.getRecordComponents()) {
       Shape held = shape.member(fields.size()).shape();
-      List<Column> cell = isKeyLike(component, held) ? List.of() : Cells.columns(held.kind(), component.getType());
+      List<Column> cell =
+          isKeyLike(component, held) ? List.of() : Cells.columns(held.kind(), component.getType());
       String name = held.kind() == Kind.ENUM ? "Enum" : ClassMaker.directName("", component);
       fields.add(new Field(component, held, columns.size(), cell.isEmpty() ? null : name));
       columns.addAll(cell.isEmpty() ? List.of(Column.PIECE) : cell);
@@ -74,21 +76,27 @@ final class SplitRows {
     if (!type.isRecord()) {
       return null;
     }
-    boolean keyed = List.of(type.getRecordComponents()).stream().anyMatch(it -> it.getType() == keyType);
+    boolean keyed =
+        List.of(type.getRecordComponents()).stream().anyMatch(it -> it.getType() == keyType);
     return (RowCodec<T>)
         CODECS
             .get(type)
-            .computeIfAbsent(keyed ? keyType : Void.class, key -> new SplitRows(type, key).generate())
+            .computeIfAbsent(
+                keyed ? keyType : Void.class, key -> new SplitRows(type, key).generate())
             .orElse(null);
   }
 
   private boolean isKeyLike(RecordComponent component, Shape held) {
-    return component.getType() == keyType && held.kind() != Kind.NULLABLE && held.kind() != Kind.ENUM;
+    return component.getType() == keyType
+        && held.kind() != Kind.NULLABLE
+        && held.kind() != Kind.ENUM;
   }
 
   private Optional<RowCodec<?>> generate() {
     var layout = new RowLayout(columns.toArray(Column[]::new));
-    if (columns.size() > Rows.MAX_COLUMNS || fields.isEmpty() || layout.columns == Rows.WHOLE) {
+    if (columns.size() > Rows.MAX_COLUMNS
+        || fields.isEmpty()
+        || Arrays.equals(layout.columns, Rows.WHOLE)) {
       return Optional.empty();
     }
     maker.implement(

@@ -89,8 +89,14 @@ class RowsTest {
       var edge = new Edge<>(type, keyType, keyOf);
       for (int batch = 0; batch < 12; batch++) {
         List<T> pool = many(samples.pick(1, 3, 200), () -> sample.apply(samples));
-        List<T> values = many(1 + random.nextInt(samples.pick(3, 30, 150)), () -> pool.get(random.nextInt(pool.size())));
-        List<Long> times = many(values.size(), samples.<Supplier<Long>>pick(samples::number, () -> (long) random.nextInt(999)));
+        List<T> values =
+            many(
+                1 + random.nextInt(samples.pick(3, 30, 150)),
+                () -> pool.get(random.nextInt(pool.size())));
+        List<Long> times =
+            many(
+                values.size(),
+                samples.<Supplier<Long>>pick(samples::number, () -> (long) random.nextInt(999)));
         edge.send(values, times::get);
       }
     }
@@ -114,14 +120,25 @@ class RowsTest {
   void idsOfAnyLengthComeBackFromTheirPattern() {
     for (int digits = 0; digits < 80; digits += 7) {
       String prefix = "é-".repeat(digits / 3);
-      check(Scan.class, String.class, Scan::parcel, samples -> new Scan(1, prefix + samples.number(), 2, "D" + samples.pick(1, 22, 333), true));
+      check(
+          Scan.class,
+          String.class,
+          Scan::parcel,
+          samples ->
+              new Scan(1, prefix + samples.number(), 2, "D" + samples.pick(1, 22, 333), true));
     }
   }
 
   private static List<Scan> scans(int count) {
     var random = new Random(1);
     return IntStream.range(0, count)
-        .mapToObj(i -> new Scan(9_000_000 + i, "P%011d".formatted(random.nextInt(99_999_999)), 1_798_761_600_000L + random.nextInt(60_000), "D%04d".formatted(random.nextInt(500)), random.nextBoolean()))
+        .mapToObj(i ->
+            new Scan(
+                9_000_000 + i,
+                "P%011d".formatted(random.nextInt(99_999_999)),
+                1_798_761_600_000L + random.nextInt(60_000),
+                "D%04d".formatted(random.nextInt(500)),
+                random.nextBoolean()))
         .toList();
   }
 
@@ -153,7 +170,10 @@ class RowsTest {
     var edge = new Edge<>(Payment.class, UUID.class, Payment::order);
     Supplier<UUID> id = () -> new UUID(random.nextLong(), random.nextLong());
 
-    byte[] packed = edge.send(many(300, () -> new Payment(id.get(), id.get(), memos.get(random.nextInt(3)))), _ -> 0L);
+    byte[] packed =
+        edge.send(
+            many(300, () -> new Payment(id.get(), id.get(), memos.get(random.nextInt(3)))),
+            _ -> 0L);
 
     assertThat(packed.length).isLessThan(300 * 34);
   }
@@ -163,8 +183,11 @@ class RowsTest {
     var edge = new Edge<>(Scan.class, String.class, Scan::parcel);
     edge.write(new Scan(1, "a", 1, "b", true), 1);
 
-    assertThatThrownBy(() -> edge.write(new Scan(2, "c", 2, null, true), 2)).hasMessageContaining("depot is null");
-    assertThatThrownBy(() -> edge.write(new Scan(2, "c", 2, "d".repeat(Records.MAX_BYTES), true), 2)).hasMessageContaining("the limit is");
+    assertThatThrownBy(() -> edge.write(new Scan(2, "c", 2, null, true), 2))
+        .hasMessageContaining("depot is null");
+    assertThatThrownBy(
+            () -> edge.write(new Scan(2, "c", 2, "d".repeat(Records.MAX_BYTES), true), 2))
+        .hasMessageContaining("the limit is");
     edge.write(new Scan(3, "e", 3, "f", false), 3);
 
     assertThat(Rows.canonical(edge.packer.pack(edge.written))).isEqualTo(Bytes.of(edge.model));
@@ -178,7 +201,8 @@ class RowsTest {
     List<byte[]> sound =
         List.of(
             scans.send(scans(20), i -> (long) i),
-            new Edge<>(Simple.class, String.class, Simple::text).send(many(40, () -> few.get(samples.pick(0, 1, 2))), _ -> 0L));
+            new Edge<>(Simple.class, String.class, Simple::text)
+                .send(many(40, () -> few.get(samples.pick(0, 1, 2))), _ -> 0L));
 
     Fuzz.run(
         4000,

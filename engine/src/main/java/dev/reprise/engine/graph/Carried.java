@@ -1,6 +1,7 @@
 package dev.reprise.engine.graph;
 
 import dev.reprise.api.Either;
+import dev.reprise.data.batch.RowCodec;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Codec;
@@ -25,6 +26,16 @@ public sealed interface Carried<T> {
 
   default Codec<T> codec() {
     return reading(schema());
+  }
+
+  /** The codec of an edge that carries this version of the type. */
+  default RowCodec<T> rows(Class<?> keyType) {
+    return this instanceof One<T> one ? RowCodec.of(one.type, keyType) : RowCodec.whole(codec());
+  }
+
+  /** Likewise, to read the given version. */
+  default RowCodec<T> rows(Class<?> keyType, Schema writtenWith) {
+    return schema().equals(writtenWith) ? rows(keyType) : RowCodec.whole(reading(writtenWith));
   }
 
   default Schema schema() {

@@ -5,6 +5,8 @@ import static dev.reprise.state.KeyedState.NO_WAKE;
 import dev.reprise.api.Emitter;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.StateField;
+import dev.reprise.data.batch.RowCodec;
+import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Codec;
@@ -42,7 +44,7 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
 
   private final Logic.Processed<K, T, S, R> process;
   private final Codec<K> keyCodec;
-  private final Codec<T> inputCodec;
+  private final RowCodec<T> inputCodec;
   private final Codec<S> stateCodec;
   private final Slot slot;
   private final SlotParts parts;
@@ -67,13 +69,17 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   @SuppressWarnings("unchecked")
   public // The dataflow's builder has matched the types.
   static <K, T, S, R> KeyedLogic of(
-      Logic.Processed<K, T, S, R> process, Codec<?> input, Slot slot, Chain chain, Emitter<?> out) {
-    return new FieldsLogic<>(process, (Codec<T>) input, slot, chain, (Emitter<R>) out);
+      Logic.Processed<K, T, S, R> process,
+      RowCodec<?> input,
+      Slot slot,
+      Chain chain,
+      Emitter<?> out) {
+    return new FieldsLogic<>(process, (RowCodec<T>) input, slot, chain, (Emitter<R>) out);
   }
 
   private FieldsLogic(
       Logic.Processed<K, T, S, R> process,
-      Codec<T> inputCodec,
+      RowCodec<T> inputCodec,
       Slot slot,
       Chain chain,
       Emitter<R> out) {
@@ -109,12 +115,12 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   }
 
   @Override
-  public void onRecord(ByteReader record) {
+  public void onRecord(Rows row) {
     load(false);
     if (waiting == null) {
-      process.onRecord().handle(inputCodec.read(record), this, out);
+      process.onRecord().handle(inputCodec.read(row), this, out);
     } else {
-      waiting.add(inputCodec.read(record), slot, outbox);
+      waiting.add(inputCodec.read(row), slot, outbox);
     }
     save();
   }

@@ -5,6 +5,7 @@ import static dev.reprise.state.KeyedState.NO_WAKE;
 import dev.reprise.api.Emitter;
 import dev.reprise.api.JoinedFlow;
 import dev.reprise.api.Window;
+import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Codec;
@@ -85,7 +86,8 @@ public abstract sealed class JoinLogic<A, B, R> implements KeyedLogic
   abstract long close(long now);
 
   @Override
-  public final void onRecord(ByteReader record) {
+  public final void onRecord(Rows row) {
+    ByteReader record = row.value();
     bytes = record;
     if (upgrade != null) {
       var stored = new ByteWriter();

@@ -1,11 +1,12 @@
 package dev.reprise.engine.operator;
 
-import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.batch.Rows;
 import org.jspecify.annotations.Nullable;
 
 /** Handles the events of a keyed operator, reading and changing its task's {@link Slot}. */
 public interface KeyedLogic {
-  void onRecord(ByteReader record);
+  /** Handles the row at the cursor. */
+  void onRecord(Rows row);
 
   /** The slot's timer has been cleared. */
   void onTimer();

@@ -4,7 +4,8 @@ import dev.reprise.api.Emitter;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.StateField;
-import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.batch.RowCodec;
+import dev.reprise.data.batch.Rows;
 import dev.reprise.data.codec.Codec;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.engine.graph.Logic;
@@ -18,7 +19,7 @@ public final class ProcessLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   private final KeyedFlow.OnRecord<T, S, R> onRecord;
   private final KeyedFlow.OnTimer<K, S, R> onTimer;
   private final Codec<K> keyCodec;
-  private final Codec<T> inputCodec;
+  private final RowCodec<T> inputCodec;
   private final Codec<S> stateCodec;
   private final Slot slot;
   private final Outbox outbox;
@@ -29,7 +30,7 @@ public final class ProcessLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
 
   ProcessLogic(
       Logic.Processed<K, T, S, R> process,
-      Codec<T> inputCodec,
+      RowCodec<T> inputCodec,
       Slot slot,
       Outbox outbox,
       Emitter<R> out) {
@@ -45,9 +46,9 @@ public final class ProcessLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   }
 
   @Override
-  public void onRecord(ByteReader record) {
+  public void onRecord(Rows row) {
     load();
-    onRecord.handle(inputCodec.read(record), this, out);
+    onRecord.handle(inputCodec.read(row), this, out);
     save();
   }
 

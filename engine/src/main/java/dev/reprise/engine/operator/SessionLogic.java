@@ -4,6 +4,8 @@ import static dev.reprise.state.KeyedState.NO_WAKE;
 
 import dev.reprise.api.Emitter;
 import dev.reprise.api.Window;
+import dev.reprise.data.batch.RowCodec;
+import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Codec;
@@ -29,7 +31,7 @@ public final class SessionLogic<K, T, R> implements KeyedLogic {
   private final Totals<T> totals;
   private final OpenSessions open;
   private final Codec<K> keyCodec;
-  private final Codec<T> inputCodec;
+  private final RowCodec<T> inputCodec;
   private final Slot slot;
   private final Outbox outbox;
   private final Emitter<R> out;
@@ -39,7 +41,7 @@ public final class SessionLogic<K, T, R> implements KeyedLogic {
   SessionLogic(
       Sessions<K, T, R> logic,
       TotalBytes<T> totalBytes,
-      Codec<T> inputCodec,
+      RowCodec<T> inputCodec,
       Slot slot,
       Outbox outbox,
       Emitter<R> out,
@@ -59,8 +61,8 @@ public final class SessionLogic<K, T, R> implements KeyedLogic {
   }
 
   @Override
-  public void onRecord(ByteReader bytes) {
-    T record = inputCodec.read(bytes);
+  public void onRecord(Rows row) {
+    T record = inputCodec.read(row);
     long time = EventTimes.checked(outbox.time());
     long gap = gapMillis.applyAsLong(record);
     if (time <= slot.watermark || !addToNewest(record, time, time + gap)) {

@@ -3,6 +3,7 @@ package dev.reprise.engine.operator;
 import dev.reprise.capture.log.TraceWriter;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.engine.output.Outbox;
 import dev.reprise.state.Cell;
 import dev.reprise.state.KeyedState;
 import dev.reprise.state.memory.Prefetched;
@@ -141,8 +142,16 @@ public final class Slot {
     }
   }
 
-  /** Traces the state that the event leaves. Call it before {@link #commit}. */
-  public void endEvent(TraceWriter trace, long event) {
+  /** Traces and counts the event, and makes its changes. */
+  public void endEvent(Outbox outbox) {
+    if (outbox.trace().on()) {
+      trace(outbox.trace(), outbox.events());
+    }
+    outbox.endEvent();
+    commit();
+  }
+
+  private void trace(TraceWriter trace, long event) {
     if (trace.wantsAnchor(keyHash)) {
       anchor(trace, event);
     }
@@ -167,7 +176,7 @@ public final class Slot {
     }
   }
 
-  public void commit() {
+  private void commit() {
     if (selected
         || !(changed
             ? present && prefetched.update(written.array(), written.size(), wake)

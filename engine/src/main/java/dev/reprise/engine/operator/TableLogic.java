@@ -1,5 +1,7 @@
 package dev.reprise.engine.operator;
 
+import dev.reprise.data.batch.RowCodec;
+import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
@@ -17,7 +19,7 @@ import org.apache.avro.Schema;
 public final class TableLogic<T, V> implements KeyedLogic {
   private final Table<?, T, V> table;
   private final Bytes tableKey;
-  private final Codec<T> inputCodec;
+  private final RowCodec<T> inputCodec;
   private final Codec<V> valueCodec;
   private final Slot slot;
   private final Outbox outbox;
@@ -26,16 +28,16 @@ public final class TableLogic<T, V> implements KeyedLogic {
   public TableLogic(Table<?, T, V> table, Chain chain, Schema inputSchema, Slot slot) {
     this.table = table;
     this.tableKey = TableChange.keyOf(chain.stage.name());
-    this.inputCodec = table.input().reading(inputSchema);
+    this.inputCodec = table.input().rows(table.keyType(), inputSchema);
     this.valueCodec = Codecs.of(table.valueType());
     this.slot = slot;
     this.outbox = chain.outbox;
   }
 
   @Override
-  public void onRecord(ByteReader bytes) {
+  public void onRecord(Rows row) {
     V old = slot.hadValue() ? valueCodec.read(slot.stored()) : null;
-    V value = table.update().apply(inputCodec.read(bytes), old);
+    V value = table.update().apply(inputCodec.read(row), old);
     if (value == null) {
       slot.remove();
       send(new TableChange(key(), null));

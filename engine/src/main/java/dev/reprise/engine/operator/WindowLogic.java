@@ -7,6 +7,8 @@ import dev.reprise.api.Emitter;
 import dev.reprise.api.Window;
 import dev.reprise.api.WindowedFlow;
 import dev.reprise.api.Windows;
+import dev.reprise.data.batch.RowCodec;
+import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Codec;
@@ -40,7 +42,7 @@ public final class WindowLogic<K, T, R> implements KeyedLogic {
   private final Codec<Object>[] totalCodecs;
   private final WindowedFlow.Result<K, List<Object>, R> result;
   private final Codec<K> keyCodec;
-  private final Codec<T> inputCodec;
+  private final RowCodec<T> inputCodec;
   private final Slot slot;
   private final Outbox outbox;
   private final Emitter<R> out;
@@ -56,7 +58,7 @@ public final class WindowLogic<K, T, R> implements KeyedLogic {
   WindowLogic(
       Logic.Windowed<K, T, R> windowed,
       TotalBytes<T> totalBytes,
-      Codec<T> inputCodec,
+      RowCodec<T> inputCodec,
       Slot slot,
       Outbox outbox,
       Emitter<R> out,
@@ -86,8 +88,8 @@ public final class WindowLogic<K, T, R> implements KeyedLogic {
   }
 
   @Override
-  public void onRecord(ByteReader bytes) {
-    T record = inputCodec.read(bytes);
+  public void onRecord(Rows row) {
+    T record = inputCodec.read(row);
     long time = outbox.time();
     if (time < paneStart || time >= paneStart + paneSize) {
       paneStart = Math.floorDiv(EventTimes.checked(time), paneSize) * paneSize;

@@ -3,7 +3,11 @@ package dev.reprise.engine.output;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.TraceWriter;
+import dev.reprise.data.batch.RowCodec;
+import dev.reprise.data.batch.RowPacker;
+import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
 import dev.reprise.store.manifest.Plan;
 import java.util.Arrays;
 import java.util.List;
@@ -16,8 +20,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Outbox {
 
+  /** The rows that wait on a route to an operator. The routes of one port share a packer. */
+  private record Edge(Rows rows, RowPacker packer) {}
+
   private final List<Plan.Route> routes;
   private final ByteWriter[] buffers;
+  private final @Nullable Edge[] edges;
   private final long[] outputs;
   private final TraceWriter trace;
   private int fullBytes = Integer.MAX_VALUE;
@@ -33,6 +41,7 @@ public final class Outbox {
   Outbox(List<Plan.Route> routes, LogHeader start) {
     this.trace = new TraceWriter(routes.size(), start);
     this.routes = routes;
+    this.edges = new Edge[routes.size()];
     this.outputs = new long[routes.size()];
     this.buffers = routes.stream().map(route -> new ByteWriter()).toArray(ByteWriter[]::new);
   }
@@ -42,9 +51,41 @@ public final class Outbox {
     return routes;
   }
 
-  /** Whole records, or whole lines for a sink. */
+  /** Whole records in canonical form, or whole lines for a sink. */
   public ByteWriter buffer(int route) {
+    Edge edge = edges[route];
+    if (edge != null) {
+      edge.rows.drainTo(buffers[route]);
+    }
     return buffers[route];
+  }
+
+  public boolean isEmpty(int route) {
+    Edge edge = edges[route];
+    return buffers[route].size() == 0 && (edge == null || edge.rows.count() == 0);
+  }
+
+  /** Empties a route to an operator. The batch lasts until the outbox is next used. */
+  public Bytes takeBatch(int route) {
+    Edge edge = edges[route];
+    if (edge != null && edge.rows.count() > 0 && buffers[route].size() == 0) {
+      return edge.packer.pack(edge.rows);
+    }
+    Bytes records = Bytes.of(buffer(route));
+    buffers[route].clear();
+    return records;
+  }
+
+  /** The rows of one port's routes, for an edge to write. */
+  Rows[] rows(int firstRoute, int count, RowCodec<?> codec) {
+    var packer = new RowPacker();
+    var rows = new Rows[count];
+    for (int i = 0; i < count; i++) {
+      Edge edge = edges[firstRoute + i];
+      edges[firstRoute + i] = edge = edge == null ? new Edge(new Rows(codec), packer) : edge;
+      rows[i] = edge.rows;
+    }
+    return rows;
   }
 
   public TraceWriter trace() {
@@ -125,10 +166,19 @@ public final class Outbox {
 
   /** Notes one more record in an edge's buffer. */
   public void wrote(int route) {
+    wrote(route, buffers[route].size());
+  }
+
+  /** Likewise among its rows, which take about twice the room that they will be sent in. */
+  void wroteRow(int route, Rows rows) {
+    wrote(route, rows.bytes() / 2);
+  }
+
+  private void wrote(int route, int bytes) {
     if (trace.on()) {
       trace.output(route);
     }
-    count(route);
+    count(route, bytes);
   }
 
   /** Notes one more line in a sink's buffer. */
@@ -136,12 +186,12 @@ public final class Outbox {
     if (trace.on()) {
       trace.line(route, buffers[route].size());
     }
-    count(route);
+    count(route, buffers[route].size());
   }
 
-  private void count(int route) {
+  private void count(int route, int bytes) {
     outputs[route]++;
-    if (buffers[route].size() >= fullBytes) {
+    if (bytes >= fullBytes) {
       onFull.accept(route);
     }
   }

@@ -9,17 +9,18 @@ final class SinkWriter<T> implements Emitter<T> {
   private final LineWriter<T> writer;
   private final Outbox outbox;
   private final int route;
+  private final ByteWriter out;
 
   SinkWriter(LineWriter<T> writer, Outbox outbox, int route) {
     this.writer = writer;
     this.outbox = outbox;
     this.route = route;
+    this.out = outbox.buffer(route);
   }
 
   @Override
   public void emit(T record) {
     outbox.checkThread();
-    ByteWriter out = outbox.buffer(route);
     int start = out.size();
     try {
       writer.write(record, out);

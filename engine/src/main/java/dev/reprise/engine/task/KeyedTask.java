@@ -5,13 +5,11 @@ import static dev.reprise.state.KeyedState.NO_WAKE;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.TraceWriter;
-import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.batch.RowCodec;
+import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
-import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.bytes.Malformed;
-import dev.reprise.data.bytes.Unchecked;
-import dev.reprise.data.codec.Codec;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.json.SchemaJson;
 import dev.reprise.data.record.Keys;
@@ -36,12 +34,16 @@ import dev.reprise.engine.output.Chain;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.state.KeyedState;
 import dev.reprise.store.manifest.Plan;
-import java.util.Arrays;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a keyed operator's records and timers against its state. */
 public final class KeyedTask implements Task {
+  /** Handles so many rows from the {@code first}, whose keys have just been prefetched. */
+  interface RowHandler {
+    void handle(Rows rows, int first, int count, long[] hashes);
+  }
+
   /** How many records' keys the state is told of ahead. */
   private static final int AHEAD = 256;
 
@@ -49,7 +51,9 @@ public final class KeyedTask implements Task {
   private final Slot slot;
   private final Outbox outbox;
   private final TraceWriter trace;
+  private final RowCodec<?> inputCodec;
   private final KeyedLogic logic;
+  private final RowHandler loop;
   private final Tables tables;
   private final ByteWriter movedAlarms;
   private final Schema inputSchema;
@@ -60,12 +64,10 @@ public final class KeyedTask implements Task {
   /** The time of the timer that is firing, so that a route that fills up says how far it is. */
   private long firing = Long.MIN_VALUE + 1;
 
-  private final ByteReader value = new ByteReader();
+  private final Rows rows = new Rows();
   private final int[] keyOffsets = new int[AHEAD];
   private final int[] keyLengths = new int[AHEAD];
   private final long[] hashes = new long[AHEAD];
-  private final int[] valueOffsets = new int[AHEAD];
-  private final int[] ends = new int[AHEAD];
 
   private final ByteWriter dueKey = new ByteWriter();
 
@@ -87,7 +89,9 @@ public final class KeyedTask implements Task {
     this.trace = outbox.trace();
     this.inputSchema = new Schema.Parser().parse(plan.operator(start.operator()).inputSchema());
     this.keySchema = Codecs.of(keyed.keyType()).schema();
-    this.logic = link(chain, keyed, keyed.input().reading(inputSchema));
+    this.inputCodec = keyed.input().rows(keyed.keyType(), inputSchema);
+    this.logic = link(chain, keyed, inputCodec);
+    this.loop = chain.specialized.create(RowLoop.class, logic, slot, outbox);
     ClockTimers clockTimers = logic.clockTimers();
     this.movedAlarms = clockTimers == null ? new ByteWriter() : clockTimers.moved;
     this.tables =
@@ -96,7 +100,7 @@ public final class KeyedTask implements Task {
     this.emittedWatermark = start.emittedWatermark();
   }
 
-  private KeyedLogic link(Chain chain, Logic.Keyed keyed, Codec<?> input) {
+  private KeyedLogic link(Chain chain, Logic.Keyed keyed, RowCodec<?> input) {
     var out = chain.link(chain.stage.steps());
     return switch (keyed) {
       case Logic.Processed<?, ?, ?, ?> process when !process.isPlain() ->
@@ -151,64 +155,33 @@ public final class KeyedTask implements Task {
   }
 
   private void process(LogEntry.Input input) {
-    byte[] array = input.records().array();
-    int to = input.records().to();
-    for (int from = input.records().from(), count; from < to; from = ends[count - 1]) {
-      count = readAhead(array, from, to);
+    rows.load(input.records(), inputCodec);
+    for (int first = 0; first < rows.count(); first += AHEAD) {
+      int count = Math.min(AHEAD, rows.count() - first);
+      readAhead(first, count);
       noteKeys(count);
-      state.prefetch(array, keyOffsets, keyLengths, hashes, count);
-      handle(input, array, count);
-    }
-  }
-
-  private int readAhead(byte[] array, int from, int to) {
-    var records = new Records().reset(array, from, to); // The JIT keeps its fields in registers.
-    int count = 0;
-    for (; count < AHEAD && records.next(); count++) {
-      keyOffsets[count] = records.keyOffset();
-      keyLengths[count] = records.keyLength();
-      valueOffsets[count] = records.valueOffset();
-      ends[count] = records.end();
-      hashes[count] = records.keyHash();
-    }
-    return count;
-  }
-
-  private void handle(LogEntry.Input input, byte[] array, int count) {
-    for (int i = 0; i < count; i++) {
-      ByteReader record = value(array, valueOffsets[i], ends[i]);
-      outbox.time(Unchecked.getLong(array, keyOffsets[i] + keyLengths[i]));
-      slot.open(i, array, keyOffsets[i], keyLengths[i], hashes[i]);
+      state.prefetch(rows.keys(), keyOffsets, keyLengths, hashes, count);
       try {
-        logic.onRecord(record);
-        slot.checkSize();
-      } catch (Throwable e) {
-        throw recordFailed(input, i, e);
+        loop.handle(rows, first, count, hashes);
+      } catch (RowFailed e) {
+        throw recordFailed(input.channel(), e.thrown);
       }
-      endEvent();
     }
   }
 
-  /** Copies a batch's last value, so that codecs never leave their fastest path on its account. */
-  private ByteReader value(byte[] array, int from, int to) {
-    if (to <= array.length - ByteReader.LOOK_AHEAD) {
-      return value.reset(array, from, to);
+  private void readAhead(int first, int count) {
+    for (int i = 0; i < count; i++) {
+      rows.moveTo(first + i);
+      keyOffsets[i] = rows.keyOffset();
+      keyLengths[i] = rows.keyLength();
+      hashes[i] = rows.keyHash();
     }
-    return value.reset(Arrays.copyOfRange(array, from, to + ByteReader.LOOK_AHEAD), 0, to - from);
   }
 
   private void noteKeys(int count) {
     if (trace.on()) {
       trace.keys(hashes, count);
     }
-  }
-
-  private void endEvent() {
-    if (trace.on()) {
-      slot.endEvent(trace, outbox.events());
-    }
-    outbox.endEvent();
-    slot.commit();
   }
 
   /** Whether {@link #fireSlice} may have a timer to fire. */
@@ -259,7 +232,7 @@ public final class KeyedTask implements Task {
     } catch (Throwable e) {
       throw timerFailed(time, e);
     }
-    endEvent();
+    slot.endEvent(outbox);
   }
 
   private void visit(Bytes keys) {
@@ -281,7 +254,7 @@ public final class KeyedTask implements Task {
             slot.before(),
             e);
       }
-      endEvent();
+      slot.endEvent(outbox);
     }
     advance(state.firstDue(slot.watermark, dueKey));
   }
@@ -307,17 +280,13 @@ public final class KeyedTask implements Task {
     }
   }
 
-  private EventFailed recordFailed(LogEntry.Input input, int i, Throwable thrown) {
+  private EventFailed recordFailed(int channel, Throwable thrown) {
     passOnIfPending(thrown);
-    byte[] array = input.records().array();
     var record = new ByteWriter();
-    long time = LittleEndian.getLong(array, keyOffsets[i] + keyLengths[i]);
-    int valueOffset = Records.begin(record, array, keyOffsets[i], keyLengths[i], time);
-    record.write(array, valueOffsets[i], ends[i] - valueOffsets[i]);
-    Records.finish(record, valueOffset);
+    rows.appendRow(record);
     return new EventFailed(
-        SchemaJson.print(inputSchema, value.reset(array, valueOffsets[i], ends[i])),
-        new LogEntry.Input(input.channel(), slot.watermark, slot.watermark, Bytes.of(record)),
+        SchemaJson.print(inputSchema, rows.value()),
+        new LogEntry.Input(channel, slot.watermark, slot.watermark, Bytes.of(record)),
         slot.before(),
         thrown);
   }

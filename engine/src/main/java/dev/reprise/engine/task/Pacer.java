@@ -1,4 +1,5 @@
 package dev.reprise.engine.task;
+import dev.reprise.data.batch.Rows;
 
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.capture.log.LogEntry;
@@ -35,6 +36,7 @@ public final class Pacer {
 
   private final boolean hasTimers;
   private final boolean oneAtFirst;
+  private final Rows rows = new Rows();
   private final Records cursor = new Records();
   private LogEntry.@Nullable Input batch;
 
@@ -104,25 +106,27 @@ public final class Pacer {
    * @param alone whether no other channel holds the watermark back
    */
   public void take(LogEntry.Input next, KeyedTask task, BooleanSupplier alone) {
-    batch = next;
-    from = next.records().from();
     always |= task.watermarkRead();
     cutting =
         delay != NEVER
             && (always || pieces < TRIAL_PIECES)
             && !task.tables().isFedBy(next.channel())
-            && isOrdered(next)
-            && alone.getAsBoolean();
+            && alone.getAsBoolean()
+            && isOrdered(next);
+    Bytes records = cutting ? Rows.canonical(next.records()) : next.records();
+    batch = new LogEntry.Input(next.channel(), next.channelWatermark(), next.watermark(), records);
+    from = records.from();
   }
 
   private boolean isOrdered(LogEntry.Input input) {
-    Bytes records = input.records();
+    rows.load(input.records());
     long last = -Logic.MAX_TIME;
-    for (cursor.reset(records.array(), records.from(), records.to()); cursor.next(); ) {
-      if (cursor.time() < last || cursor.time() - delay > input.watermark()) {
+    for (int row = 0; row < rows.count(); row++) {
+      rows.moveTo(row);
+      if (rows.time() < last || rows.time() - delay > input.watermark()) {
         return false;
       }
-      last = cursor.time();
+      last = rows.time();
     }
     return true;
   }

@@ -1,13 +1,12 @@
 package dev.reprise.runtime.exchange;
 
-import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a channel carries: records, then the producer's watermark, then perhaps a barrier.
  *
- * @param array starts with {@code length} bytes of whole records
+ * @param array starts with {@code length} bytes of whole records, which may be packed
  * @param barrier ends the producer's epoch, or null
  * @param borrowed whether the array is used again after {@link #release}
  */
@@ -28,9 +27,9 @@ public record Batch(
         : new Batch(new byte[length], watermark, barrier);
   }
 
-  public static Batch copyOf(ByteWriter records, long watermark, @Nullable Barrier barrier) {
-    Batch batch = blank(records.size(), watermark, barrier);
-    System.arraycopy(records.array(), 0, batch.array, 0, batch.length);
+  public static Batch copyOf(Bytes records, long watermark, @Nullable Barrier barrier) {
+    Batch batch = blank(records.length(), watermark, barrier);
+    System.arraycopy(records.array(), records.from(), batch.array, 0, batch.length);
     return batch;
   }
 

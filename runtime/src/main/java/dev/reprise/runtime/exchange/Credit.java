@@ -1,5 +1,7 @@
 package dev.reprise.runtime.exchange;
 
+import dev.reprise.data.batch.Rows;
+
 /** The terms of flow control, on which both ends of a channel must agree. */
 final class Credit {
   /** What may be in flight to one task, which bounds how long a barrier queues. */
@@ -16,7 +18,7 @@ final class Credit {
   }
 
   static int cost(Batch batch) {
-    return batch.length() + BATCH_OVERHEAD_BYTES;
+    return Rows.weight(batch.records()) + BATCH_OVERHEAD_BYTES;
   }
 
   /** A batch that says nothing new asks for a grant, for the sake of the watermark on it. */
