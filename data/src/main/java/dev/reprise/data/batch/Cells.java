@@ -16,6 +16,7 @@ final class Cells {
   static List<Column> columns(Kind kind, Class<?> type) {
     return switch (kind) {
       case BOOLEAN, INT, LONG -> type.isPrimitive() ? List.of(Column.NUMBER) : List.of();
+      case FLOAT -> type.isPrimitive() ? List.of(Column.FLOAT) : List.of();
       case DOUBLE -> type.isPrimitive() ? List.of(Column.FIXED) : List.of();
       case ENUM -> List.of(Column.NUMBER);
       case INSTANT -> List.of(Column.NUMBER, Column.NUMBER);
@@ -47,6 +48,14 @@ final class Cells {
 
   static long getLong(Rows rows, int column) {
     return rows.word(column);
+  }
+
+  static void putFloat(Rows rows, int column, float value) {
+    rows.put(column, Float.floatToIntBits(value));
+  }
+
+  static float getFloat(Rows rows, int column) {
+    return Float.intBitsToFloat((int) rows.word(column));
   }
 
   static void putDouble(Rows rows, int column, double value) {

@@ -11,7 +11,10 @@ enum Column {
   /**
    * It gives the offset, in its high half, and the length of those bytes among the rows' pieces.
    */
-  PIECE;
+  PIECE,
+
+  /** As its low four bytes. */
+  FLOAT;
 
   static long piece(int offset, int length) {
     return (long) offset << 32 | length;

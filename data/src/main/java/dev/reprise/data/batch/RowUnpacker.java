@@ -60,7 +60,6 @@ final class RowUnpacker {
     byte[] words = rows.words.reserve(count * stride);
     for (int column = 0; column < width; column++) {
       int tag = in.readByte();
-      check(tag % 4 < KINDS.length, "a kind of column");
       columns[column] = KINDS[tag % 4];
       boolean piece = columns[column] == Column.PIECE;
       check(column >= Rows.VALUE || columns[column] == Rows.WHOLE[column], "a kind of column");

@@ -200,12 +200,11 @@ public final class Rows {
   private void appendValue(ByteWriter out) {
     for (int column = VALUE; column < columns.length; column++) {
       long word = word(column);
-      if (columns[column] == Column.NUMBER) {
-        out.writeZigzag(word);
-      } else if (columns[column] == Column.FIXED) {
-        out.writeFixedLong(word);
-      } else {
-        out.writeFew(pieces.array(), Column.offset(word), Column.length(word));
+      switch (columns[column]) {
+        case NUMBER -> out.writeZigzag(word);
+        case FIXED -> out.writeFixedLong(word);
+        case FLOAT -> out.writeFixedInt((int) word);
+        case PIECE -> out.writeFew(pieces.array(), Column.offset(word), Column.length(word));
       }
     }
   }
