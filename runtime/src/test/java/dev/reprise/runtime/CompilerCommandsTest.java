@@ -19,6 +19,10 @@ class CompilerCommandsTest {
 
     assertThat(named).isNotEmpty();
     for (String[] command : named) {
+      if (command[1].endsWith("$")) { // It stands for the classes that this one generates.
+        assertThat(Class.forName(command[1].replace("$", ""))).isNotNull();
+        continue;
+      }
       assertThat(Class.forName(command[1]).getDeclaredMethods())
           .as(String.join(" ", command))
           .anyMatch(method -> method.getName().matches(command[2].replace("*", ".*")));

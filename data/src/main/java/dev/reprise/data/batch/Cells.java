@@ -26,71 +26,71 @@ final class Cells {
   }
 
   /** True is the byte 1, which is how zigzag writes -1. */
-  static void putBoolean(Rows rows, int column, boolean value) {
-    rows.put(column, value ? -1 : 0);
+  static void putBoolean(Rows rows, int cell, boolean value) {
+    rows.put(cell, value ? -1 : 0);
   }
 
-  static boolean getBoolean(Rows rows, int column) {
-    return rows.word(column) != 0;
+  static boolean getBoolean(Rows rows, int cell) {
+    return rows.word(cell) != 0;
   }
 
-  static void putInt(Rows rows, int column, int value) {
-    rows.put(column, value);
+  static void putInt(Rows rows, int cell, int value) {
+    rows.put(cell, value);
   }
 
-  static int getInt(Rows rows, int column) {
-    return (int) rows.word(column);
+  static int getInt(Rows rows, int cell) {
+    return (int) rows.word(cell);
   }
 
-  static void putLong(Rows rows, int column, long value) {
-    rows.put(column, value);
+  static void putLong(Rows rows, int cell, long value) {
+    rows.put(cell, value);
   }
 
-  static long getLong(Rows rows, int column) {
-    return rows.word(column);
+  static long getLong(Rows rows, int cell) {
+    return rows.word(cell);
   }
 
-  static void putFloat(Rows rows, int column, float value) {
-    rows.put(column, Float.floatToIntBits(value));
+  static void putFloat(Rows rows, int cell, float value) {
+    rows.put(cell, Float.floatToIntBits(value));
   }
 
-  static float getFloat(Rows rows, int column) {
-    return Float.intBitsToFloat((int) rows.word(column));
+  static float getFloat(Rows rows, int cell) {
+    return Float.intBitsToFloat((int) rows.word(cell));
   }
 
-  static void putDouble(Rows rows, int column, double value) {
-    rows.put(column, Double.doubleToLongBits(value));
+  static void putDouble(Rows rows, int cell, double value) {
+    rows.put(cell, Double.doubleToLongBits(value));
   }
 
-  static double getDouble(Rows rows, int column) {
-    return Double.longBitsToDouble(rows.word(column));
+  static double getDouble(Rows rows, int cell) {
+    return Double.longBitsToDouble(rows.word(cell));
   }
 
   @SuppressWarnings("EnumOrdinal")
-  static void putEnum(Rows rows, int column, Object value) {
-    rows.put(column, ((Enum<?>) value).ordinal());
+  static void putEnum(Rows rows, int cell, Object value) {
+    rows.put(cell, ((Enum<?>) value).ordinal());
   }
 
-  static Object getEnum(Rows rows, int column, Object[] constants) {
-    return constants[(int) rows.word(column)];
+  static Object getEnum(Rows rows, int cell, Object[] constants) {
+    return constants[(int) rows.word(cell)];
   }
 
-  static void putInstant(Rows rows, int column, Object value) {
+  static void putInstant(Rows rows, int cell, Object value) {
     Instant instant = (Instant) value;
-    rows.put(column, instant.getEpochSecond());
-    rows.put(column + 1, instant.getNano());
+    rows.put(cell, instant.getEpochSecond());
+    rows.put(cell + 8, instant.getNano());
   }
 
-  static Object getInstant(Rows rows, int column) {
-    return Instant.ofEpochSecond(rows.word(column), rows.word(column + 1));
+  static Object getInstant(Rows rows, int cell) {
+    return Instant.ofEpochSecond(rows.word(cell), rows.word(cell + 8));
   }
 
-  static void putUUID(Rows rows, int column, Object value) {
-    rows.put(column, Long.reverseBytes(((UUID) value).getMostSignificantBits()));
-    rows.put(column + 1, Long.reverseBytes(((UUID) value).getLeastSignificantBits()));
+  static void putUUID(Rows rows, int cell, Object value) {
+    rows.put(cell, Long.reverseBytes(((UUID) value).getMostSignificantBits()));
+    rows.put(cell + 8, Long.reverseBytes(((UUID) value).getLeastSignificantBits()));
   }
 
-  static Object getUUID(Rows rows, int column) {
-    return new UUID(Long.reverseBytes(rows.word(column)), Long.reverseBytes(rows.word(column + 1)));
+  static Object getUUID(Rows rows, int cell) {
+    return new UUID(Long.reverseBytes(rows.word(cell)), Long.reverseBytes(rows.word(cell + 8)));
   }
 }

@@ -1,30 +1,20 @@
 package dev.reprise.data.batch;
 
-/** How a row's word becomes canonical bytes. Packed batches hold the ordinal. */
+/** How a part of a row becomes canonical bytes. Packed batches hold the ordinal. */
 enum Column {
-  /** As a zigzag varint. */
+  /** One word, as a zigzag varint. */
   NUMBER,
 
-  /** As its eight bytes. */
+  /** One word, as its eight bytes. */
   FIXED,
 
-  /**
-   * It gives the offset, in its high half, and the length of those bytes among the rows' pieces.
-   */
+  /** Two words, which hold canonical bytes or say where they are. See {@link Piece}. */
   PIECE,
 
-  /** As its low four bytes. */
+  /** One word, as its low four bytes. */
   FLOAT;
 
-  static long piece(int offset, int length) {
-    return (long) offset << 32 | length;
-  }
-
-  static int offset(long piece) {
-    return (int) (piece >>> 32);
-  }
-
-  static int length(long piece) {
-    return (int) piece;
+  int bytes() {
+    return this == PIECE ? 2 * Long.BYTES : Long.BYTES;
   }
 }

@@ -19,7 +19,7 @@ public interface RowCodec<T> {
   RowLayout layout();
 
   /** Fills in the row that has begun. A component that is this very key is not written again. */
-  void write(T value, Object key, Rows to);
+  void write(T value, Object key, RowWriter to);
 
   /** Reads the row at the cursor, whose value is one piece or else has this codec's layout. */
   T read(Rows from);

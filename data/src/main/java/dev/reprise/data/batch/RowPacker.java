@@ -14,17 +14,18 @@ import java.util.Objects;
  * a reader may start at any.
  *
  * <pre>
- * batch   = 0x80 0x00 | rows: varint | columns: u8 | column...
- * column  = {@link Column}'s ordinal + 4 * form: u8 | what the form says
+ * batch   = 0x80 0x00 | rows: varint | columns: u8 | each {@link Column}'s ordinal: u8 | column...
+ * column  = form: u8 | what the form says
  *
  * form
  * SAME        the number of an earlier column that has the same words: u8
  * PLAIN       numbers, or for pieces their lengths: numbers | their bytes
- * PATTERN     their lengths: numbers | words in the longest: u8 | bits, for each word
+ * INLINE      bits of both words | each piece's that vary, the first word's and then the second's
+ * PATTERN     their lengths: numbers | words in the longest: u8 | for each word: bits | each piece's that vary
  * DICTIONARY  distinct pieces: varint | their form: u8 | what that says | each row's index: numbers
  *
  * numbers = width: u8 | least: zigzag | each number less the least, in width bytes
- * bits    = the bits that vary: i64 | the others: i64 | each word's that vary, in whole bytes
+ * bits    = the bits that vary: i64 | the others: i64; those that vary take whole bytes
  * </pre>
  *
  * No canonical batch starts as this does, since the length of its first key has no needless byte.
@@ -34,6 +35,7 @@ public final class RowPacker {
   static final int PLAIN = 1;
   static final int PATTERN = 2;
   static final int DICTIONARY = 3;
+  static final int INLINE = 4;
   static final int MAX_PATTERN_WORDS = 8;
 
   /** Whoever packs rows does so before they are this many. */
@@ -49,7 +51,8 @@ public final class RowPacker {
   private final ByteWriter gathered = new ByteWriter(0);
   private final ByteWriter distinct = new ByteWriter(0);
   private final ByteWriter indexes = new ByteWriter(0);
-  private final byte[] forms = new byte[Rows.MAX_COLUMNS];
+  private final byte[] forms = new byte[RowLayout.MAX_COLUMNS];
+  private final int[] twins = new int[RowLayout.MAX_COLUMNS];
   private int[] slots = {};
   private byte[] pieces = {};
   private int untilTrial;
@@ -61,62 +64,129 @@ public final class RowPacker {
 
   /** Empties rows, of which there must be some. The result lasts until the next call. */
   @SuppressWarnings("EnumOrdinal")
-  public Bytes pack(Rows rows) {
+  public Bytes pack(RowWriter rows) {
     Objects.checkIndex(rows.count - 1, MAX_ROWS);
-    pieces = rows.pieces.reserve(Rows.SLACK_BYTES);
+    Column[] columns = rows.layout.columns;
     out.clear();
     out.writeByte(0x80);
     out.writeByte(0);
     out.writeVarint(rows.count);
-    out.writeByte(rows.columns.length);
+    out.writeByte(columns.length);
+    for (int column = 0; column < columns.length; column++) {
+      out.writeByte(columns[column].ordinal());
+      twins[column] = twinOf(rows, column);
+    }
     boolean trial = rows.count >= FEW && untilTrial-- == 0;
     untilTrial = trial ? TRIAL_PERIOD : untilTrial;
-    for (int column = 0; column < rows.columns.length; column++) {
-      var words =
-          new Stripe(rows.words.array(), (long) column * Long.BYTES, rows.stride, rows.count);
-      int kind = rows.columns[column].ordinal();
-      int twin = twinOf(rows, column);
-      if (twin >= 0) {
-        out.writeByte(kind + 4 * SAME);
-        out.writeByte(twin);
-      } else if (rows.columns[column] == Column.PIECE) {
-        forms[column] = trial ? bestForm(words) : forms[column];
-        pieces(words, kind, forms[column]);
-      } else {
-        out.writeByte(kind + 4 * PLAIN);
+    for (int column = 0; column < columns.length; column++) {
+      Stripe words = Stripe.of(rows, column);
+      if (twins[column] >= 0) {
+        out.writeByte(SAME);
+        out.writeByte(twins[column]);
+      } else if (columns[column] != Column.PIECE) {
+        out.writeByte(PLAIN);
         numbers(words, -1);
+      } else if (trial) {
+        forms[column] = tryEachForm(words, rows.pieces);
+      } else if (forms[column] != INLINE || !inline(words)) {
+        moveElsewhere(words, rows.pieces);
+        pieces(words, forms[column]);
       }
     }
     rows.clear();
     return Bytes.of(out);
   }
 
+  /** An earlier column that is the same in every row, or -1. */
   private static int twinOf(Rows rows, int column) {
-    byte[] words = rows.words.array();
-    long end = (long) rows.count * rows.stride;
-    boolean piece = rows.columns[column] == Column.PIECE;
+    int bytes = rows.layout.columns[column].bytes();
+    Stripe words = Stripe.of(rows, column);
     for (int other = 0; other < column; other++) {
-      long at = (rows.columns[other] == Column.PIECE) == piece ? 0 : -1;
-      while (at >= 0 && at != end) {
-        boolean same =
-            Unchecked.getLong(words, at + 8L * other) == Unchecked.getLong(words, at + 8L * column);
-        at = same ? at + rows.stride : -1;
-      }
-      if (at == end) {
+      long distance = rows.layout.offsets[other] - words.first();
+      if (rows.layout.columns[other].bytes() == bytes && areSame(words, distance, bytes - 8)) {
         return other;
       }
     }
     return -1;
   }
 
+  private static boolean areSame(Stripe words, long distance, long toLastWord) {
+    byte[] from = words.array();
+    long stride = words.stride();
+    long at = words.first();
+    for (int i = words.count(); i > 0; i--, at += stride) {
+      if (Unchecked.getLong(from, at) != Unchecked.getLong(from, at + distance)
+          || Unchecked.getLong(from, at + toLastWord)
+              != Unchecked.getLong(from, at + toLastWord + distance)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Writes nothing and returns false unless there are enough pieces, and all are inline. */
+  private boolean inline(Stripe words) {
+    byte[] from = words.array();
+    long stride = words.stride();
+    int count = words.count();
+    long first = Unchecked.getLong(from, words.first());
+    long second = Unchecked.getLong(from, words.first() + 8);
+    long inFirst = 0;
+    long inSecond = 0;
+    long at = words.first();
+    for (int i = 0; i < count; i++, at += stride) {
+      inFirst |= Unchecked.getLong(from, at) ^ first;
+      inSecond |= Unchecked.getLong(from, at + 8) ^ second;
+    }
+    if ((second | inSecond) < 0 || count < FEW) {
+      return false;
+    }
+    out.writeByte(INLINE);
+    int firstWidth = bits(inFirst, first);
+    int width = firstWidth + bits(inSecond, second);
+    byte[] to = out.reserve(count * width + Long.BYTES);
+    long next = out.size();
+    at = words.first();
+    for (int i = 0; i < count; i++, at += stride, next += width) {
+      Unchecked.putLong(to, next, Long.compress(Unchecked.getLong(from, at), inFirst));
+      Unchecked.putLong(
+          to, next + firstWidth, Long.compress(Unchecked.getLong(from, at + 8), inSecond));
+    }
+    out.size((int) next);
+    return true;
+  }
+
+  /** Says which bits vary, and returns the bytes that they take. */
+  private int bits(long varying, long sample) {
+    out.writeFixedLong(varying);
+    out.writeFixedLong(sample & ~varying);
+    return Math.ceilDiv(Long.bitCount(varying), 8);
+  }
+
+  /** Leaves no piece inline, as every other form needs. */
+  private void moveElsewhere(Stripe words, ByteWriter elsewhere) {
+    byte[] from = words.array();
+    for (long at = words.first(); at != words.end(); at += words.stride()) {
+      long second = Unchecked.getLong(from, at + 8);
+      if (second >= 0) {
+        int offset = elsewhere.size();
+        elsewhere.writeFixedLong(Unchecked.getLong(from, at));
+        elsewhere.writeFixedLong(second);
+        Unchecked.putLong(from, at, Piece.place(offset, Piece.inlineLength(second)));
+      }
+    }
+    pieces = elsewhere.reserve(Rows.SLACK_BYTES);
+  }
+
   /** Writes the bits of each word that are in {@code mask}. */
   private void numbers(Stripe words, long mask) {
     byte[] from = words.array();
     long stride = words.stride();
-    long end = words.end();
+    int count = words.count();
     long low = Long.MAX_VALUE;
     long high = Long.MIN_VALUE;
-    for (long at = words.first(); at != end; at += stride) {
+    long at = words.first();
+    for (int i = 0; i < count; i++, at += stride) {
       long word = Unchecked.getLong(from, at) & mask;
       low = Math.min(low, word);
       high = Math.max(high, word);
@@ -128,47 +198,58 @@ public final class RowPacker {
     out.writeZigzag(low);
     byte[] to = out.reserve(words.count() * width + Long.BYTES);
     long next = out.size();
-    for (long at = width == 0 ? end : words.first(); at != end; at += stride, next += width) {
+    at = words.first();
+    for (int i = width == 0 ? 0 : count; i > 0; i--, at += stride, next += width) {
       Unchecked.putLong(to, next, Unchecked.getLong(from, at) - low);
     }
     out.size((int) next);
   }
 
-  /** A dictionary is the slowest to make, so it must save two bytes a row. */
-  private byte bestForm(Stripe words) {
+  /**
+   * Writes a column, and returns the form to give it from now on. Inline pieces are the quickest to
+   * write and read, and a dictionary the slowest, so each counts for some bytes a row.
+   */
+  private byte tryEachForm(Stripe words, ByteWriter elsewhere) {
     int start = out.size();
-    byte best = PLAIN;
-    int fewest = Integer.MAX_VALUE;
+    boolean inline = inline(words);
+    byte best = INLINE;
+    int fewest = inline ? out.size() - start - 5 * words.count() : Integer.MAX_VALUE;
+    if (fewest <= 40) {
+      return INLINE;
+    }
+    moveElsewhere(words, elsewhere);
     for (byte form = PLAIN; form <= DICTIONARY; form++) {
-      pieces(words, 0, form);
-      int bytes = out.size() - start + (form == DICTIONARY ? 2 * words.count() : 0);
       out.size(start);
+      pieces(words, form);
+      int bytes = out.size() - start + (form == DICTIONARY ? 2 * words.count() : 0);
       if (bytes < fewest) {
         fewest = bytes;
         best = form;
       }
     }
+    out.size(start);
+    pieces(words, best);
     return best;
   }
 
-  private void pieces(Stripe words, int kind, int form) {
+  private void pieces(Stripe words, int form) {
     int tag = out.size();
-    out.writeByte(kind + 4 * DICTIONARY);
+    out.writeByte(DICTIONARY);
     if (form == DICTIONARY && words.count() >= FEW) {
       dictionary(words);
       return;
     }
     numbers(words, 0xFFFFFFFFL);
     boolean patterned =
-        form == PATTERN && words.count() >= FEW && greatest <= MAX_PATTERN_WORDS * Long.BYTES;
-    out.array()[tag] = (byte) (kind + 4 * (patterned ? PATTERN : PLAIN));
+        form >= PATTERN && words.count() >= FEW && greatest <= MAX_PATTERN_WORDS * Long.BYTES;
+    out.array()[tag] = (byte) (patterned ? PATTERN : PLAIN);
     if (patterned) {
       pattern(words);
       return;
     }
     for (long at = words.first(); at != words.end(); at += words.stride()) {
       long piece = Unchecked.getLong(words.array(), at);
-      out.writeFew(pieces, Column.offset(piece), Column.length(piece));
+      out.writeFew(pieces, Piece.offset(piece), Piece.length(piece));
     }
   }
 
@@ -178,9 +259,7 @@ public final class RowPacker {
     for (int offset = 0; offset < greatest; offset += Long.BYTES) {
       long used = LittleEndian.lowBytes(-1, (int) greatest - offset);
       long varying = gather(words, offset, column) & used;
-      out.writeFixedLong(varying);
-      out.writeFixedLong(Unchecked.getLong(column, 0) & used & ~varying);
-      int width = Math.ceilDiv(Long.bitCount(varying), 8);
+      int width = bits(varying, Unchecked.getLong(column, 0) & used);
       byte[] to = out.reserve(words.count() * width + Long.BYTES);
       long next = out.size();
       long end = width == 0 ? 0 : (long) words.count() * Long.BYTES;
@@ -204,7 +283,7 @@ public final class RowPacker {
       long piece = Unchecked.getLong(from, at);
       long word = Unchecked.getLong(bytes, (piece >>> 32) + offset);
       if (ragged) {
-        word = LittleEndian.lowBytes(word, Math.max(0, Column.length(piece) - offset));
+        word = LittleEndian.lowBytes(word, Math.max(0, Piece.length(piece) - offset));
       }
       Unchecked.putLong(column, next, word);
       any |= word;
@@ -223,7 +302,7 @@ public final class RowPacker {
       indexes.writeFixedLong(indexOf(Unchecked.getLong(words.array(), at), capacity - 1));
     }
     out.writeVarint(distinct.size() / Long.BYTES);
-    pieces(Stripe.of(distinct), 0, isEven(Stripe.of(distinct)) ? PATTERN : PLAIN);
+    pieces(Stripe.of(distinct), isEven(Stripe.of(distinct)) ? PATTERN : PLAIN);
     numbers(Stripe.of(indexes), -1);
   }
 
@@ -234,8 +313,8 @@ public final class RowPacker {
   }
 
   private int indexOf(long piece, int mask) {
-    int from = Column.offset(piece);
-    int length = Column.length(piece);
+    int from = Piece.offset(piece);
+    int length = Piece.length(piece);
     int hash = (int) Keys.hash(pieces, from, length);
     for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
       if (slots[slot] == 0) {
@@ -244,9 +323,9 @@ public final class RowPacker {
         return slots[slot] - 1;
       }
       long other = Unchecked.getLong(distinct.array(), (slots[slot] - 1L) * Long.BYTES);
-      int otherFrom = Column.offset(other);
+      int otherFrom = Piece.offset(other);
       if (Arrays.equals(
-          pieces, from, from + length, pieces, otherFrom, otherFrom + Column.length(other))) {
+          pieces, from, from + length, pieces, otherFrom, otherFrom + Piece.length(other))) {
         return slots[slot] - 1;
       }
     }

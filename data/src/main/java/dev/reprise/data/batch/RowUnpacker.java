@@ -52,43 +52,82 @@ final class RowUnpacker {
 
   void unpack() {
     int count = count(in);
-    int width = in.readByte();
-    check(width >= Rows.VALUE && width <= Rows.MAX_COLUMNS, "a count of columns");
-    var columns = new Column[width];
-    int stride = width * Long.BYTES;
-    rows.clear();
-    byte[] words = rows.words.reserve(count * stride);
-    for (int column = 0; column < width; column++) {
-      int tag = in.readByte();
-      columns[column] = KINDS[tag % 4];
-      boolean piece = columns[column] == Column.PIECE;
-      check(column >= Rows.VALUE || columns[column] == Rows.WHOLE[column], "a kind of column");
-      var stripe = new Stripe(words, (long) column * Long.BYTES, stride, count);
-      if (tag / 4 == RowPacker.SAME) {
-        int twin = in.readByte();
-        check(twin < column && (columns[twin] == Column.PIECE) == piece, "a twin column");
-        copy(stripe, (long) (twin - column) * Long.BYTES);
-      } else if (!piece) {
-        numbers(stripe);
-      } else if (tag / 4 == RowPacker.DICTIONARY) {
-        dictionary(stripe);
-      } else {
-        pieces(stripe, tag / 4);
-      }
+    var columns = new Column[in.readByte()];
+    check(
+        columns.length >= RowLayout.LEADING_COLUMNS && columns.length <= RowLayout.MAX_COLUMNS,
+        "a count of columns");
+    for (int column = 0; column < columns.length; column++) {
+      int kind = in.readByte();
+      check(
+          kind < KINDS.length
+              && (column >= RowLayout.LEADING_COLUMNS
+                  || KINDS[kind] == RowLayout.WHOLE.columns[column]),
+          "a kind of column");
+      columns[column] = KINDS[kind];
+    }
+    rows.layout = rows.layout.has(columns) ? rows.layout : RowLayout.of(columns);
+    rows.stride = rows.layout.rowBytes();
+    rows.count = count;
+    rows.reserve((long) count * rows.stride);
+    for (int column = 0; column < columns.length; column++) {
+      column(column, Stripe.of(rows, column));
     }
     check(in.remaining() == 0, "a length");
-    if (!Arrays.equals(columns, rows.columns)) {
-      rows.columns = new RowLayout(columns).columns;
-    }
-    rows.stride = stride;
-    rows.count = count;
   }
 
-  private static void copy(Stripe to, long distance) {
+  private void column(int column, Stripe to) {
+    Column[] columns = rows.layout.columns;
+    int form = in.readByte();
+    if (form == RowPacker.SAME) {
+      int twin = in.readByte();
+      check(twin < column && columns[twin].bytes() == columns[column].bytes(), "a twin column");
+      copy(to, rows.layout.offsets[twin] - to.first(), columns[column].bytes() - 8);
+    } else if (columns[column] != Column.PIECE) {
+      numbers(to);
+    } else if (form == RowPacker.INLINE) {
+      inline(to);
+    } else {
+      if (form == RowPacker.DICTIONARY) {
+        dictionary(to);
+      } else {
+        pieces(to, form);
+      }
+      for (long at = to.first(); at != to.end(); at += to.stride()) {
+        Unchecked.putLong(to.array(), at + 8, Piece.ELSEWHERE);
+      }
+    }
+  }
+
+  private static void copy(Stripe to, long distance, long toLastWord) {
     byte[] words = to.array();
     long stride = to.stride();
-    for (long at = to.first(), end = to.end(); at != end; at += stride) {
+    long at = to.first();
+    for (int i = to.count(); i > 0; i--, at += stride) {
       Unchecked.putLong(words, at, Unchecked.getLong(words, at + distance));
+      Unchecked.putLong(
+          words, at + toLastWord, Unchecked.getLong(words, at + toLastWord + distance));
+    }
+  }
+
+  private void inline(Stripe to) {
+    long inFirst = in.readFixedLong();
+    long first = in.readFixedLong();
+    long inSecond = in.readFixedLong();
+    long second = in.readFixedLong();
+    check((inSecond | second) >>> 60 == 0, "a length");
+    int firstWidth = Math.ceilDiv(Long.bitCount(inFirst), 8);
+    int width = firstWidth + Math.ceilDiv(Long.bitCount(inSecond), 8);
+    byte[] from = in.array();
+    byte[] words = to.array();
+    long stride = to.stride();
+    long next = in.skip((long) to.count() * width);
+    long at = to.first();
+    for (int i = to.count(); i > 0; i--, at += stride, next += width) {
+      Unchecked.putLong(words, at, first | Long.expand(Unchecked.getLong(from, next), inFirst));
+      Unchecked.putLong(
+          words,
+          at + 8,
+          second | Long.expand(Unchecked.getLong(from, next + firstWidth), inSecond));
     }
   }
 
@@ -101,7 +140,8 @@ final class RowUnpacker {
     byte[] words = to.array();
     long stride = to.stride();
     long next = in.skip((long) to.count() * width);
-    for (long at = to.first(), end = to.end(); at != end; at += stride, next += width) {
+    long at = to.first();
+    for (int i = to.count(); i > 0; i--, at += stride, next += width) {
       Unchecked.putLong(words, at, least + (Unchecked.getLong(from, next) & mask));
     }
   }
@@ -169,7 +209,7 @@ final class RowUnpacker {
   private void dictionary(Stripe to) {
     int count = count(in);
     var distinct = new Stripe(new byte[count * Long.BYTES], 0, Long.BYTES, count);
-    pieces(distinct, in.readByte() / 4);
+    pieces(distinct, in.readByte());
     numbers(to);
     for (long at = to.first(); at != to.end(); at += to.stride()) {
       long index = Unchecked.getLong(to.array(), at);

@@ -1,5 +1,6 @@
 package dev.reprise.data.batch;
 
+import dev.reprise.data.bytes.Ascii;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
@@ -11,8 +12,8 @@ import dev.reprise.data.record.Records;
 import java.util.Arrays;
 
 /**
- * A batch of keyed records as a task writes and reads them, with a cursor. A row has one word for
- * each {@link Column}, so a number takes one store or load. All else is a piece of canonical bytes.
+ * A batch of keyed records as a task reads them, with a cursor. Rows have a fixed width, so a
+ * number takes one load. Whatever is not a number is a {@link Piece} of canonical bytes.
  *
  * <pre>
  * row = event time: FIXED | key: PIECE | the value's columns, which its {@link RowCodec} chooses
@@ -21,40 +22,30 @@ import java.util.Arrays;
  * The value's columns, joined, are its canonical bytes. So rows turn into {@link Records} without a
  * schema, and any record is a row whose value is one piece.
  */
-@SuppressWarnings("ReferenceEquality") // Rows of one piece share their array of columns.
-public final class Rows {
+public sealed class Rows permits RowWriter {
   static final int TIME = 0;
-  static final int KEY = 1;
-  static final int VALUE = 2;
-  static final int MAX_COLUMNS = 64;
-  static final Column[] WHOLE = {Column.FIXED, Column.PIECE, Column.PIECE};
+  static final int KEY = 8;
+  static final int VALUE = 24;
 
-  /** The array of pieces goes on for this long, for those who read whole words. */
+  /** Both arrays go on for this long, for those who read whole words. */
   static final int SLACK_BYTES = 80;
 
   /** Rows are sent long before they reach this, beyond which only a damaged batch would unpack. */
   static final int MAX_BYTES = 3 * Records.MAX_BYTES;
 
-  final ByteWriter words = new ByteWriter(0);
+  /** The pieces that are not inline. */
   final ByteWriter pieces = new ByteWriter(0);
-  Column[] columns = WHOLE;
-  int stride = WHOLE.length * Long.BYTES;
+
+  byte[] words = {};
+  RowLayout layout = RowLayout.WHOLE;
+  int stride = layout.rowBytes();
   int count;
+
+  /** Where the cursor's row starts. */
+  long at;
 
   private final ByteReader reader = new ByteReader();
   private final ByteWriter joined = new ByteWriter(0);
-  private long at;
-
-  /** Where the pieces of the last whole row end. */
-  private int piecesEnd;
-
-  /** Makes rows to {@link #load} batches into. */
-  public Rows() {}
-
-  /** Makes rows for a codec to write. */
-  public Rows(RowCodec<?> codec) {
-    reset(codec.layout().columns);
-  }
 
   /** A batch's records in canonical form. It is the batch itself unless that is packed. */
   public static Bytes canonical(Bytes batch) {
@@ -64,8 +55,10 @@ public final class Rows {
     var rows = new Rows();
     var records = new ByteWriter(4 * batch.length());
     rows.load(batch);
-    rows.checkExpansion();
-    rows.drainTo(records);
+    for (int row = 0; row < rows.count; row++) {
+      rows.moveTo(row);
+      rows.appendRow(records);
+    }
     return Bytes.of(records);
   }
 
@@ -74,21 +67,9 @@ public final class Rows {
     return batch.length() + (RowUnpacker.isPacked(batch) ? 32 * RowUnpacker.count(batch) : 0);
   }
 
-  void reset(Column[] newColumns) {
-    columns = newColumns;
-    stride = newColumns.length * Long.BYTES;
-    clear();
-  }
-
-  public void clear() {
-    words.clear();
-    pieces.clear();
-    piecesEnd = 0;
-    count = 0;
-  }
-
   /** Takes the records of a batch, which is packed or canonical. */
-  public void load(Bytes batch) {
+  public final void load(Bytes batch) {
+    pieces.clear();
     if (RowUnpacker.isPacked(batch)) {
       new RowUnpacker(batch, this).unpack();
     } else {
@@ -98,90 +79,66 @@ public final class Rows {
   }
 
   /** Likewise, in a layout that the codec reads. */
-  public void load(Bytes batch, RowCodec<?> reader) {
+  public final void load(Bytes batch, RowCodec<?> codec) {
     load(batch);
-    Column[] own = reader.layout().columns;
-    if (own == WHOLE || isWhole() || Arrays.equals(own, columns)) {
-      return;
+    if (!isWhole() && !codec.layout().isWhole() && !codec.layout().has(layout.columns)) {
+      load(canonical(batch));
     }
-    load(canonical(batch));
   }
 
   private void loadCanonical(Bytes batch) {
-    reset(WHOLE);
+    layout = RowLayout.WHOLE;
+    stride = layout.rowBytes();
+    count = 0;
     pieces.write(batch.array(), batch.from(), batch.length());
     for (var all = new Records().reset(pieces.array(), 0, pieces.size()); all.next(); count++) {
-      words.writeFixedLong(all.time());
-      words.writeFixedLong(Column.piece(all.keyOffset(), all.keyLength()));
-      words.writeFixedLong(Column.piece(all.valueOffset(), all.end() - all.valueOffset()));
+      moveTo(count);
+      reserve(at + stride);
+      put(TIME, all.time());
+      putElsewhere(KEY, all.keyOffset(), all.keyLength());
+      putElsewhere(VALUE, all.valueOffset(), all.end() - all.valueOffset());
     }
   }
 
-  public int count() {
+  /** Makes room for rows of so many bytes in all. */
+  final void reserve(long bytes) {
+    if (bytes + SLACK_BYTES > words.length) {
+      words = Arrays.copyOf(words, Math.toIntExact(bytes + bytes / 2 + SLACK_BYTES));
+    }
+  }
+
+  public final int count() {
     return count;
   }
 
-  /** The memory that the rows take. */
-  public int bytes() {
-    return words.size() + pieces.size();
-  }
-
-  /** Starts a row, which counts only once it has {@link #end ended}. */
-  public void begin(long time, ByteWriter key) {
-    at = words.size();
-    words.reserve(stride);
-    pieces.size(piecesEnd);
-    put(TIME, time);
-    put(KEY, Column.piece(piecesEnd, key.size()));
-    pieces.writeFew(key.array(), 0, key.size());
-  }
-
-  /** Adds the row, unless its value is over {@link Records#MAX_BYTES}. */
-  public void end() {
-    if (pieces.size() - piecesEnd > Records.MAX_BYTES / 2) {
-      checkSize();
-    }
-    piecesEnd = pieces.size();
-    words.size((int) at + stride);
-    count++;
-  }
-
-  private void checkSize() {
-    int bytes = value().remaining();
-    if (bytes > Records.MAX_BYTES) {
-      throw new IllegalArgumentException(
-          "a record takes " + bytes + " bytes, and the limit is " + Records.MAX_BYTES);
-    }
-  }
-
   /** Moves the cursor to a row, which must be below {@link #count}. */
-  public void moveTo(int row) {
+  public final void moveTo(int row) {
     at = (long) row * stride;
   }
 
-  public long time() {
+  public final long time() {
     return word(TIME);
   }
 
-  /** The array that the keys are in. */
-  public byte[] keys() {
-    return pieces.array();
+  /** The array that the row's key is in. All the keys of a loaded batch are in the same one. */
+  public final byte[] keys() {
+    return arrayOf(KEY);
   }
 
-  public int keyOffset() {
-    return Column.offset(word(KEY));
+  public final int keyOffset() {
+    return offsetOf(KEY);
   }
 
-  public int keyLength() {
-    return Column.length(word(KEY));
+  public final int keyLength() {
+    return lengthOf(KEY);
   }
 
-  public long keyHash() {
+  public final long keyHash() {
     return Keys.hash(keys(), keyOffset(), keyLength());
   }
 
   /** The canonical bytes of the row's value, until the next call. */
-  public ByteReader value() {
+  public final ByteReader value() {
     if (isWhole()) {
       return piece(VALUE);
     }
@@ -191,91 +148,78 @@ public final class Rows {
   }
 
   /** Appends the row in canonical form. */
-  public void appendRow(ByteWriter out) {
+  public final void appendRow(ByteWriter out) {
     int valueOffset = Records.begin(out, keys(), keyOffset(), keyLength(), time());
     appendValue(out);
     Records.finish(out, valueOffset);
   }
 
   private void appendValue(ByteWriter out) {
-    for (int column = VALUE; column < columns.length; column++) {
-      long word = word(column);
-      switch (columns[column]) {
-        case NUMBER -> out.writeZigzag(word);
-        case FIXED -> out.writeFixedLong(word);
-        case FLOAT -> out.writeFixedInt((int) word);
-        case PIECE -> out.writeFew(pieces.array(), Column.offset(word), Column.length(word));
+    for (int column = RowLayout.LEADING_COLUMNS; column < layout.columns.length; column++) {
+      int cell = layout.offsets[column];
+      switch (layout.columns[column]) {
+        case NUMBER -> out.writeZigzag(word(cell));
+        case FIXED -> out.writeFixedLong(word(cell));
+        case FLOAT -> out.writeFixedInt((int) word(cell));
+        case PIECE -> appendPiece(cell, out);
       }
     }
   }
 
-  /** Moves every row out, in canonical form. */
-  public void drainTo(ByteWriter out) {
-    for (int row = 0; row < count; row++) {
-      moveTo(row);
-      appendRow(out);
+  void appendPiece(int cell, ByteWriter out) {
+    if (out.size() > MAX_BYTES) {
+      throw new Malformed("a packed batch holds more than a task could have sent");
     }
-    clear();
+    out.writeFew(arrayOf(cell), offsetOf(cell), lengthOf(cell));
   }
 
-  /** Refuses rows whose pieces repeat so often that they could not have been written. */
-  void checkExpansion() {
-    long bytes = 0;
-    for (int column = KEY; column < columns.length; column++) {
-      for (int row = 0; columns[column] == Column.PIECE && row < count; row++) {
-        moveTo(row);
-        bytes += Column.length(word(column));
-      }
-    }
-    if (bytes > MAX_BYTES) {
-      throw new Malformed("a batch unpacks to " + bytes + " bytes");
-    }
+  // What generated codecs call, with a column's offset in the cursor's row.
+
+  final boolean isWhole() {
+    return layout.isWhole();
   }
 
-  // What generated codecs call, for the row at the cursor.
-
-  boolean isWhole() {
-    return columns == WHOLE;
+  final long word(int cell) {
+    return Unchecked.getLong(words, at + cell);
   }
 
-  long word(int column) {
-    return Unchecked.getLong(words.array(), at + (long) column * Long.BYTES);
+  final void put(int cell, long word) {
+    Unchecked.putLong(words, at + cell, word);
   }
 
-  void put(int column, long word) {
-    Unchecked.putLong(words.array(), at + (long) column * Long.BYTES, word);
+  final void putElsewhere(int cell, int offset, int length) {
+    put(cell, Piece.place(offset, length));
+    put(cell + 8, Piece.ELSEWHERE);
   }
 
-  ByteReader piece(int column) {
-    long piece = word(column);
-    int offset = Column.offset(piece);
-    return reader.reset(pieces.array(), offset, offset + Column.length(piece));
+  final ByteReader piece(int cell) {
+    int offset = offsetOf(cell);
+    return reader.reset(arrayOf(cell), offset, offset + lengthOf(cell));
   }
 
-  String string(int column) {
-    long piece = word(column);
-    return Scalars.stringAt(pieces.array(), Column.offset(piece), Column.length(piece));
+  final String string(int cell) {
+    long first = word(cell);
+    long second = word(cell + 8);
+    // Only ASCII is inline, so no byte has its top bit set, as all have for a piece elsewhere.
+    return Ascii.isAscii(first | second)
+        ? Ascii.ofWords(first >>> 8 | second << 56, second >>> 8, (int) first >>> 1 & 0xF)
+        : stringElsewhere(cell);
   }
 
-  /** Returns where the piece for {@link #endPiece} is to be written. */
-  ByteWriter beginPiece(int column) {
-    put(column, pieces.size());
-    return pieces;
+  private String stringElsewhere(int cell) {
+    return Scalars.readString(piece(cell));
   }
 
-  void endPiece(int column) {
-    int offset = (int) word(column);
-    put(column, Column.piece(offset, pieces.size() - offset));
+  final byte[] arrayOf(int cell) {
+    return word(cell + 8) < 0 ? pieces.array() : words;
   }
 
-  void putString(int column, String value) {
-    int offset = pieces.size();
-    Scalars.writeString(value, pieces);
-    put(column, Column.piece(offset, pieces.size() - offset));
+  final int offsetOf(int cell) {
+    return word(cell + 8) < 0 ? Piece.offset(word(cell)) : (int) at + cell;
   }
 
-  /** Gives a column the key's piece, which a packed batch then holds once. */
-  void putKey(int column) {
-    put(column, word(KEY));
+  final int lengthOf(int cell) {
+    long second = word(cell + 8);
+    return second < 0 ? Piece.length(word(cell)) : Piece.inlineLength(second);
   }
 }

@@ -17,7 +17,6 @@ import java.lang.classfile.TypeKind;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,8 +42,10 @@ final class SplitRows {
         }
       };
 
-  /** A component, and its first column. {@code cell} names its methods, unless it is a piece. */
-  private record Field(RecordComponent component, Shape shape, int column, @Nullable String cell) {}
+  /**
+   * A component, and where it is in a row. {@code cell} names its methods, unless it is a piece.
+   */
+  private record Field(RecordComponent component, Shape shape, int offset, @Nullable String cell) {}
 
   private final ClassMaker maker;
   private final Class<?> type;
@@ -65,7 +66,12 @@ final class SplitRows {
       List<Column> cell =
           isKeyLike(component, held) ? List.of() : Cells.columns(held.kind(), component.getType());
       String name = held.kind() == Kind.ENUM ? "Enum" : ClassMaker.directName("", component);
-      fields.add(new Field(component, held, columns.size(), cell.isEmpty() ? null : name));
+      fields.add(
+          new Field(
+              component,
+              held,
+              columns.stream().mapToInt(Column::bytes).sum(),
+              cell.isEmpty() ? null : name));
       columns.addAll(cell.isEmpty() ? List.of(Column.PIECE) : cell);
     }
   }
@@ -93,10 +99,8 @@ final class SplitRows {
   }
 
   private Optional<RowCodec<?>> generate() {
-    var layout = new RowLayout(columns.toArray(Column[]::new));
-    if (columns.size() > Rows.MAX_COLUMNS
-        || fields.isEmpty()
-        || Arrays.equals(layout.columns, Rows.WHOLE)) {
+    var layout = RowLayout.of(columns.toArray(Column[]::new));
+    if (columns.size() > RowLayout.MAX_COLUMNS || fields.isEmpty() || layout.isWhole()) {
       return Optional.empty();
     }
     maker.implement(
@@ -119,7 +123,7 @@ final class SplitRows {
         writePiece(code, field);
         continue;
       }
-      code.aload(ROWS).loadConstant(field.column);
+      code.aload(ROWS).loadConstant(field.offset);
       if (field.component.getType().isPrimitive()) {
         maker.getDirect(code, field.component, RECORD);
       } else {
@@ -139,18 +143,18 @@ final class SplitRows {
     if (isKeyLike(field.component, field.shape)) {
       Label other = code.newLabel();
       code.aload(value).aload(KEY).if_acmpne(other);
-      call(code.aload(ROWS).loadConstant(field.column), Rows.class, "putKey");
+      call(code.aload(ROWS).loadConstant(field.offset), RowWriter.class, "putKey");
       code.goto_(done).labelBinding(other);
     }
     if (field.shape.kind() == Kind.STRING) {
-      code.aload(ROWS).loadConstant(field.column).aload(value);
+      code.aload(ROWS).loadConstant(field.offset).aload(value);
       call(code.loadConstant(Schemas.where(field.component)), Coder.class, "present");
-      call(code.checkcast(CD_String), Rows.class, "putString");
+      call(code.checkcast(CD_String), RowWriter.class, "putString");
     } else {
       maker.push(code, Coders.of(field.component, field.shape), Coder.class);
-      call(code.aload(value).aload(ROWS).loadConstant(field.column), Rows.class, "beginPiece");
+      call(code.aload(value).aload(ROWS).loadConstant(field.offset), RowWriter.class, "beginPiece");
       call(code.loadConstant(1), Coder.class, "write");
-      call(code.aload(ROWS).loadConstant(field.column), Rows.class, "endPiece");
+      call(code.aload(ROWS).loadConstant(field.offset), RowWriter.class, "endPiece");
     }
     code.labelBinding(done);
   }
@@ -170,11 +174,11 @@ final class SplitRows {
   private void read(CodeBuilder code, Field field) {
     if (field.cell == null && field.shape.kind() != Kind.STRING) {
       maker.push(code, Coders.of(field.component, field.shape), Coder.class);
-      call(code.aload(ROWS_IN_READ).loadConstant(field.column), Rows.class, "piece");
+      call(code.aload(ROWS_IN_READ).loadConstant(field.offset), Rows.class, "piece");
       call(code.loadConstant(1), Coder.class, "read");
       return;
     }
-    code.aload(ROWS_IN_READ).loadConstant(field.column);
+    code.aload(ROWS_IN_READ).loadConstant(field.offset);
     if (field.shape.kind() == Kind.ENUM) {
       maker.push(code, field.component.getType().getEnumConstants(), Object[].class);
     }

@@ -10,7 +10,7 @@ record WholeRows<T>(Codec<T> codec) implements RowCodec<T> {
   }
 
   @Override
-  public void write(T value, Object key, Rows to) {
+  public void write(T value, Object key, RowWriter to) {
     codec.write(value, to.beginPiece(Rows.VALUE));
     to.endPiece(Rows.VALUE);
   }

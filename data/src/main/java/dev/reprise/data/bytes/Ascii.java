@@ -2,9 +2,7 @@ package dev.reprise.data.bytes;
 
 import static dev.reprise.data.bytes.LittleEndian.HIGH_BITS;
 import static dev.reprise.data.bytes.LittleEndian.ONES;
-import static dev.reprise.data.bytes.Unchecked.getInt;
 import static dev.reprise.data.bytes.Unchecked.getLong;
-import static dev.reprise.data.bytes.Unchecked.putInt;
 import static dev.reprise.data.bytes.Unchecked.putLong;
 
 import java.lang.invoke.MethodHandle;
@@ -60,24 +58,55 @@ public final class Ascii {
 
   /** As {@link #string}, for 8 to 16 bytes that are known to be in the array. */
   public static String ofTwoWords(byte[] array, int offset, int length) {
-    byte[] bytes = blank(length);
-    putLong(bytes, 0, getLong(array, offset));
-    putLong(bytes, length - 8L, getLong(array, (long) offset + length - 8));
-    return wrap(bytes);
+    long last = getLong(array, (long) offset + length - 8);
+    return ofWords(getLong(array, offset), last >>> (-8 * length), length);
   }
 
   /** As {@link #string}, for the first bytes of a word, which are fewer than eight. */
   public static String ofWord(long word, int length) {
+    return ofWords(word, 0, length);
+  }
+
+  /**
+   * As {@link #string}, for the first bytes of two words. The array is written just as {@link
+   * #firstWord} and {@link #secondWord} read it, because a load that spans two fresh stores waits
+   * until every store before them has reached the cache.
+   */
+  public static String ofWords(long first, long second, int length) {
     byte[] bytes = blank(length);
-    if (length >= 4) {
-      putInt(bytes, 0, (int) word);
-      putInt(bytes, length - 4L, (int) (word >>> (8 * (length - 4))));
+    if (length > 8) {
+      Unchecked.putLong(bytes, 0, first);
+      Unchecked.putLastWord(bytes, 8, second);
     } else if (length > 0) {
-      bytes[0] = (byte) word;
-      bytes[length >> 1] = (byte) (word >>> (8 * (length >> 1)));
-      bytes[length - 1] = (byte) (word >>> (8 * (length - 1)));
+      Unchecked.putLastWord(bytes, 0, first);
     }
     return wrap(bytes);
+  }
+
+  /** A string's own array, or null unless it has a byte a character and at most so many. */
+  public static byte @Nullable [] fewBytes(String text, int most) {
+    if (ARRAY == null) {
+      return null;
+    }
+    byte[] bytes = array(ARRAY, text);
+    return bytes.length <= most && bytes.length == text.length() ? bytes : null;
+  }
+
+  /** The first eight of {@link #fewBytes}, or all of them and zeros. */
+  public static long firstWord(byte[] bytes) {
+    if (bytes.length > 8) {
+      return getLong(bytes, 0);
+    }
+    return bytes.length == 0 ? 0 : Unchecked.getLastWord(bytes, 0);
+  }
+
+  /** Likewise the rest, of up to sixteen. */
+  public static long secondWord(byte[] bytes) {
+    return bytes.length > 8 ? Unchecked.getLastWord(bytes, 8) : 0;
+  }
+
+  public static boolean isAscii(long word) {
+    return (word & HIGH_BITS) == 0;
   }
 
   private static byte[] blank(int length) {
@@ -113,7 +142,8 @@ public final class Ascii {
   }
 
   /**
-   * Copies a string's characters to an array that has room for them, a byte each.
+   * Copies a string's characters to an array that has room for them, a byte each. It may overwrite
+   * up to seven bytes after them.
    *
    * @param json whether to give up also on characters that JSON escapes
    * @return false, leaving rubbish, if the string is not ASCII or can't be copied in this way
@@ -127,25 +157,17 @@ public final class Ascii {
     if (length != text.length()) { // Two bytes a character.
       return false;
     }
-    // The first and last words overlap, so that no length needs a loop over its last bytes.
-    if (length >= 8) {
-      if (length <= 16) {
-        long head = getLong(from, 0);
-        long tail = getLong(from, length - 8L);
-        putLong(to, at, head);
-        putLong(to, (long) at + length - 8L, tail);
-        return (json ? specialInJson(head) | specialInJson(tail) : unfit(head | tail, false)) == 0;
-      }
-    } else if (length >= 4) {
-      int head = getInt(from, 0);
-      int tail = getInt(from, length - 4L);
-      putInt(to, at, head);
-      putInt(to, (long) at + length - 4L, tail);
-      return json
-          ? specialInJson((long) head << 32 | Integer.toUnsignedLong(tail)) == 0
-          : ((head | tail) & 0x80808080) == 0;
+    if (length == 0 || length > 16 || at > to.length - 16) {
+      return copyAnyLength(from, to, at, json);
     }
-    return copyAnyLength(from, to, at, json);
+    long first = firstWord(from);
+    putLong(to, at, first);
+    if (length <= 8) {
+      return unfit(first, json) << (-8 * length) == 0;
+    }
+    long second = secondWord(from);
+    putLong(to, at + 8L, second);
+    return (unfit(first, json) | unfit(second, json) << (-8 * length)) == 0;
   }
 
   private static boolean copyAnyLength(byte[] from, byte[] to, int at, boolean json) {

@@ -1,6 +1,7 @@
 package dev.reprise.data.bytes;
 
 import java.nio.ByteOrder;
+import java.util.Objects;
 import sun.misc.Unsafe;
 
 /**
@@ -71,6 +72,35 @@ public final class Unchecked {
       UNSAFE.putLong(array, BASE + at, value);
     } else {
       LittleEndian.putLong(array, Math.toIntExact(at), value);
+    }
+  }
+
+  /**
+   * The last one to eight bytes of an array, from an offset that is a multiple of eight, and zeros.
+   * An array's elements start at a multiple of four bytes, and its object ends at a multiple of
+   * eight, so its last four-byte group is always within the object.
+   */
+  public static long getLastWord(byte[] array, int at) {
+    int count = array.length - at;
+    if (!ALLOWED) {
+      Objects.checkIndex(count - 1, Long.BYTES);
+      return LittleEndian.getPartialLong(array, at, count);
+    }
+    long word = count > 4 ? UNSAFE.getLong(array, BASE + at) : UNSAFE.getInt(array, BASE + at);
+    return word & (-1L >>> (-8 * count));
+  }
+
+  /** Sets the bytes that {@link #getLastWord} gets. */
+  public static void putLastWord(byte[] array, int at, long word) {
+    int count = array.length - at;
+    if (!ALLOWED) {
+      for (int i = Objects.checkIndex(count - 1, Long.BYTES); i >= 0; i--) {
+        array[at + i] = (byte) (word >>> (8 * i));
+      }
+    } else if (count > 4) {
+      UNSAFE.putLong(array, BASE + at, word);
+    } else {
+      UNSAFE.putInt(array, BASE + at, (int) word);
     }
   }
 

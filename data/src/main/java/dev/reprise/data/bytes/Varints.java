@@ -26,6 +26,12 @@ public final class Varints {
     return putWord((value << 1) ^ (value >> 63), to, at);
   }
 
+  /** The bytes of an unsigned number below 2^56, as a word whose other bytes are zero. */
+  public static long word(long value) {
+    long bits = Long.expand(value, ~HIGH_BITS);
+    return bits | (HIGH_BITS & (-1L >>> Long.numberOfLeadingZeros(bits | 1)));
+  }
+
   private static int putWord(long value, byte[] to, int at) {
     long bits = Long.expand(value, ~HIGH_BITS);
     if (value >>> 56 != 0) {

@@ -175,7 +175,7 @@ public final class Scalars {
     out.fillInVarint(start, 2L * (out.size() - start - 1));
   }
 
-  static String readString(ByteReader in) {
+  public static String readString(ByteReader in) {
     byte[] array = in.array();
     int at = in.position();
     if (at <= array.length - ByteReader.LOOK_AHEAD) {
@@ -190,17 +190,6 @@ public final class Scalars {
       }
     }
     return readAnyString(in);
-  }
-
-  /** The string in a range of an array, which goes on for {@link ByteReader#LOOK_AHEAD} bytes. */
-  public static String stringAt(byte[] array, int at, int length) {
-    long word = Unchecked.getLong(array, at);
-    if (Words.holdsCode(word, array, at)) {
-      return Words.takeCode(word, array, at);
-    }
-    return Words.holdsString(word, array, at)
-        ? Words.takeString(word, array, at)
-        : readAnyString(new ByteReader().reset(array, at, at + length));
   }
 
   private static String readAnyString(ByteReader in) {

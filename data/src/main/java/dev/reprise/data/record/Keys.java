@@ -19,14 +19,35 @@ public final class Keys {
   private Keys() {}
 
   public static long hash(byte[] key, int offset, int length) {
+    if (length < 4 && (offset | length) >= 0 && offset <= key.length - 4) {
+      return hash(Unchecked.getInt(key, offset) & ((1L << (8 * length)) - 1), 0, length);
+    }
     if (length < 4 || length > 16 || offset < 0 || offset > key.length - length) {
       return HASHER.hashBytesToLong(key, offset, length);
     }
     // The same function, for the lengths of most keys, in half the instructions.
     long step = 4L * (length >>> 3);
     long last = offset + length - 4L;
-    long a = pair(key, offset, offset + step) ^ SECRET_1;
-    long b = pair(key, last, last - step) ^ SEED;
+    return finish(pair(key, offset, offset + step), pair(key, last, last - step), length);
+  }
+
+  /** The same for a key of under 16 bytes, which are in two words whose other bytes are zero. */
+  public static long hash(long first, long second, int length) {
+    if (length >= 8) {
+      int shift = 8 * length;
+      return finish(Long.rotateLeft(first, 32), first >>> shift | second << 1 << ~shift, length);
+    }
+    if (length >= 4) {
+      long last = first >>> (8 * length - 32);
+      return finish(first << 32 | (first & 0xFFFFFFFFL), last << 32 | last, length);
+    }
+    long middle = first >>> (8 * (length >> 1)) & 0xFF;
+    return finish((first & 0xFF) << 16 | middle << 8 | first >>> (8 * length - 8), 0, length);
+  }
+
+  private static long finish(long head, long tail, int length) {
+    long a = head ^ SECRET_1;
+    long b = tail ^ SEED;
     return mix((a * b) ^ SECRET_0 ^ length, Math.unsignedMultiplyHigh(a, b) ^ SECRET_1);
   }
 

@@ -3,6 +3,7 @@ package dev.reprise.data.batch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
@@ -27,6 +28,8 @@ import org.junit.jupiter.api.Test;
 class RowsTest {
   record Scan(long id, String parcel, long ts, String depot, boolean delivered) {}
 
+  record Route(String from, int hops, String to, long day) {}
+
   record Payment(UUID order, UUID event, String memo) {}
 
   /** One edge, with both of its ends. */
@@ -35,7 +38,7 @@ class RowsTest {
     final Class<K> keyType;
     final Function<T, K> keyOf;
     final RowCodec<T> codec;
-    final Rows written;
+    final RowWriter written;
     final Rows read = new Rows();
     final RowPacker packer = new RowPacker();
     final ByteWriter model = new ByteWriter();
@@ -45,16 +48,24 @@ class RowsTest {
       this.keyType = keyType;
       this.keyOf = keyOf;
       this.codec = RowCodec.of(type, keyType);
-      this.written = new Rows(codec);
+      this.written = new RowWriter(codec);
     }
 
     void write(T value, long time) {
       K key = keyOf.apply(value);
       var keyBytes = new ByteWriter();
       Codecs.of(keyType).write(key, keyBytes);
-      written.begin(time, keyBytes);
+      var inline = new Piece();
+      InlineKeys.of(keyType).append(key, inline);
+      if (inline.isInline()) {
+        assertThat(inline.hash())
+            .isEqualTo(Hashing.wyhashFinal4().hashBytesToLong(keyBytes.toArray()));
+        written.begin(time, inline);
+      } else {
+        written.begin(time, keyBytes);
+      }
       codec.write(value, key, written);
-      written.end();
+      written.end(Long.MAX_VALUE);
       int start = Records.begin(model, keyBytes.array(), 0, keyBytes.size(), time);
       Codecs.of(type).write(value, model);
       Records.finish(model, start);
@@ -113,6 +124,16 @@ class RowsTest {
     check(Everything.class, Simple.class, Everything::simple, Samples::everything);
     check(Everything.class, UUID.class, Everything::id, Samples::everything);
     check(Everything.class, String.class, _ -> "", Samples::everything);
+    check(
+        Route.class,
+        Route.class,
+        it -> it,
+        it ->
+            new Route(
+                it.pick("", "a", "abcdefg", "é", it.text()),
+                it.pick(0, -1, 64, (int) it.number()),
+                it.pick("", "xyz", "stuvwxyz"),
+                it.pick(1L, it.number())));
     check(String.class, Integer.class, String::length, Samples::text);
   }
 

@@ -1,8 +1,10 @@
 package dev.reprise.engine.output;
 
 import dev.reprise.api.Emitter;
+import dev.reprise.data.batch.InlineKeys;
+import dev.reprise.data.batch.Piece;
 import dev.reprise.data.batch.RowCodec;
-import dev.reprise.data.batch.Rows;
+import dev.reprise.data.batch.RowWriter;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Codec;
 import dev.reprise.data.codec.Codecs;
@@ -15,9 +17,10 @@ import java.util.function.Function;
 final class EdgeWriter<S, K, T> implements Emitter<S> {
   private final Function<? super S, ? extends K> keyOf;
   private final Function<? super S, ? extends T> valueOf;
+  private final InlineKeys.Encoder inlineKeys;
   private final Codec<K> keyCodec;
   private final RowCodec<T> codec;
-  private final Rows[] routes;
+  private final RowWriter[] routes;
   private final Outbox outbox;
   private final int firstRoute;
   private final int keyGroups;
@@ -28,6 +31,7 @@ final class EdgeWriter<S, K, T> implements Emitter<S> {
       Step.Keying<S, K, T> keying, Outbox outbox, int firstRoute, int consumers, int keyGroups) {
     this.keyOf = keying.key();
     this.valueOf = keying.value();
+    this.inlineKeys = InlineKeys.of(keying.keyType());
     this.keyCodec = Codecs.of(keying.keyType());
     this.codec = keying.type().rows(keying.keyType());
     this.routes = outbox.rows(firstRoute, consumers, codec);
@@ -41,19 +45,29 @@ final class EdgeWriter<S, K, T> implements Emitter<S> {
   public void emit(S record) {
     outbox.checkThread();
     K itsKey = Objects.requireNonNull(keyOf.apply(record), "keyBy gave a null key");
+    var inline = new Piece();
+    inlineKeys.append(itsKey, inline);
+    long hash = inline.isInline() ? inline.hash() : encode(itsKey);
+    int consumer = Keys.owner(Keys.group(hash, keyGroups), ownerFactor);
+    T value = valueOf.apply(record);
+    RowWriter rows = routes[consumer];
+    if (inline.isInline()) {
+      rows.begin(outbox.time(), inline);
+    } else {
+      rows.begin(outbox.time(), key);
+    }
+    codec.write(value, itsKey, rows);
+    outbox.endRow(firstRoute + consumer, rows);
+  }
+
+  /** Returns the key's hash. */
+  private long encode(K itsKey) {
     key.clear();
     keyCodec.write(itsKey, key);
     if (key.size() > Keys.MAX_BYTES) {
       throw tooLong(key.size());
     }
-    T value = valueOf.apply(record);
-    long hash = Keys.hash(key.array(), 0, key.size());
-    int consumer = Keys.owner(Keys.group(hash, keyGroups), ownerFactor);
-    Rows rows = routes[consumer];
-    rows.begin(outbox.time(), key);
-    codec.write(value, itsKey, rows);
-    rows.end();
-    outbox.wroteRow(firstRoute + consumer, rows);
+    return Keys.hash(key.array(), 0, key.size());
   }
 
   private static IllegalArgumentException tooLong(int bytes) {

@@ -5,7 +5,7 @@ import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.TraceWriter;
 import dev.reprise.data.batch.RowCodec;
 import dev.reprise.data.batch.RowPacker;
-import dev.reprise.data.batch.Rows;
+import dev.reprise.data.batch.RowWriter;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.store.manifest.Plan;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class Outbox {
 
   /** The rows that wait on a route to an operator. The routes of one port share a packer. */
-  private record Edge(Rows rows, RowPacker packer) {}
+  private record Edge(RowWriter rows, RowPacker packer) {}
 
   private final List<Plan.Route> routes;
   private final ByteWriter[] buffers;
@@ -77,12 +77,12 @@ public final class Outbox {
   }
 
   /** The rows of one port's routes, for an edge to write. */
-  Rows[] rows(int firstRoute, int count, RowCodec<?> codec) {
+  RowWriter[] rows(int firstRoute, int count, RowCodec<?> codec) {
     var packer = new RowPacker();
-    var rows = new Rows[count];
+    var rows = new RowWriter[count];
     for (int i = 0; i < count; i++) {
       Edge edge = edges[firstRoute + i];
-      edges[firstRoute + i] = edge = edge == null ? new Edge(new Rows(codec), packer) : edge;
+      edges[firstRoute + i] = edge = edge == null ? new Edge(new RowWriter(codec), packer) : edge;
       rows[i] = edge.rows;
     }
     return rows;
@@ -166,19 +166,19 @@ public final class Outbox {
 
   /** Notes one more record in an edge's buffer. */
   public void wrote(int route) {
-    wrote(route, buffers[route].size());
-  }
-
-  /** Likewise among its rows, which take about twice the room that they will be sent in. */
-  void wroteRow(int route, Rows rows) {
-    wrote(route, rows.bytes() / 2);
-  }
-
-  private void wrote(int route, int bytes) {
     if (trace.on()) {
       trace.output(route);
     }
-    count(route, bytes);
+    count(route, buffers[route].size() >= fullBytes);
+  }
+
+  /** Adds the row that an edge has filled in. Rows take about twice their canonical bytes. */
+  void endRow(int route, RowWriter rows) {
+    boolean full = rows.end(2L * fullBytes);
+    if (trace.on()) {
+      trace.output(route);
+    }
+    count(route, full);
   }
 
   /** Notes one more line in a sink's buffer. */
@@ -186,12 +186,12 @@ public final class Outbox {
     if (trace.on()) {
       trace.line(route, buffers[route].size());
     }
-    count(route, buffers[route].size());
+    count(route, buffers[route].size() >= fullBytes);
   }
 
-  private void count(int route, int bytes) {
+  private void count(int route, boolean full) {
     outputs[route]++;
-    if (bytes >= fullBytes) {
+    if (full) {
       onFull.accept(route);
     }
   }

@@ -1,8 +1,8 @@
 package dev.reprise.engine.task;
-import dev.reprise.data.batch.Rows;
 
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.capture.log.LogEntry;
+import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Records;
 import dev.reprise.engine.graph.Dataflow;

@@ -1,0 +1,121 @@
+package dev.reprise.data.batch;
+
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.codec.Scalars;
+import dev.reprise.data.record.Records;
+
+/**
+ * The rows that wait on one route. The cursor stays after the last, where there is always room for
+ * another, so most rows take one check in all.
+ */
+public final class RowWriter extends Rows {
+  /** A row that ends at or beyond this may need more room, or be the last. */
+  private long limit;
+
+  /** Where the pieces of the last whole row end. */
+  private int piecesEnd;
+
+  public RowWriter(RowCodec<?> codec) {
+    layout = codec.layout();
+    stride = layout.rowBytes();
+    reserve(stride);
+  }
+
+  /** Starts a row, in place of any that was started but did not {@link #end}. */
+  public void begin(long time, Piece inlineKey) {
+    put(TIME, time);
+    put(KEY, inlineKey.low);
+    put(KEY + 8, inlineKey.secondWord());
+  }
+
+  /** Likewise with the canonical bytes of any key. */
+  public void begin(long time, ByteWriter key) {
+    put(TIME, time);
+    beginPiece(KEY).writeFew(key.array(), 0, key.size());
+    endPiece(KEY);
+  }
+
+  /**
+   * Adds the row, and says whether the rows now take {@code fullBytes} or more.
+   *
+   * @throws IllegalArgumentException if its value is over {@link Records#MAX_BYTES}
+   */
+  public boolean end(long fullBytes) {
+    if (at + stride >= limit) {
+      return endAndSettle(fullBytes);
+    }
+    count++;
+    at += stride;
+    return false;
+  }
+
+  private boolean endAndSettle(long fullBytes) {
+    int bytes = pieces.size() - piecesEnd > Records.MAX_BYTES / 2 ? value().remaining() : 0;
+    if (bytes > Records.MAX_BYTES) {
+      pieces.size(piecesEnd);
+      throw new IllegalArgumentException(
+          "a record takes " + bytes + " bytes, and the limit is " + Records.MAX_BYTES);
+    }
+    count++;
+    at += stride;
+    piecesEnd = pieces.size();
+    reserve(at + stride);
+    limit = Math.min(fullBytes - piecesEnd, words.length - SLACK_BYTES - stride);
+    return at + piecesEnd >= fullBytes;
+  }
+
+  /** Moves every row out, in canonical form. */
+  public void drainTo(ByteWriter out) {
+    for (int row = 0; row < count; row++) {
+      moveTo(row);
+      appendRow(out);
+    }
+    clear();
+  }
+
+  @Override
+  void appendPiece(int cell, ByteWriter out) {
+    out.writeFew(arrayOf(cell), offsetOf(cell), lengthOf(cell));
+  }
+
+  void clear() {
+    pieces.clear();
+    piecesEnd = 0;
+    count = 0;
+    at = 0;
+  }
+
+  /** Returns where the piece for {@link #endPiece} is to be written. */
+  ByteWriter beginPiece(int cell) {
+    limit = 0;
+    put(cell, pieces.size());
+    return pieces;
+  }
+
+  void endPiece(int cell) {
+    int offset = (int) word(cell);
+    putElsewhere(cell, offset, pieces.size() - offset);
+  }
+
+  void putString(int cell, String value) {
+    var piece = new Piece();
+    piece.appendString(value);
+    if (piece.isInline()) {
+      put(cell, piece.low);
+      put(cell + 8, piece.secondWord());
+    } else {
+      putStringElsewhere(cell, value);
+    }
+  }
+
+  private void putStringElsewhere(int cell, String value) {
+    Scalars.writeString(value, beginPiece(cell));
+    endPiece(cell);
+  }
+
+  /** Gives a column the key's piece, which a packed batch then holds once. */
+  void putKey(int cell) {
+    put(cell, word(KEY));
+    put(cell + 8, word(KEY + 8));
+  }
+}
