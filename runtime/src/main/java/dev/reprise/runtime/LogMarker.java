@@ -16,8 +16,7 @@ final class LogMarker {
   private final Shipper shipper;
 
   private final long[] received;
-  private final boolean noted;
-  private @Nullable SegmentNotes notes;
+  private final @Nullable SegmentNotes notes;
   private long segments;
   private long filters;
   private long events;
@@ -27,7 +26,7 @@ final class LogMarker {
    * Starts the first segment, after the log's header. Without {@code noted} there are only marks.
    */
   LogMarker(LogWriter log, Task task, int index, Shipper shipper, int channels, boolean noted) {
-    this.noted = noted;
+    this.notes = noted ? new SegmentNotes(task.outbox().routes().size()) : null;
     this.log = log;
     this.task = task;
     // Some task of a wide operator anchors from the start. Otherwise the JIT would first meet
@@ -36,6 +35,7 @@ final class LogMarker {
     this.shipper = shipper;
 
     this.received = new long[channels];
+    task.outbox().trace().takeNotes(notes);
     mark();
     beginSegment();
   }
@@ -56,9 +56,9 @@ final class LogMarker {
   private void beginSegment() {
 
     boolean anchored = ++segments % SegmentNotes.ANCHOR_PERIOD == 0;
-    int routes = task.outbox().routes().size();
-    notes = noted ? new SegmentNotes(routes, anchored ? segments : 0) : null;
-    task.outbox().trace().takeNotes(notes);
+    if (notes != null) {
+      notes.begin(anchored ? segments : 0);
+    }
     segmentStart = log.length();
   }
 
@@ -67,7 +67,7 @@ final class LogMarker {
     shipper.settle();
     if (notes != null) {
       log.append(notes.anchors());
-      log.addFilter(notes.filter());
+      log.addFilter(notes.takeFilter());
       filters++;
     }
     mark();

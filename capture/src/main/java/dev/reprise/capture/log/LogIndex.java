@@ -20,9 +20,14 @@ import java.util.List;
  *         | offset: varint | length: varint | CRC32C: i32 | kind: u8 | raw length: varint
  * </pre>
  *
+ * @param version 3, or 1, whose filters place a hash in another way
  * @param marks encoded {@link Mark}s; 0.1.0 wrote none for a source without a sink
  */
-public record LogIndex(List<Block> blocks, Bytes marks) {
+public record LogIndex(long version, List<Block> blocks, Bytes marks) {
+  public LogIndex(List<Block> blocks, Bytes marks) {
+    this(VERSION, blocks, marks);
+  }
+
   public enum Kind {
     PLAIN,
     ZSTD,
@@ -31,7 +36,7 @@ public record LogIndex(List<Block> blocks, Bytes marks) {
 
   public record Block(Extent stored, Kind kind, int rawLength) {}
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 3;
   private static final int MAX_BLOCK_BYTES = 16 << 20;
 
   public List<Mark> decodeMarks() {
@@ -50,7 +55,7 @@ public record LogIndex(List<Block> blocks, Bytes marks) {
 
   public byte[] encode() {
     var out = new ByteWriter();
-    out.writeVarint(VERSION);
+    out.writeVarint(version);
     out.writeVarint(marks.length());
     out.write(marks.array(), marks.from(), marks.length());
     String object = "";
@@ -77,7 +82,7 @@ public record LogIndex(List<Block> blocks, Bytes marks) {
   public static LogIndex decode(byte[] bytes) {
     var in = new ByteReader(bytes);
     long version = in.readVarint();
-    if (version != VERSION) {
+    if (version != 1 && version != VERSION) {
       throw new Malformed("a log's index has format " + version + "; read it with a later release");
     }
     var marks = new Bytes(bytes, in.skip(in.readVarint()), in.position());
@@ -98,7 +103,7 @@ public record LogIndex(List<Block> blocks, Bytes marks) {
           };
       blocks.add(new Block(stored, kind, blockLength(in)));
     }
-    return new LogIndex(blocks, marks);
+    return new LogIndex(version, blocks, marks);
   }
 
   private static int blockLength(ByteReader in) {

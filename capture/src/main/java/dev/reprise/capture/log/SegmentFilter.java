@@ -1,14 +1,18 @@
 package dev.reprise.capture.log;
 
+import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.LittleEndian;
+import dev.reprise.data.bytes.Unchecked;
+import dev.reprise.data.record.Keys;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Extent;
 import dev.reprise.store.Store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
 
 /**
  * A Bloom filter of the keys that one segment of a log handled and the lines that it wrote, with
@@ -29,19 +33,60 @@ public final class SegmentFilter {
   private static final int PAGE_WORDS = 8;
   private static final int WORDS = PAGES * PAGE_WORDS;
 
+  /**
+   * Words with five bits set, of which a hash picks one and turns it. Stored filters depend on
+   * them.
+   */
+  private static final long[] PATTERNS =
+      LongStream.generate(new Random(1)::nextLong)
+          .map(it -> fiveBits(it >>> 32))
+          .filter(it -> Long.bitCount(it) == 5)
+          .limit(256)
+          .toArray();
+
   private final long[] words = new long[WORDS];
 
-  /** Adds hashes, and returns how many bits that set. */
-  public int add(long[] hashes, int count) {
+  @SuppressWarnings("UnusedVariable") // It keeps the JIT from dropping the reads.
+  private long touched;
+
+  /** Where a key or a line stands in any filter. */
+  public record Probe(int word, long bits) {
+    /** {@code old} is for an index of format 1, which took 46 bits of a hash. */
+    public static Probe ofKey(Bytes key, boolean old) {
+      long hash = Keys.hash(key.array(), key.from(), key.length());
+      return old
+          ? new Probe((int) ((((hash >>> 30) & 0xFFFF) * WORDS) >>> 16), fiveBits(hash))
+          : of((int) hash);
+    }
+
+    public static Probe ofLine(Bytes line, boolean old) {
+      return old ? ofKey(line, true) : of(hashLine(line.array(), line.from(), line.to()));
+    }
+
+    private static Probe of(int hash) {
+      return new Probe(wordOf(hash), bitsOf(hash));
+    }
+  }
+
+  /** Adds lines' hashes, or the low halves of keys', and returns how many bits that set. */
+  int add(int[] hashes, int count) {
     long[] filter = words;
+    // Read in order, the filter comes into the caches several times as fast as by the additions.
+    for (int at = 0; at < WORDS; at += PAGE_WORDS) {
+      touched ^= filter[at];
+    }
     int newBits = 0;
     for (int i = 0; i < count; i++) {
-      int at = word(hashes[i]);
-      long bits = bits(hashes[i]);
+      int at = wordOf(hashes[i]);
+      long bits = bitsOf(hashes[i]);
       newBits += Long.bitCount(bits & ~filter[at]);
       filter[at] |= bits;
     }
     return newBits;
+  }
+
+  static int hashLine(byte[] array, int from, int to) {
+    return (int) (StateHash.ofValue(array, from, to) >>> 16);
   }
 
   /** About how often a filter with so many bits set says "maybe" of a hash that it lacks. */
@@ -50,12 +95,15 @@ public final class SegmentFilter {
     return 0.9 * set * set * set * set; // A fit; words fill unevenly, so it is not the fifth power.
   }
 
-  // The top bits of a key's hash choose its task, so they are much the same within one log.
-  private static int word(long hash) {
-    return (int) ((((hash >>> 30) & 0xFFFF) * WORDS) >>> 16);
+  private static int wordOf(int hash) {
+    return ((hash >>> 14) * WORDS) >>> 18;
   }
 
-  private static long bits(long hash) {
+  private static long bitsOf(int hash) {
+    return Long.rotateLeft(PATTERNS[hash & 0xFF], hash >>> 8);
+  }
+
+  private static long fiveBits(long hash) {
     return (1L << hash)
         | (1L << (hash >>> 6))
         | (1L << (hash >>> 12))
@@ -65,15 +113,16 @@ public final class SegmentFilter {
 
   /** Writes the block of a log's next filters. */
   public static void writeGroup(List<SegmentFilter> group, ByteBuffer to) {
-    ByteBuffer page = ByteBuffer.allocate(pageBytes(group.size())).order(ByteOrder.LITTLE_ENDIAN);
-    int checked = page.capacity() - Integer.BYTES;
-    var pageWords = page.asLongBuffer();
-    for (int number = 0; number < PAGES; number++) {
-      pageWords.clear();
+    byte[] page = new byte[pageBytes(group.size())];
+    for (int first = 0; first < WORDS; first += PAGE_WORDS) {
+      int at = 0;
       for (SegmentFilter filter : group) {
-        pageWords.put(filter.words, number * PAGE_WORDS, PAGE_WORDS);
+        for (int word = first; word < first + PAGE_WORDS; word++, at += Long.BYTES) {
+          Unchecked.putLong(page, at, filter.words[word]);
+        }
       }
-      to.put(page.putInt(checked, Checked.crc32c(page.array(), 0, checked)).array());
+      LittleEndian.putInt(page, at, Checked.crc32c(page, 0, at));
+      to.put(page);
     }
   }
 
@@ -81,14 +130,17 @@ public final class SegmentFilter {
     return segments * PAGE_WORDS * Long.BYTES + Integer.BYTES;
   }
 
-  /** Reads one page of a block, and says for each of its segments whether it may have the hash. */
-  public static boolean[] lookUp(Store store, Extent block, long hash) throws IOException {
+  /**
+   * Reads one page of a block, and says for each of its segments whether it may have the key or
+   * line.
+   */
+  public static boolean[] lookUp(Store store, Extent block, Probe probe) throws IOException {
     int segments = (block.length() / PAGES - Integer.BYTES) / (PAGE_WORDS * Long.BYTES);
     if (segments < 1 || segments > GROUP || pageBytes(segments) * PAGES != block.length()) {
       throw new Damaged(block.object() + " has a filter of an impossible length");
     }
     byte[] page = new byte[pageBytes(segments)];
-    long offset = block.offset() + (long) (word(hash) / PAGE_WORDS) * page.length;
+    long offset = block.offset() + (long) (probe.word / PAGE_WORDS) * page.length;
     int checked = page.length - Integer.BYTES;
     if (store.read(block.object(), offset, ByteBuffer.wrap(page)) < page.length
         || Checked.crc32c(page, 0, checked) != LittleEndian.getInt(page, checked)) {
@@ -96,8 +148,8 @@ public final class SegmentFilter {
     }
     boolean[] maybe = new boolean[segments];
     for (int segment = 0; segment < segments; segment++) {
-      int at = (segment * PAGE_WORDS + word(hash) % PAGE_WORDS) * Long.BYTES;
-      maybe[segment] = (~LittleEndian.getLong(page, at) & bits(hash)) == 0;
+      int at = (segment * PAGE_WORDS + probe.word % PAGE_WORDS) * Long.BYTES;
+      maybe[segment] = (~LittleEndian.getLong(page, at) & probe.bits) == 0;
     }
     return maybe;
   }

@@ -3,13 +3,12 @@ package dev.reprise.capture.log;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
-import dev.reprise.data.record.Keys;
 import dev.reprise.state.Cell;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a task notes about one segment of its log, so that one key can be fetched from it with few
+ * What a task notes about each segment of its log, so that one key can be fetched from it with few
  * reads: a filter, which spares a rare key the segments that it isn't in, and anchors, which spare
  * a busy key those that are long before the event that matters.
  *
@@ -29,47 +28,68 @@ public final class SegmentNotes {
   private static final int CONSIDERED_BITS = 16;
 
   /** What a look-up may read in vain, on average, for each segment that lacks what it seeks. */
-  private static final int BYTES_IN_VAIN = 6 << 10;
+  private static final int BYTES_IN_VAIN = 5 << 10;
 
-  private final SegmentFilter filter = new SegmentFilter();
+  /**
+   * So many hashes gather before they enter the filter. Between two batches a filter drops out of
+   * the caches, and bringing it back costs far more than the few hundred additions of one.
+   */
+  private static final int GATHERED = 2048;
+
+  private static final long[] NO_BITS = {};
+
   private final ByteWriter anchors = new ByteWriter();
-
-  /** A bit for each key that has had its chance of an anchor; none if there are no anchors. */
-  private final long[] considered;
-
-  private final long salt;
+  private final int[] hashes = new int[GATHERED];
+  private int gathered;
 
   /** For each route, where the lines in its buffer end. */
   private final int[][] lineEnds;
 
   private final int[] lineCounts;
-  private long[] lineHashes = new long[0];
+  private SegmentFilter filter = new SegmentFilter();
+
+  /** A bit for each key that has had its chance of an anchor; none if no more are wanted. */
+  private long[] considered = NO_BITS;
+
+  private long salt;
   private int bitsSet;
   private long lineBytes;
   private long lastAnchored;
 
-  /**
-   * Starts a segment's notes.
-   *
-   * @param anchorSalt 0 for no anchors; otherwise it differs between segments, so that two keys
-   *     don't always share a bit
-   */
-  public SegmentNotes(int routes, long anchorSalt) {
-
-    this.considered = new long[anchorSalt == 0 ? 0 : (1 << CONSIDERED_BITS) / Long.SIZE];
-    this.salt = (anchorSalt * 0x9E3779B97F4A7C15L) | 1;
+  public SegmentNotes(int routes) {
     this.lineEnds = new int[routes][0];
     this.lineCounts = new int[routes];
   }
 
-  /** Notes events' keys. Many at a time are far cheaper, since their cache misses overlap. */
-  public void sawKeys(long[] keyHashes, int count) {
-    bitsSet += filter.add(keyHashes, count);
+  /**
+   * Starts a segment.
+   *
+   * @param anchorSalt 0 for no anchors; otherwise it differs between segments, so that two keys
+   *     don't always share a bit
+   */
+  public void begin(long anchorSalt) {
+    considered = anchorSalt == 0 ? NO_BITS : new long[(1 << CONSIDERED_BITS) / Long.SIZE];
+    salt = (anchorSalt * 0x9E3779B97F4A7C15L) | 1;
+    anchors.clear();
+    lastAnchored = 0;
+  }
+
+  /** Notes events' keys. The top bits of their hashes choose the task, so they are left out. */
+  void sawKeys(long[] keyHashes, int count) {
+    for (int from = 0; from < count; ) {
+      int[] into = hashes;
+      int at = gathered;
+      int some = Math.min(count - from, GATHERED - at);
+      for (int i = 0; i < some; i++) {
+        into[at + i] = (int) keyHashes[from + i];
+      }
+      from += some;
+      gathered(some);
+    }
   }
 
   /** Notes that a line now ends a sink's buffer. It is hashed later, by {@link #sawLines}. */
-  public void endOfLine(int route, int end) {
-
+  void endOfLine(int route, int end) {
     if (lineCounts[route] == lineEnds[route].length) {
       lineEnds[route] = Arrays.copyOf(lineEnds[route], 2 * lineCounts[route] + 64);
     }
@@ -80,22 +100,34 @@ public final class SegmentNotes {
   public void sawLines(int route, byte[] buffer) {
     int[] ends = lineEnds[route];
     int count = lineCounts[route];
-    if (lineHashes.length < count) {
-      lineHashes = new long[ends.length];
-    }
     int start = 0;
-    for (int i = 0; i < count; i++) {
-      lineHashes[i] = Keys.hash(buffer, start, ends[i] - start);
-      start = ends[i];
+    for (int from = 0; from < count; ) {
+      int[] into = hashes;
+      int at = gathered;
+      int some = Math.min(count - from, GATHERED - at);
+      for (int i = 0; i < some; i++) {
+        int end = ends[from + i];
+        into[at + i] = SegmentFilter.hashLine(buffer, start, end);
+        start = end;
+      }
+      from += some;
+      gathered(some);
     }
-    sawKeys(lineHashes, count);
     lineCounts[route] = 0;
     lineBytes += start;
   }
 
+  private void gathered(int more) {
+    gathered += more;
+    if (gathered == GATHERED) {
+      bitsSet += filter.add(hashes, gathered);
+      gathered = 0;
+    }
+  }
+
   /** Whether the state before this event of a key should be anchored. Ask at every event. */
-  public boolean wantsAnchor(long hash) {
-    if (considered.length == 0 || anchors.size() >= MAX_ANCHORS_BYTES) {
+  boolean wantsAnchor(long hash) {
+    if (considered.length == 0) {
       return false;
     }
     int bit = (int) ((hash * salt) >>> (Long.SIZE - CONSIDERED_BITS));
@@ -113,7 +145,7 @@ public final class SegmentNotes {
   }
 
   /** Keeps the state before an event, unless that would take much room. */
-  public void anchor(long event, long wake, @Nullable ByteReader value) {
+  void anchor(long event, long wake, @Nullable ByteReader value) {
     int length = value == null ? -1 : value.remaining();
     if (length <= MAX_VALUE_BYTES) {
       anchors.writeVarint(event - lastAnchored);
@@ -123,6 +155,7 @@ public final class SegmentNotes {
         anchors.write(value.array(), value.position(), length);
       }
       lastAnchored = event;
+      considered = anchors.size() < MAX_ANCHORS_BYTES ? considered : NO_BITS;
     }
   }
 
@@ -130,8 +163,15 @@ public final class SegmentNotes {
     return new LogEntry.Anchors(Bytes.of(anchors));
   }
 
-  public SegmentFilter filter() {
-    return filter;
+  /** Takes the filter of the segment that has ended. */
+  public SegmentFilter takeFilter() {
+    SegmentFilter ended = filter;
+    ended.add(hashes, gathered);
+    filter = new SegmentFilter();
+    gathered = 0;
+    bitsSet = 0;
+    lineBytes = 0;
+    return ended;
   }
 
   /** The state that {@code key} had before an event of its own, if a segment's anchors have it. */

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.reprise.capture.buffer.ChunkPool;
-import dev.reprise.data.record.Keys;
+import dev.reprise.data.bytes.Bytes;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Extent;
 import dev.reprise.store.MemoryStore;
@@ -20,11 +20,13 @@ class SegmentFilterTest {
 
   private final MemoryStore store = new MemoryStore();
 
-  private static long hash(int id) {
-    byte[] line =
-        ("{\"scan_id\":" + id + ",\"parcel\":\"HG0000012345GB\",\"depot\":\"D0007\",\"k\":1}\n")
-            .getBytes(StandardCharsets.UTF_8);
-    return Keys.hash(line, 0, line.length);
+  private static byte[] line(int id) {
+    return ("{\"scan_id\":" + id + ",\"parcel\":\"HG0000012345GB\",\"depot\":\"D0007\",\"k\":1}\n")
+        .getBytes(StandardCharsets.UTF_8);
+  }
+
+  private static SegmentFilter.Probe probe(int id) {
+    return SegmentFilter.Probe.ofLine(Bytes.of(line(id)), false);
   }
 
   private Extent storeFullFilters(int segments) throws IOException {
@@ -33,7 +35,7 @@ class SegmentFilterTest {
       if (id % HASHES == 0) {
         group.add(new SegmentFilter());
       }
-      group.getLast().add(new long[] {hash(id)}, 1);
+      group.getLast().add(new int[] {SegmentFilter.hashLine(line(id), 0, line(id).length)}, 1);
     }
     ByteBuffer block = ByteBuffer.allocate(ChunkPool.CHUNK_BYTES);
     SegmentFilter.writeGroup(group, block);
@@ -48,7 +50,7 @@ class SegmentFilterTest {
       int asked = 0;
       int wrong = 0;
       for (int id = 0; id < segments * HASHES; id += 3) {
-        boolean[] maybe = SegmentFilter.lookUp(store, block, hash(id));
+        boolean[] maybe = SegmentFilter.lookUp(store, block, probe(id));
         assertThat(maybe[id / HASHES]).isTrue();
         for (int segment = 0; segment < segments; segment++) {
           asked++;
@@ -60,10 +62,18 @@ class SegmentFilterTest {
   }
 
   @Test
+  void aLineOrKeyStandsWhereStoredFiltersHaveIt() {
+    assertThat(List.of(probe(7), SegmentFilter.Probe.ofKey(Bytes.of(line(7)), false)))
+        .hasToString(
+            "[Probe[word=1610, bits=4611686602543988992], Probe[word=464,"
+                + " bits=144115206329467009]]");
+  }
+
+  @Test
   void aDamagedPageIsRefusedRatherThanMissingAKey() throws IOException {
     Extent block = storeFullFilters(1);
     store.put("filters", ByteBuffer.allocate(block.length()));
     assertThatExceptionOfType(Damaged.class)
-        .isThrownBy(() -> SegmentFilter.lookUp(store, block, hash(0)));
+        .isThrownBy(() -> SegmentFilter.lookUp(store, block, probe(0)));
   }
 }

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.reprise.capture.log.Mark;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
-import dev.reprise.data.record.Keys;
 import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.runtime.sink.StagedOutput;
 import dev.reprise.store.Parallel;
@@ -80,8 +79,7 @@ public final class CommittedOutput implements AutoCloseable {
    * The little of a listed epoch's output that may have exactly this line, as far as it is indexed.
    */
   public List<Lines> mayHave(Epoch epoch, String line) throws IOException {
-    byte[] bytes = (line + "\n").getBytes(UTF_8);
-    long hash = Keys.hash(bytes, 0, bytes.length);
+    Bytes bytes = Bytes.of((line + "\n").getBytes(UTF_8));
     Capture capture = Capture.read(archive, epoch);
     List<Plan.Task> writers = new ArrayList<>();
     for (Plan.Task task : capture.plan().tasks()) {
@@ -90,18 +88,18 @@ public final class CommittedOutput implements AutoCloseable {
         writers.add(task);
       }
     }
-    return Parallel.map(Thread::startVirtualThread, writers, task -> mayHave(capture, task, hash))
+    return Parallel.map(Thread::startVirtualThread, writers, task -> mayHave(capture, task, bytes))
         .stream()
         .flatMap(List::stream)
         .toList();
   }
 
-  private static List<Lines> mayHave(Capture capture, Plan.Task task, long hash)
+  private static List<Lines> mayHave(Capture capture, Plan.Task task, Bytes line)
       throws IOException {
     var log = new IndexedLog(capture, task);
     List<Plan.Route> routes = capture.plan().routes(task);
     List<Lines> found = new ArrayList<>();
-    List<Integer> segments = new ArrayList<>(log.filtered(hash));
+    List<Integer> segments = new ArrayList<>(log.withLine(line));
     if (log.unfiltered().size() <= FEW_SEGMENTS) {
       segments.addAll(log.unfiltered());
     }

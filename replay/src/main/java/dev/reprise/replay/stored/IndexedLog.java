@@ -6,6 +6,7 @@ import dev.reprise.capture.log.Mark;
 import dev.reprise.capture.log.SegmentFilter;
 import dev.reprise.capture.log.StoredLog;
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.store.Ahead;
 import dev.reprise.store.Checked;
@@ -34,6 +35,7 @@ final class IndexedLog {
   private final Store store;
   private final List<Mark> marks;
   private final List<Extent> filters;
+  private final boolean oldFilters;
   private final NavigableMap<Long, LogIndex.Block> blocks = new TreeMap<>();
   private final LinkedHashMap<Long, Ahead<byte[]>> recent = new LinkedHashMap<>(16, 0.75f, true);
 
@@ -45,6 +47,7 @@ final class IndexedLog {
     this.store = capture.store();
     this.marks = unmarked ? SourceMarks.read(capture, task) : index.decodeMarks();
     this.filters = index.filters();
+    this.oldFilters = index.version() == 1;
     long offset = 0;
     for (LogIndex.Block block : index.entries()) {
       blocks.put(offset, block);
@@ -87,9 +90,18 @@ final class IndexedLog {
     return low;
   }
 
-  /** The segments, in order, whose filters may have a key's or a line's hash. */
-  List<Integer> filtered(long hash) throws IOException {
-    var pages = ReadAhead.of(filters, PAGES_AT_ONCE, it -> SegmentFilter.lookUp(store, it, hash));
+  /** The segments, in order, whose filters may have a key. */
+  List<Integer> withKey(Bytes key) throws IOException {
+    return filtered(SegmentFilter.Probe.ofKey(key, oldFilters));
+  }
+
+  /** The same for a line of output, with its line feed. */
+  List<Integer> withLine(Bytes line) throws IOException {
+    return filtered(SegmentFilter.Probe.ofLine(line, oldFilters));
+  }
+
+  private List<Integer> filtered(SegmentFilter.Probe probe) throws IOException {
+    var pages = ReadAhead.of(filters, PAGES_AT_ONCE, it -> SegmentFilter.lookUp(store, it, probe));
     List<Integer> found = new ArrayList<>();
     long filter = 0;
     while (pages.hasNext()) {

@@ -7,7 +7,6 @@ import dev.reprise.capture.log.SegmentNotes;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
-import dev.reprise.data.record.Keys;
 import dev.reprise.engine.task.Tables;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Frame;
@@ -93,7 +92,7 @@ public final class SliceReader {
   public List<Integer> candidates(Set<Bytes> keys) throws IOException {
     Set<Integer> found = new TreeSet<>(keys.isEmpty() ? List.of() : log.unfiltered());
     for (Bytes key : keys) {
-      found.addAll(log.filtered(Keys.hash(key.array(), key.from(), key.length())));
+      found.addAll(log.withKey(key));
     }
     return List.copyOf(found);
   }
