@@ -65,14 +65,15 @@ final class ClusterCommand {
       }
       try (var cluster = new LocalCluster(dir)) {
         Settings before =
-            cluster.settings().orElse(new Settings(dir.resolve("store").toString(), 3, 0, 0));
+            cluster.settings().orElse(new Settings(dir.resolve("store").toString(), 3, 0, 0, 0));
         try (Store store = Stores.open(storeUrl == null ? before.store() : storeUrl)) {
           var settings =
               new Settings(
                   store.url(),
                   nodes == null ? before.nodes() : nodes,
                   limits.memory == null ? before.memoryBytes() : limits.memoryBytes(),
-                  limits.disk == null ? before.diskBytes() : limits.diskBytes());
+                  limits.disk == null ? before.diskBytes() : limits.diskBytes(),
+                  limits.logDisk == null ? before.logDiskBytes() : limits.logDiskBytes());
           if (!cluster.running().isEmpty()
               && (!settings.store().equals(before.store()) || settings.nodes() < before.nodes())) {
             throw new IllegalArgumentException(

@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
  */
 final class LocalCluster implements AutoCloseable {
   /** What {@code cluster up} remembers. A limit of 0 is the node's default. */
-  record Settings(String store, int nodes, long memoryBytes, long diskBytes) {
+  record Settings(String store, int nodes, long memoryBytes, long diskBytes, long logDiskBytes) {
     List<String> nodeOptions() {
       var options = new ArrayList<>(List.of("--store", store));
       if (memoryBytes > 0) {
@@ -35,6 +35,9 @@ final class LocalCluster implements AutoCloseable {
       }
       if (diskBytes > 0) {
         options.add("--disk=" + diskBytes);
+      }
+      if (logDiskBytes > 0) {
+        options.add("--log-disk=" + logDiskBytes);
       }
       return options;
     }

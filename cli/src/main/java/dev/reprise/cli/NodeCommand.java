@@ -106,7 +106,8 @@ final class NodeCommand implements Callable<Integer> {
             address("--listen", listen),
             advertise,
             limits.memoryBytes(),
-            limits.diskBytes());
+            limits.diskBytes(),
+            limits.logDiskBytes());
     try (var console = new Console(store.url());
         var audit =
             new BackgroundAudit(

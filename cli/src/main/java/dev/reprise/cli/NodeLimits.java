@@ -18,6 +18,17 @@ final class NodeLimits {
       description = "A node's disk space for cached state, such as 100G.")
   Units.@Nullable Size disk;
 
+  @Option(
+      names = "--log-disk",
+      paramLabel = "SIZE",
+      description = "A node's disk space for logs that wait for the store, such as 50G.")
+  Units.@Nullable Size logDisk;
+
+  /** Or 0 for the default. */
+  long logDiskBytes() {
+    return logDisk == null ? 0 : logDisk.bytes();
+  }
+
   /** Or 0 for the default. */
   long memoryBytes() {
     return memory == null ? 0 : memory.bytes();

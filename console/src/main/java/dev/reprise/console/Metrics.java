@@ -50,6 +50,7 @@ final class Metrics {
         status.epoch() - status.published());
     gauge("listed_epochs", "Retained epochs that have a capture.", of, status.listed());
     gauge("gap_epochs", "Retained epochs that have no capture.", of, status.gaps());
+    gauge("pending_epochs", "Committed epochs whose logs are on their way.", of, status.pending());
     gauge("shed_operators", "Operators left unrecorded under pressure.", of, status.shed().size());
     gauge("capture_bytes", "What captures alone keep in the store.", of, status.captureBytes());
     gauge(

@@ -12,13 +12,19 @@ public interface Deployment extends Peer, AutoCloseable {
   /** Has the sources here end an epoch. The epoch before it must have committed. */
   void inject(Barrier barrier);
 
-  /** The epochs before this one are listed or gaps, so logs of theirs need not upload. */
-  void settledBefore(long epoch);
+  /** The epochs before this one have committed. */
+  void committedBefore(long epoch);
+
+  /** The logs that have not landed. The result keeps nothing else of this deployment alive. */
+  AttemptLogs logs();
 
   /** How each operator's tasks here are doing. */
   List<Gauge> gauges();
 
-  /** Stops the tasks and their uploads. Their memory is freed once they have stopped. */
+  /**
+   * Stops the tasks and their uploads. Their memory is freed once they have stopped. The logs of
+   * checkpointed epochs go on to the store, and are still reported.
+   */
   @Override
   void close();
 }

@@ -1,6 +1,7 @@
 package dev.reprise.runtime;
 
 import dev.reprise.capture.recorder.Recording;
+import dev.reprise.state.upload.Uploads;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -8,24 +9,60 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** Gathers what a node's tasks finish, so that the leader hears once from each node. */
 final class EpochReports {
   private final RunningTasks owner;
   private final List<Plan.Task> tasks;
   private final Map<Long, Open> open = new HashMap<>();
-  private final NavigableMap<Long, Recording> unsettled = new TreeMap<>();
+  private final Unlanded unlanded;
   private int drained;
 
   private record Open(Recording recording, boolean recorded, List<TaskSnapshot> snapshots) {}
 
-  EpochReports(RunningTasks owner, List<Plan.Task> tasks) {
+  /** All that outlives the tasks, so it must not refer to them. */
+  private record Unlanded(Uploads uploads, Consumer<Report> reports, Map<Long, Recording> epochs)
+      implements AttemptLogs {
+    void add(long epoch, Recording recording, Set<String> captured) {
+      epochs.put(epoch, recording);
+      var _ = recording.result().whenComplete((_, _) -> epochs.remove(epoch));
+      var _ = recording.result().thenAccept(result -> report(epoch, result, captured));
+    }
+
+    private void report(long epoch, Recording.Result result, Set<String> captured) {
+      Map<String, String> abandoned = new TreeMap<>();
+      String lost = result.lost();
+      if (lost != null) {
+        captured.forEach(operator -> abandoned.put(operator, lost));
+      }
+      reports.accept(new Report.Recorded(epoch, result.logs(), result.objects(), abandoned));
+    }
+
+    @Override
+    public void keepOnly(LongPredicate wanted) {
+      epochs.forEach((epoch, recording) -> {
+        if (!wanted.test(epoch)) {
+          recording.withdraw();
+        }
+      });
+    }
+  }
+
+  EpochReports(RunningTasks owner, List<Plan.Task> tasks, Consumer<Report> reports) {
     this.owner = owner;
     this.tasks = tasks;
+    Uploads uploads = owner.worker.uploads.open(owner.pipeline());
+    unlanded = new Unlanded(uploads, reports, new ConcurrentHashMap<>());
+  }
+
+  AttemptLogs logs() {
+    return unlanded;
   }
 
   /** Each task calls this as it enters an epoch, with the same operators. */
@@ -35,21 +72,12 @@ final class EpochReports {
 
   private Open open(long epoch, Set<String> captured) {
     long logs = tasks.stream().filter(task -> captured.contains(task.operator().name())).count();
+    String names = owner.objectName(epoch, Layout.Kind.LOG) + "-";
     var recording =
-        new Recording(
-            owner.worker.recorder,
-            (int) logs,
-            owner.uploads,
-            () -> owner.objectName(epoch, Layout.Kind.LOG),
-            owner::busy);
-    var _ =
-        recording
-            .result()
-            .thenAccept(result ->
-                owner.report(
-                    new Report.Recorded(
-                        epoch, result.logs(), result.objects(), result.abandoned())));
-    unsettled.put(epoch, recording);
+        new Recording(owner.worker.recorder, (int) logs, unlanded.uploads, names, owner);
+    if (logs > 0) {
+      unlanded.add(epoch, recording, captured);
+    }
     return new Open(recording, logs > 0, new ArrayList<>());
   }
 
@@ -66,11 +94,6 @@ final class EpochReports {
     }
   }
 
-  synchronized void settledBefore(long epoch) {
-    unsettled.headMap(epoch).values().forEach(Recording::withdraw);
-    unsettled.headMap(epoch).clear();
-  }
-
   /** Each task calls this once. */
   synchronized void drained() {
     if (++drained == tasks.size()) {
@@ -78,7 +101,8 @@ final class EpochReports {
     }
   }
 
+  /** Frees the logs of the epochs that were not checkpointed, and so can never commit. */
   synchronized void discard() {
-    open.values().forEach(epoch -> epoch.recording.discard());
+    open.values().forEach(epoch -> epoch.recording.withdraw());
   }
 }

@@ -14,7 +14,7 @@ public sealed interface Report {
 
   /**
    * Recording of the epoch has ended here, and these logs and objects are durable. It comes once
-   * for each epoch, before or after {@link Checkpointed}.
+   * for each epoch, before or after {@link Checkpointed}, and perhaps after the tasks have stopped.
    *
    * @param abandoned the reason, for each operator of which a task's log was given up
    */

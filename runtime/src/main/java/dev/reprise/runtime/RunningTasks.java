@@ -1,6 +1,7 @@
 package dev.reprise.runtime;
 
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.capture.recorder.Recording;
 import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
@@ -22,7 +23,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The tasks of one attempt on this node, and what they share. */
-final class RunningTasks implements Deployment {
+final class RunningTasks implements Deployment, Recording.Load {
   final Worker worker;
   final Assignment assignment;
   final Supplier<PipelineDefinition> code;
@@ -44,6 +45,7 @@ final class RunningTasks implements Deployment {
   private final AtomicLong objects = new AtomicLong();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private volatile boolean closed;
+  private volatile long injected;
   private boolean started;
 
   RunningTasks(
@@ -59,10 +61,10 @@ final class RunningTasks implements Deployment {
     this.reports = reports;
     List<Plan.Task> all = assignment.plan().tasks();
     List<Plan.Task> here = assignment.tasks().stream().sorted().map(all::get).toList();
-    this.uploads = worker.uploads.open();
+    this.uploads = worker.uploads.open(assignment.submission().name());
     this.staging = new Stager.Shared(worker.output, uploads);
     this.byId = new TaskRunner[all.size()];
-    this.epochs = new EpochReports(this, here);
+    this.epochs = new EpochReports(this, here, reports);
     for (Plan.Task task : here) {
       TaskRunner runner =
           task.operator().kind() == Plan.Kind.SOURCE
@@ -91,15 +93,24 @@ final class RunningTasks implements Deployment {
   }
 
   @Override
-  public void settledBefore(long epoch) {
+  public void committedBefore(long epoch) {
     if (!closed) {
-      epochs.settledBefore(epoch);
+      if (epoch > injected) {
+        uploads.committed();
+      }
       sources.forEach(source -> source.committedBefore(epoch));
     }
   }
 
   @Override
+  public AttemptLogs logs() {
+    return epochs.logs();
+  }
+
+  @Override
   public void inject(Barrier barrier) {
+    injected = barrier.epoch();
+    uploads.barrier();
     sources.forEach(source -> source.inject(barrier));
   }
 
@@ -143,8 +154,13 @@ final class RunningTasks implements Deployment {
     return sources.stream().anyMatch(SourceRunner::behind);
   }
 
-  /** Whether records here are waiting for a core, if only for the moment. */
-  boolean busy() {
+  @Override
+  public boolean boundedInput() {
+    return !sources.isEmpty() && sources.stream().allMatch(SourceRunner::bounded);
+  }
+
+  @Override
+  public boolean busy() {
     return behind() || runners.stream().anyMatch(TaskRunner::busy);
   }
 

@@ -62,7 +62,7 @@ final class SourceRunner extends TaskRunner {
   private @Nullable Source source;
   private volatile @Nullable FolderSource followed;
   private final Sightings sightings;
-  private boolean bounded;
+  private volatile boolean bounded;
 
   /**
    * Whether its consumers' watermark is sure to rise. An input with no time may hold it for ever.
@@ -158,6 +158,10 @@ final class SourceRunner extends TaskRunner {
       committedBefore = epoch;
       wake();
     }
+  }
+
+  boolean bounded() {
+    return bounded;
   }
 
   @Override

@@ -239,7 +239,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     LogHeader header = header();
     surroundings.outside.begin(header);
     if (captured.contains(operator.name())) {
-      log = recording.open(operator.name(), self.index(), operator.kind() == Plan.Kind.SOURCE);
+      log = recording.open(operator.name(), self.index());
       log.append(new LogEntry.Header(header));
     }
     eventsBefore = events;

@@ -1,6 +1,7 @@
 package dev.reprise.runtime;
 
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.capture.recorder.LogDisk;
 import dev.reprise.capture.recorder.Recorder;
 import dev.reprise.runtime.exchange.Peer;
 import dev.reprise.runtime.sink.OutputMemory;
@@ -29,12 +30,17 @@ public final class Worker implements AutoCloseable {
 
   final Set<RunningTasks> running = ConcurrentHashMap.newKeySet();
 
+  /** A worker whose logs wait only in memory. */
   public Worker(Store store, @Nullable Path cacheDir, Limits limits) {
+    this(store, cacheDir, limits, LogDisk.NONE);
+  }
+
+  public Worker(Store store, @Nullable Path cacheDir, Limits limits, LogDisk logDisk) {
     this.store = store;
     this.state = new StateEngine(store, cacheDir, limits.stateBytes, limits.diskBytes);
-    this.recorder = new Recorder(limits.recorderBytes);
+    this.recorder = new Recorder(limits.recorderBytes, logDisk);
     this.output = new OutputMemory(limits.outputBytes);
-    this.uploads = new UploadQueue(store);
+    this.uploads = new UploadQueue(store, recorder::urgent);
   }
 
   /**
@@ -53,8 +59,14 @@ public final class Worker implements AutoCloseable {
     return tasks;
   }
 
-  public UploadQueue.Pressure pressure() {
-    return uploads.pressure();
+  /** Whether the store has just refused a write for lack of space. */
+  public boolean storeFull() {
+    return uploads.storeFull();
+  }
+
+  /** The fraction of this node's room for logs that waiting ones have taken. */
+  public double logRoomUsed() {
+    return recorder.roomUsed();
   }
 
   /** Closes every deployment, and waits for its tasks to stop. */

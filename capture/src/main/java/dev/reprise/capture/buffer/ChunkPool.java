@@ -51,6 +51,11 @@ public final class ChunkPool {
     chunk.position(chunk.position() + length);
   }
 
+  /** In chunks. */
+  public long budget() {
+    return budget;
+  }
+
   /** The share of the budget that is in use. */
   public double used() {
     return share(taken);
@@ -61,9 +66,9 @@ public final class ChunkPool {
     return (double) chunks / budget;
   }
 
-  /** An empty chunk, or null if that share of the budget is in use. */
-  public synchronized @Nullable ByteBuffer takeBelow(double share) {
-    return used() < share ? take() : null;
+  /** An empty chunk, or null if the budget is used up. */
+  public synchronized @Nullable ByteBuffer tryTake() {
+    return taken < budget ? take() : null;
   }
 
   /** An empty chunk, even past the budget. */

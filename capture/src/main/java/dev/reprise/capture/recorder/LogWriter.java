@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One task's log of one epoch. It copies each entry into the recorder's memory. */
 public final class LogWriter {
-  /** Sources give up first: their logs are the largest, and no other capture needs them. */
-  private static final double SOURCES_SHARE = 0.75;
-
   /** A log of so few segments is quicker to read than to look things up in. */
   private static final int SEGMENTS_WITHOUT_FILTERS = 2;
 
@@ -33,7 +30,6 @@ public final class LogWriter {
   final List<LogIndex.@Nullable Block> stored = new ArrayList<>();
 
   private final Recording recording;
-  private final double memoryShare;
   private final LogEncoder encoder = new LogEncoder(this::write);
   private final Mark.Writer marks = new Mark.Writer();
   private final List<SegmentFilter> filters = new ArrayList<>();
@@ -45,11 +41,10 @@ public final class LogWriter {
   private int blocks;
   private boolean abandoned;
 
-  LogWriter(Recording recording, String operator, int task, boolean source) {
+  LogWriter(Recording recording, String operator, int task) {
     this.recording = recording;
     this.operator = operator;
     this.task = task;
-    this.memoryShare = source ? SOURCES_SHARE : 1;
   }
 
   public void append(LogEntry entry) {
@@ -89,7 +84,7 @@ public final class LogWriter {
   }
 
   private void sealFilters() {
-    ByteBuffer block = abandoned ? null : recording.takeChunk(operator, memoryShare);
+    ByteBuffer block = abandoned ? null : recording.takeChunk();
     abandoned = block == null;
     if (block != null) {
       SegmentFilter.writeGroup(filters, block);
@@ -144,7 +139,7 @@ public final class LogWriter {
   }
 
   private @Nullable ByteBuffer nextChunk() {
-    chunk = recording.takeChunk(operator, memoryShare);
+    chunk = recording.takeChunk();
     abandoned = chunk == null;
     return chunk;
   }
@@ -178,6 +173,6 @@ public final class LogWriter {
       recording.giveChunk(chunk);
       chunk = null;
     }
-    recording.discard();
+    recording.withdraw();
   }
 }

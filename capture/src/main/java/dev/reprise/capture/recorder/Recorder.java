@@ -7,34 +7,44 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * A node's means of recording: bounded memory, and one thread that packs logs into objects. A task
- * never waits for either; when the memory runs out, its log is abandoned.
+ * A node's means of recording: bounded memory, one thread that packs logs into objects, and room
+ * for those to wait in. {@link RecordingPolicy} says what happens as they run short.
  */
 public final class Recorder implements AutoCloseable {
   final ChunkPool chunks;
+  final WaitingLogs waiting;
 
   /** The chunks that wait for the packer. */
   final AtomicLong backlog = new AtomicLong();
-
-  /** The chunks that wait for the store. */
-  final AtomicLong uploading = new AtomicLong();
 
   final SpareCores spare;
   final BlockCompressor compressor = new BlockCompressor();
   final ExecutorService packer = Executors.newSingleThreadExecutor(Threads.shared("recorder"));
 
-  public Recorder(long memoryBytes) {
-    this(memoryBytes, new SpareCores());
+  public Recorder(long memoryBytes, LogDisk disk) {
+    this(memoryBytes, disk, new SpareCores());
   }
 
-  Recorder(long memoryBytes, SpareCores spare) {
+  Recorder(long memoryBytes, LogDisk disk, SpareCores spare) {
     this.chunks = new ChunkPool(memoryBytes);
+    this.waiting = new WaitingLogs(chunks, disk);
     this.spare = spare;
+  }
+
+  /** The fraction of this node's room for logs that waiting ones have taken. */
+  public double roomUsed() {
+    return waiting.roomUsed();
+  }
+
+  /** Whether logs should share the store with output, and not wait behind it. It takes no lock. */
+  public boolean urgent() {
+    return waiting.urgent();
   }
 
   @Override
   public void close() {
     packer.close();
     compressor.close();
+    waiting.close();
   }
 }

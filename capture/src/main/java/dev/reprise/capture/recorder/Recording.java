@@ -12,22 +12,31 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The logs of one node's tasks, in one epoch of one attempt. Their blocks share objects, which
- * upload all through the epoch; the last object also holds each log's index.
+ * upload all through the epoch; the last object also holds each log's index. Once every log has
+ * finished it no longer needs the tasks, and may outlive them.
  */
 public final class Recording {
-  /** The logs that are whole and durable, and why the others are not. */
-  public record Result(
-      List<TaskLog> logs, List<StoredObject> objects, Map<String, String> abandoned) {}
+  /**
+   * The logs, which are whole and durable, or else none.
+   *
+   * @param lost why there are none
+   */
+  public record Result(List<TaskLog> logs, List<StoredObject> objects, @Nullable String lost) {}
+
+  /** What the recorder asks of the tasks that it records. */
+  public interface Load {
+    /** Whether records are waiting for a core. */
+    boolean busy();
+
+    /** Whether all of the pipeline's input has an end. */
+    boolean boundedInput();
+  }
 
   record Sealed(
       LogWriter log, int number, ByteBuffer chunk, int crc32c, LogIndex.Kind kind, int rawLength) {
@@ -37,75 +46,82 @@ public final class Recording {
     }
   }
 
-  private static final int CHUNKS_AN_OBJECT = 32;
-
-  /**
-   * An object costs the same calls at any size, so a stream that fills one quickly makes it more,
-   * unless the store is behind: a write that has begun can not give way to a checkpoint.
-   */
-  private static final int MOST_CHUNKS_AN_OBJECT = 256;
-
-  private static final long GATHERING_NANOS = 100_000_000;
-  private static final int LEAST_CHUNKS_AN_OBJECT = 4;
-  private static final double LARGEST_OBJECT_SHARE = 1.0 / 16;
-  private static final double SHORT_OF_MEMORY = 0.5;
   private static final double SPARE_MEMORY = 0.25;
 
   private final Recorder recorder;
   private final Uploads uploads;
-  private final Supplier<String> names;
-  private final BooleanSupplier behind;
-  private final Map<String, String> abandoned = new ConcurrentHashMap<>();
+  private final String namePrefix;
   private final CompletableFuture<Result> result = new CompletableFuture<>();
 
   // Guarded by this.
-  private final List<LogWriter> finished = new ArrayList<>();
+  private final List<WaitingLogs.LogObject> objects = new ArrayList<>();
+  private List<LogWriter> finished = new ArrayList<>();
   private List<Sealed> unpacked = new ArrayList<>();
+  private @Nullable Load load;
   private long handedOverAt = System.nanoTime();
   private int unfinished;
-  private boolean discarded;
 
   // Only the packer's thread touches these.
-  private final List<CompletableFuture<StoredObject>> objects = new ArrayList<>();
   private final List<TaskLog> logs = new ArrayList<>();
+  private int names;
 
   /**
    * Starts an epoch's recording.
    *
    * @param logCount how many logs will be opened
-   * @param names gives a fresh object name each time
-   * @param behind whether the pipeline has a backlog, so that only idle cores may compress
+   * @param namePrefix begins the names of its objects, and of no others
    */
-  public Recording(
-      Recorder recorder,
-      int logCount,
-      Uploads uploads,
-      Supplier<String> names,
-      BooleanSupplier behind) {
+  public Recording(Recorder recorder, int logCount, Uploads uploads, String namePrefix, Load load) {
     this.recorder = recorder;
     this.unfinished = logCount;
     this.uploads = uploads;
-    this.names = names;
-    this.behind = behind;
+    this.namePrefix = namePrefix;
+    this.load = load;
   }
 
-  public LogWriter open(String operator, int task, boolean source) {
-    return new LogWriter(this, operator, task, source);
+  public LogWriter open(String operator, int task) {
+    return new LogWriter(this, operator, task);
   }
 
-  /** Completes once every log has finished and all that is kept of them is durable. */
+  /**
+   * Completes once every log has finished and is durable, or as soon as one is lost. It is
+   * cancelled if they are withdrawn.
+   */
   public CompletableFuture<Result> result() {
     return result;
   }
 
-  /** A chunk, or null if the operator's logs are abandoned for this epoch. */
-  @Nullable ByteBuffer takeChunk(String operator, double memoryShare) {
-    if (abandoned.containsKey(operator)) {
-      return null;
+  /** Frees the logs of an epoch that will never be listed. */
+  public void withdraw() {
+    result.cancel(false);
+    free();
+  }
+
+  /** A capture needs every log, so the others are worth no room either. */
+  private void lose(String why) {
+    if (result.complete(new Result(List.of(), List.of(), why))) {
+      free();
     }
-    ByteBuffer chunk = recorder.chunks.takeBelow(memoryShare);
+  }
+
+  private void free() {
+    List<WaitingLogs.LogObject> unwanted;
+    synchronized (this) {
+      unpacked.forEach(block -> giveChunk(block.chunk));
+      unpacked.clear();
+      finished = new ArrayList<>();
+      load = null;
+      unwanted = List.copyOf(objects);
+      objects.clear();
+    }
+    unwanted.reversed().forEach(recorder.waiting::withdraw);
+  }
+
+  /** A chunk, or null if the logs are lost. */
+  @Nullable ByteBuffer takeChunk() {
+    ByteBuffer chunk = result.isDone() ? null : recorder.chunks.tryTake();
     if (chunk == null) {
-      abandoned.put(operator, "the recorder's memory filled faster than the store took it");
+      lose("a node ran out of room for logs that the store had not taken");
     }
     return chunk;
   }
@@ -115,117 +131,130 @@ public final class Recording {
   }
 
   synchronized void add(Sealed block) {
-    if (discarded) {
+    if (result.isDone()) {
       giveChunk(block.chunk);
       return;
     }
     unpacked.add(block);
-    // Small objects free memory that is gathering here. They would only slow a store that is
-    // behind.
-    double gathering = recorder.chunks.used() - recorder.chunks.share(recorder.uploading.get());
-    boolean hurry = gathering > SHORT_OF_MEMORY;
-    boolean soonFull =
-        System.nanoTime() - handedOverAt < GATHERING_NANOS
-            && recorder.chunks.share(unpacked.size()) < LARGEST_OBJECT_SHARE
-            && recorder.uploading.get() < 2 * MOST_CHUNKS_AN_OBJECT;
-    int enough =
-        hurry ? LEAST_CHUNKS_AN_OBJECT : soonFull ? MOST_CHUNKS_AN_OBJECT : CHUNKS_AN_OBJECT;
-    if (unpacked.size() >= enough) {
+    ChunkPool pool = recorder.chunks;
+    long waiting = recorder.waiting.chunksInMemory();
+    double gathering = pool.used() - pool.share(waiting);
+    long brief = uploads.briefBytes() / ChunkPool.CHUNK_BYTES;
+    long gathered = System.nanoTime() - handedOverAt;
+    if (unpacked.size()
+        >= RecordingPolicy.chunksAnObject(pool.budget(), gathering, waiting, brief, gathered)) {
       handOver(List.of());
     }
   }
 
   synchronized void finished(LogWriter log) {
-    finished.add(log);
-    if (--unfinished == 0) {
-      handOver(finished);
+    if (!result.isDone()) {
+      finished.add(log);
+      if (--unfinished == 0) {
+        handOver(finished);
+        finished = new ArrayList<>();
+        load = null;
+      }
     }
-  }
-
-  /** Frees what has not been packed, since one of the logs will never finish. */
-  public synchronized void discard() {
-    discarded = true;
-    unpacked.forEach(block -> giveChunk(block.chunk));
-    unpacked.clear();
-  }
-
-  /** Withdraws the uploads of an epoch that has ended, and will never be listed. */
-  public void withdraw() {
-    recorder.packer.execute(() -> objects.reversed().forEach(upload -> upload.cancel(false)));
   }
 
   private void handOver(List<LogWriter> ended) {
     List<Sealed> blocks = unpacked;
+    Load tasks = Objects.requireNonNull(load);
     unpacked = new ArrayList<>();
     handedOverAt = System.nanoTime();
     recorder.backlog.addAndGet(blocks.size());
-    recorder.packer.execute(() -> pack(blocks, ended));
+    recorder.packer.execute(() -> pack(blocks, ended, tasks));
   }
 
-  /** Uploads the blocks as one object, followed by the indexes of the logs that have ended. */
-  private void pack(List<Sealed> blocks, List<LogWriter> ended) {
-    String name = names.get();
+  /** Makes one object of the blocks, followed by the indexes of the logs that have ended. */
+  private void pack(List<Sealed> blocks, List<LogWriter> ended, Load tasks) {
     recorder.backlog.addAndGet(-blocks.size());
-    blocks.replaceAll(block -> worthCompressing(block) ? compress(block) : block);
-    // Whole chunks go first, so that they stay aligned for direct writes. A log's stand together,
-    // so that one read gets them all.
+    if (result.isDone()) {
+      blocks.forEach(block -> giveChunk(block.chunk));
+      return;
+    }
+    String name = namePrefix + names++;
+    blocks.replaceAll(block -> worthCompressing(block, tasks) ? compress(block) : block);
+    // Whole chunks go first, so that they need not move. A log's stand together, so that one read
+    // gets them all.
     blocks.sort(
         Comparator.comparing((Sealed block) -> block.chunk.remaining() < ChunkPool.CHUNK_BYTES)
             .thenComparing(block -> block.log.operator)
             .thenComparingInt(block -> block.log.task)
             .thenComparing(Sealed::kind));
-    List<ByteBuffer> content = new ArrayList<>();
+    List<ByteBuffer> chunks = new ArrayList<>();
     long offset = 0;
     int crc = 0;
     for (Sealed block : blocks) {
-      if (!abandoned.containsKey(block.log.operator)) {
-        Extent extent = place(block, name, offset);
-        crc = Checked.concatenate(crc, extent.crc32c(), extent.length());
-        content.add(block.chunk);
-        offset += block.chunk.remaining();
-      }
+      Extent extent = place(block, name, offset);
+      crc = Checked.concatenate(crc, extent.crc32c(), extent.length());
+      offset += extent.length();
+      closeUp(chunks, block.chunk);
     }
+    List<ByteBuffer> content = new ArrayList<>(chunks);
     for (LogWriter log : ended) {
-      if (!abandoned.containsKey(log.operator)) {
-        ByteBuffer index = index(log, name, offset);
-        crc = Checked.concatenate(crc, Checked.crc32c(index), index.remaining());
-        content.add(index);
-        offset += index.remaining();
-      }
+      ByteBuffer index = index(log, name, offset);
+      crc = Checked.concatenate(crc, Checked.crc32c(index), index.remaining());
+      content.add(index);
+      offset += index.remaining();
     }
-    recorder.uploading.addAndGet(blocks.size());
-    Runnable free =
-        () -> {
-          blocks.forEach(block -> giveChunk(block.chunk));
-          recorder.uploading.addAndGet(-blocks.size());
-        };
-    if (content.isEmpty()) {
-      free.run();
+    var stored = new StoredObject(name, offset, crc);
+    await(
+        recorder.waiting.add(uploads, stored, chunks, content, tasks.boundedInput()),
+        !ended.isEmpty());
+  }
+
+  /** Adds a chunk's bytes with no space before them, so that a short block keeps no whole chunk. */
+  private void closeUp(List<ByteBuffer> chunks, ByteBuffer next) {
+    if (!chunks.isEmpty() && chunks.getLast().limit() < ChunkPool.CHUNK_BYTES) {
+      ByteBuffer last = chunks.getLast();
+      int end = last.limit();
+      int count = Math.min(next.remaining(), ChunkPool.CHUNK_BYTES - end);
+      last.limit(end + count).put(end, next, 0, count);
+      next.position(count).compact().flip();
+    }
+    if (next.hasRemaining()) {
+      chunks.add(next);
     } else {
-      var upload =
-          uploads.put(
-              Uploads.Priority.CAPTURE,
-              new StoredObject(name, offset, crc),
-              content.toArray(ByteBuffer[]::new));
-      var _ = upload.whenComplete((_, _) -> free.run());
-      objects.add(upload);
+      giveChunk(next);
     }
-    if (!ended.isEmpty()) {
+  }
+
+  private void await(WaitingLogs.LogObject object, boolean last) {
+    List<CompletableFuture<StoredObject>> all;
+    synchronized (this) {
+      objects.add(object);
+      all = last ? objects.stream().map(each -> each.landed).toList() : List.of();
+    }
+    if (result.isDone()) {
+      free();
+      return;
+    }
+    var _ =
+        object.landed.whenComplete((_, failure) -> {
+          if (failure != null) {
+            lose("a log did not reach the store: " + failure.getMessage());
+          }
+        });
+    if (last) {
+      List<TaskLog> whole = List.copyOf(logs);
       var _ =
-          CompletableFuture.allOf(objects.toArray(CompletableFuture<?>[]::new))
-              .whenComplete((_, failure) -> result.complete(outcome(ended, failure)));
+          CompletableFuture.allOf(all.toArray(CompletableFuture<?>[]::new))
+              .thenRun(() ->
+                  result.complete(
+                      new Result(whole, all.stream().map(CompletableFuture::join).toList(), null)));
     }
   }
 
   /** Memory that waits for the store is no reason to stop: a slow store needs fewer bytes. */
-  private boolean worthCompressing(Sealed block) {
+  private boolean worthCompressing(Sealed block, Load tasks) {
     long backlog = recorder.backlog.get();
-    if (block.kind != LogIndex.Kind.PLAIN
-        || abandoned.containsKey(block.log.operator)
-        || recorder.chunks.share(backlog) >= SPARE_MEMORY) {
+    if (block.kind != LogIndex.Kind.PLAIN || recorder.chunks.share(backlog) >= SPARE_MEMORY) {
       return false;
     }
-    return (recorder.spare.any() && backlog < MOST_CHUNKS_AN_OBJECT) || !behind.getAsBoolean();
+    return (recorder.spare.any() && backlog < RecordingPolicy.MOST_CHUNKS_AN_OBJECT)
+        || !tasks.busy();
   }
 
   private Sealed compress(Sealed block) {
@@ -253,17 +282,5 @@ public final class Recording {
 
     logs.add(new TaskLog(log.operator, log.task, extent, log.length()));
     return index;
-  }
-
-  private Result outcome(List<LogWriter> ended, @Nullable Throwable failure) {
-    if (failure == null) {
-      return new Result(
-          List.copyOf(logs),
-          objects.stream().map(CompletableFuture::join).toList(),
-          Map.copyOf(abandoned));
-    }
-    String reason = Objects.requireNonNullElse(failure.getCause(), failure).getMessage();
-    ended.forEach(log -> abandoned.putIfAbsent(log.operator, "a log's upload failed: " + reason));
-    return new Result(List.of(), List.of(), Map.copyOf(abandoned));
   }
 }

@@ -2,25 +2,58 @@ package dev.reprise.capture.recorder;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.capture.log.LogEncoder;
 import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.LogIndex;
+import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.state.upload.Uploads;
 import dev.reprise.store.Checked;
+import dev.reprise.store.DirectoryStore;
+import dev.reprise.store.MemoryStore;
+import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.TaskLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The recorder in front of a store that takes nothing. */
+/** The recorder in front of a store that takes nothing until the test lets it. */
+@Timeout(60)
 class RecordingTest {
+  private static final int MEGABYTE = 1 << 20;
+  private static final int MEMORY = 16 * MEGABYTE;
+
+  private record Tasks(boolean busy, boolean boundedInput) implements Recording.Load {}
+
+  private final Store store = new MemoryStore();
+  private final Store disk = new MemoryStore();
+  private final CompletableFuture<Void> storeIsBack = new CompletableFuture<>();
   private final List<Long> lengths = new CopyOnWriteArrayList<>();
-  private final Uploads stuck =
-      (_, _, content) -> {
+  private final Random random = new Random(1);
+  private final Uploads uploads =
+      (_, name, content) -> {
         lengths.add(Checked.length(content));
-        return new CompletableFuture<StoredObject>();
+        return storeIsBack.thenApply(_ -> put(name, content));
       };
+
+  /** An epoch with one log, and the bytes that it should hold. */
+  private record Epoch(Recording recording, Bytes entries) {}
 
   @Test
   void aPipelineWithABacklogIsCompressedWhileCoresAreIdle() throws Exception {
@@ -28,9 +61,8 @@ class RecordingTest {
     var idle = new SpareCores(64, now::get, () -> 64 * now.get(), () -> 0);
     assertThat(idle.any()).isFalse();
     now.set(SpareCores.PERIOD_NANOS);
-    try (var recorder = new Recorder(64 << 20, idle)) {
-      LogWriter log =
-          new Recording(recorder, 1, stuck, () -> "log", () -> true).open("a", 0, false);
+    try (var recorder = new Recorder(64 << 20, LogDisk.NONE, idle)) {
+      LogWriter log = recording(recorder, 1, 1).open("a", 0);
       log.append(new LogEntry.Output(0, Bytes.of(new byte[9 << 20])));
       recorder.packer.submit(() -> {}).get();
       assertThat(lengths).hasSize(1).allMatch(length -> length < 1 << 20);
@@ -39,23 +71,177 @@ class RecordingTest {
 
   @Test
   void objectsStayLargeAndAWithdrawalFreesThem() throws Exception {
-    try (var recorder = new Recorder(64 << 20, new SpareCores(1, () -> 0, () -> 0, () -> 0))) {
-      var recording = new Recording(recorder, 1, stuck, () -> "log", () -> true);
-      LogWriter log = recording.open("count", 0, false);
-      var entry = new LogEntry.Output(0, new Bytes(new byte[1 << 20], 0, 1 << 20));
-      for (int i = 0; i < 58; i++) {
-        log.append(entry);
+    try (var recorder = recorder(64 << 20, LogDisk.NONE)) {
+      Recording recording = record(recorder, 1, 58).recording;
+      assertThat(lengths.subList(0, 7)).containsOnly(8L << 20);
+      recording.withdraw();
+      assertThat(recording.result()).isCancelled();
+      await(() -> recorder.chunks.used() == 0);
+    }
+  }
+
+  @Test
+  void logsWaitOnTheDiskAndLandWhole() throws Exception {
+    try (var recorder = recorder(MEMORY, new LogDisk(disk, 100 * MEGABYTE))) {
+      List<Epoch> epochs = List.of(record(recorder, 1, 25), record(recorder, 2, 25));
+      assertThat(bytesOnDisk()).isGreaterThan(40L * MEGABYTE);
+      assertThat(recorder.roomUsed()).isBetween(0.4, 0.5);
+      storeIsBack.complete(null);
+      for (Epoch epoch : epochs) {
+        assertWhole(epoch);
+      }
+      await(() -> recorder.chunks.used() == 0 && bytesOnDisk() == 0 && recorder.roomUsed() == 0);
+    }
+  }
+
+  @Test
+  void anEpochThatOutgrowsTheRoomIsLostAndTheOneBeforeItIsNot() throws Exception {
+    try (var recorder = recorder(MEMORY, new LogDisk(disk, 10 * MEGABYTE))) {
+      Epoch first = record(recorder, 1, 15);
+      Epoch second = record(recorder, 2, 15);
+      assertThat(bytesOnDisk()).isLessThanOrEqualTo(10L * MEGABYTE);
+      assertThat(second.recording.result().get().lost()).contains("ran out of room");
+      assertThat(second.recording.result().get().logs()).isEmpty();
+      storeIsBack.complete(null);
+      assertWhole(first);
+      await(() -> recorder.chunks.used() == 0 && bytesOnDisk() == 0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"changed", "cut short", "lengthened", "deleted"})
+  void aLogThatTheDiskDamagedIsNeverReported(String how) throws Exception {
+    try (var recorder = recorder(MEMORY, new LogDisk(disk, 100 * MEGABYTE))) {
+      Epoch first = record(recorder, 1, 15);
+      for (Store.Listed file : disk.list("", "")) {
+        byte[] bytes = disk.read(file.name());
+        switch (how) {
+          case "changed" -> bytes[bytes.length / 2] ^= 1;
+          case "cut short" -> bytes = Arrays.copyOf(bytes, bytes.length - 1);
+          default -> bytes = Arrays.copyOf(bytes, bytes.length + 1);
+        }
+        disk.put(file.name(), ByteBuffer.wrap(bytes));
+        if (how.equals("deleted")) {
+          disk.delete(file.name());
+        }
+      }
+      Epoch second = record(recorder, 2, 15);
+      storeIsBack.complete(null);
+      assertThat(first.recording.result().get().lost()).contains("damaged");
+      assertWhole(second);
+      await(() -> recorder.chunks.used() == 0 && bytesOnDisk() == 0);
+    }
+  }
+
+  @Test
+  void aDiskThatRefusesLeavesLogsInMemoryAndCountsAsNoRoom(@TempDir Path dir) throws Exception {
+    var broken = new DirectoryStore(Files.createFile(dir.resolve("not a folder")));
+    try (var recorder = recorder(MEMORY, new LogDisk(broken, 100 * MEGABYTE))) {
+      Epoch epoch = record(recorder, 1, 15);
+      assertThat(RecordingPolicy.sheds(recorder.roomUsed(), false)).isTrue();
+      storeIsBack.complete(null);
+      assertWhole(epoch);
+    }
+  }
+
+  @Test
+  void shortLogsShareChunks() throws Exception {
+    try (var recorder = recorder(MEMORY, LogDisk.NONE)) {
+      List<Recording> recordings = new ArrayList<>();
+      for (int epoch = 0; epoch < 30; epoch++) {
+        Recording recording = recording(recorder, epoch, 3);
+        for (int task = 0; task < 3; task++) {
+          LogWriter log = recording.open("a", task);
+          log.append(new LogEntry.Output(0, Bytes.of(new byte[50_000])));
+          log.finish();
+        }
+        recordings.add(recording);
         recorder.packer.submit(() -> {}).get();
       }
-      assertThat(lengths).hasSize(7).containsOnly(8L << 20);
+      storeIsBack.complete(null);
+      for (Recording recording : recordings) {
+        assertThat(recording.result().get().logs())
+            .hasSize(3)
+            .allSatisfy(log -> assertThat(read(log)).hasSizeGreaterThan(50_000));
+      }
+    }
+  }
 
-      log.append(new LogEntry.Trailer(0, 0, 0));
-      log.finish();
-      recording.withdraw();
-      assertThat(recording.result().get().logs()).isEmpty();
-      assertThat(recording.result().get().abandoned()).containsKey("count");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyABoundedInputsLogsStopGivingWay(boolean bounded) throws Exception {
+    try (var recorder = recorder(MEMORY, LogDisk.NONE)) {
+      var recording = new Recording(recorder, 1, uploads, "log-", new Tasks(true, bounded));
+      recording.open("a", 0).append(new LogEntry.Output(0, Bytes.of(new byte[12 * MEGABYTE])));
       recorder.packer.submit(() -> {}).get();
-      assertThat(recorder.chunks.used()).isZero();
+      assertThat(recorder.urgent()).isEqualTo(bounded);
+    }
+  }
+
+  private static Recorder recorder(long memoryBytes, LogDisk disk) {
+    return new Recorder(memoryBytes, disk, new SpareCores(1, () -> 0, () -> 0, () -> 0));
+  }
+
+  private Recording recording(Recorder recorder, int epoch, int logs) {
+    return new Recording(recorder, logs, uploads, epoch + "/log-", new Tasks(true, false));
+  }
+
+  /** Logs no faster than the disk takes it. */
+  private Epoch record(Recorder recorder, int epoch, int megabytes) throws Exception {
+    Recording recording = recording(recorder, epoch, 1);
+    LogWriter log = recording.open("count", 0);
+    var expected = new ByteWriter();
+    var encoder = new LogEncoder(expected::write);
+    for (int i = 0; i < megabytes; i++) {
+      byte[] bytes = new byte[MEGABYTE];
+      random.nextBytes(bytes);
+      log.append(new LogEntry.Output(0, Bytes.of(bytes)));
+      encoder.append(new LogEntry.Output(0, Bytes.of(bytes)));
+      settle(recorder);
+    }
+    log.finish();
+    settle(recorder);
+    return new Epoch(recording, Bytes.of(expected.toArray()));
+  }
+
+  private static void settle(Recorder recorder) throws Exception {
+    recorder.packer.submit(() -> {}).get();
+    await(() -> !recorder.waiting.writing());
+  }
+
+  private void assertWhole(Epoch epoch) throws Exception {
+    Recording.Result result = epoch.recording.result().get();
+    assertThat(result.lost()).isNull();
+    for (StoredObject object : result.objects()) {
+      Checked.read(store, object);
+    }
+    assertThat(Arrays.equals(read(result.logs().getFirst()), epoch.entries.toArray())).isTrue();
+  }
+
+  private byte[] read(TaskLog log) throws IOException {
+    var entries = new ByteWriter();
+    for (LogIndex.Block block : LogIndex.decode(Checked.read(store, log.index())).entries()) {
+      entries.write(Checked.read(store, block.stored()));
+    }
+    return entries.toArray();
+  }
+
+  private long bytesOnDisk() throws IOException {
+    return disk.list("", "").stream().mapToLong(Store.Listed::length).sum();
+  }
+
+  private StoredObject put(String name, ByteBuffer[] content) {
+    try {
+      store.put(name, content);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Checked.describe(name, content);
+  }
+
+  private static void await(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(1);
     }
   }
 }

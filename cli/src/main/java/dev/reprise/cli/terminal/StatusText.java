@@ -46,7 +46,8 @@ final class StatusText {
               status.sourceRecords()));
       lines.add(
           "captures  %d listed (%s), gaps: %d"
-              .formatted(status.listed(), Counts.ofBytes(status.captureBytes()), status.gaps()));
+                  .formatted(status.listed(), Counts.ofBytes(status.captureBytes()), status.gaps())
+              + (status.pending() > 0 ? ", waiting for their logs: " + status.pending() : ""));
     }
     status.operators().forEach(gauge -> lines.add("operator  " + of(gauge)));
     if (status.lateRecords() > 0) {
@@ -61,8 +62,7 @@ final class StatusText {
       lines.add(
           "shed      "
               + String.join(", ", status.shed())
-              + ": not being recorded, as the store is under pressure or the pipeline is far"
-              + " behind");
+              + ": not being recorded, as there is no room for the logs");
     }
     lines.addAll(samples(status));
     for (Hold hold : status.holds()) {

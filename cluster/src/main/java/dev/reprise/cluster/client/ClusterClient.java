@@ -139,7 +139,6 @@ public final class ClusterClient implements AutoCloseable {
         job.epoch().toMillis(),
         captured,
         job.retention(),
-        job.capture() == null,
         redirected.isEmpty() ? null : redirected,
         id);
   }

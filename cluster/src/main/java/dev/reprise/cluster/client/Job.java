@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param inputs each source's URL; a relative path is resolved here, not on the nodes
  * @param outputs each output's URL, likewise
  * @param parallelism the tasks of each operator, or 0 to suit the cluster
- * @param capture the operators to record, or {@link #EVERY_OPERATOR}. Null is the same, except that
- *     on S3 the sources go unrecorded while the pipeline has a lasting backlog
+ * @param capture the operators to record, or {@link #EVERY_OPERATOR}. Null is the same
  */
 public record Job(
     String name,

@@ -158,7 +158,7 @@ final class Upgrader {
     inputs.putAll(was.inputs());
     List<String> captured =
         was.capture().size() == current.plan().operators().size()
-            ? (was.shedsWhenBehind() ? null : Job.EVERY_OPERATOR)
+            ? Job.EVERY_OPERATOR
             : was.capture().stream().filter(operators::contains).toList();
     return new Job(
         name,

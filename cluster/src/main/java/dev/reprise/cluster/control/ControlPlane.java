@@ -4,7 +4,6 @@ import dev.reprise.cluster.leader.Leader;
 import dev.reprise.cluster.protocol.Context;
 import dev.reprise.cluster.protocol.Drain;
 import dev.reprise.cluster.protocol.Environment;
-import dev.reprise.cluster.protocol.Environment.Pressure;
 import dev.reprise.cluster.protocol.Member;
 import dev.reprise.cluster.protocol.Message;
 import dev.reprise.cluster.protocol.Message.Demand;
@@ -33,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class ControlPlane {
   private final Context context;
   private final Election election;
+  private final HeldLogs heldLogs;
   private final Workers workers;
   private final Drain drain;
 
@@ -54,7 +54,8 @@ public final class ControlPlane {
   public ControlPlane(Member self, Environment env) {
     context = new Context(self, env, () -> env.schedule(0, this::heartbeat));
     election = new Election(context, this::termChanged);
-    workers = new Workers(context);
+    heldLogs = new HeldLogs(context, () -> lastController);
+    workers = new Workers(context, heldLogs);
     drain = new Drain(context, this::work);
   }
 
@@ -88,7 +89,21 @@ public final class ControlPlane {
           leader.receive(from, news);
         }
       }
+      case Message.LogsHeld offer -> pass(from, offer);
+      case Message.LogsWanted(var pipeline, var wanted) -> heldLogs.wanted(from, pipeline, wanted);
       case Message.Answer _ -> {}
+    }
+  }
+
+  private void pass(Member from, Message.LogsHeld offer) {
+    Leader leader = leaders.get(offer.pipeline());
+    if (leader != null && !leader.stopped()) {
+      leader.offered(offer);
+    } else if (controller != null && from.equals(offer.holder())) {
+      Member elsewhere = controller.leaderOf(offer.pipeline());
+      if (elsewhere != null && !elsewhere.equals(context.self)) {
+        context.env.send(elsewhere, offer);
+      }
     }
   }
 
@@ -125,6 +140,7 @@ public final class ControlPlane {
 
   private List<String> work() {
     Set<String> pipelines = new TreeSet<>(workers.pipelines());
+    pipelines.addAll(heldLogs.pipelines());
     leaders.forEach((pipeline, leader) -> {
       if (!leader.stopped()) {
         pipelines.add(pipeline);
@@ -156,6 +172,7 @@ public final class ControlPlane {
     }
     leaders.values().forEach(Leader::tick);
     workers.tick();
+    heldLogs.tick();
     dispatch();
   }
 
@@ -211,7 +228,7 @@ public final class ControlPlane {
             resting,
             demands,
             drain.wanted(),
-            context.env.pressure() == Pressure.FULL,
+            context.env.storeFull(),
             context.storeSilentMillis()));
   }
 

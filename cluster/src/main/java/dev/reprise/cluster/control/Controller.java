@@ -147,6 +147,11 @@ final class Controller {
         List.copyOf(resting.keySet()));
   }
 
+  @Nullable Member leaderOf(String pipeline) {
+    Appointment appointment = pipelines.get(pipeline);
+    return appointment == null || appointment.leader == null ? null : appointment.leader.member;
+  }
+
   Reply route(Request.Drain request) {
     return nodes.keySet().stream()
         .filter(node -> node.address().equals(request.address()))

@@ -14,6 +14,7 @@ import dev.reprise.runtime.Report;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ final class Workers {
     final List<Member> peers;
 
     @Nullable Deployment deployment;
+    HeldLogs.@Nullable Part logs;
     long steeredAt = context.now();
     long startedAt = -1;
     long injected;
@@ -64,11 +66,13 @@ final class Workers {
   }
 
   private final Context context;
+  private final HeldLogs heldLogs;
   private final Map<String, Share> shares = new TreeMap<>();
   private Map<Member, Long> pingedAt = new LinkedHashMap<>();
   private long beatAt;
 
-  Workers(Context context) {
+  Workers(Context context, HeldLogs heldLogs) {
+    this.heldLogs = heldLogs;
     this.context = context;
   }
 
@@ -151,6 +155,7 @@ final class Workers {
         deployment -> {
           if (share.current()) {
             share.deployment = deployment;
+            share.logs = heldLogs.add(leader, deploy, deployment.logs());
             progress(share);
           } else {
             deployment.close();
@@ -178,8 +183,9 @@ final class Workers {
         share.injected = steer.barrier().epoch();
         deployment.inject(steer.barrier());
       }
-      deployment.settledBefore(steer.unsettledEpoch());
+      deployment.committedBefore(steer.wanted().lastEpoch() + 1);
     }
+    heldLogs.wanted(share.leader, share.pipeline, steer.wanted());
     progress(share);
   }
 
@@ -192,11 +198,14 @@ final class Workers {
             share.deployment != null,
             share.reports,
             share.deployment == null ? List.of() : share.deployment.gauges(),
-            context.env.pressure(),
+            context.env.logRoomUsed(),
             context.storeSilentMillis()));
   }
 
   private void report(Share share, Report report) {
+    if (share.logs != null) {
+      share.logs.reported(report);
+    }
     if (share.current()) {
       share.reports++;
       context.env.send(share.leader, new Message.Reported(share.pipeline, share.attempt, report));
@@ -212,6 +221,8 @@ final class Workers {
   private void close(@Nullable Share share) {
     if (share != null && shares.remove(share.pipeline, share) && share.deployment != null) {
       share.deployment.close();
+      share.deployment = null; // Logs that wait still refer to the share.
+      Objects.requireNonNull(share.logs).stopped();
     }
   }
 }

@@ -8,6 +8,7 @@ import dev.reprise.cluster.protocol.Context;
 import dev.reprise.cluster.protocol.Member;
 import dev.reprise.cluster.protocol.Message;
 import dev.reprise.cluster.protocol.Message.Progress;
+import dev.reprise.cluster.protocol.WantedLogs;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.Gauge;
 import dev.reprise.runtime.Report;
@@ -33,17 +34,15 @@ import org.jspecify.annotations.Nullable;
  * watches the nodes. It writes nothing; the leader asks it what may be committed.
  *
  * <pre>
- * DEPLOYING --all ready--&gt; RUNNING --last epoch, or a task failed--&gt; CLOSING
- *     |                       |                                         | captures settled
- *     +------- node lost -----+-------------------------------------&gt; OVER
+ * DEPLOYING --all ready--&gt; RUNNING --last epoch, or a task or node failed--&gt; OVER
  * </pre>
+ *
+ * <p>Its end does not wait for logs, which {@link PendingCaptures} goes on gathering.
  */
 public final class Attempt {
   enum Phase {
     DEPLOYING,
     RUNNING,
-    /** No more barriers, but the nodes may still be uploading committed epochs' logs. */
-    CLOSING,
     OVER
   }
 
@@ -72,7 +71,9 @@ public final class Attempt {
   private final Version version;
   private final String pipeline;
   private final Map<Member, Node> nodes = new LinkedHashMap<>();
-  private final Recordings recordings;
+  private final PendingCaptures captures;
+  private final Shedding shedding;
+  private WantedLogs wanted;
   private Phase phase = Phase.DEPLOYING;
   private @Nullable Outcome outcome;
 
@@ -86,7 +87,6 @@ public final class Attempt {
   private long stopBy = Long.MAX_VALUE;
 
   private @Nullable Barrier barrier;
-  private long lastEpoch;
   private long openEpoch;
   private long openedAtWall;
   private long closedStartWall;
@@ -94,7 +94,15 @@ public final class Attempt {
   private long steeredAt;
 
   /** Deploys the newest attempt of {@code history}. {@code wake} asks for a {@link #step}. */
-  Attempt(Context context, History history, List<Member> members, Runnable wake) {
+  Attempt(
+      Context context,
+      History history,
+      List<Member> members,
+      PendingCaptures captures,
+      Shedding shedding,
+      Runnable wake) {
+    this.captures = captures;
+    this.shedding = shedding;
     this.context = context;
     this.wake = wake;
     number = history.attempt();
@@ -102,12 +110,14 @@ public final class Attempt {
     pipeline = version.submission().name();
     openEpoch = history.lastEpoch() + 1;
     steeredAt = context.now();
-    recordings = new Recordings(context, version, number, members.size());
-    Set<String> capture = recordings.open(openEpoch, true);
+    wanted = captures.wanted();
+    shedding.retain(members);
+    Set<String> capture = toRecord(openEpoch);
     List<Plan.Task> tasks = version.plan().tasks();
     Plan restored = history.committed().plan();
     for (Member member : members) {
       nodes.computeIfAbsent(member, _ -> new Node()).heardAt = context.now();
+      captures.heard(number, member, members.size());
       Set<Integer> share =
           tasks.stream()
               .filter(task -> nodeOf(task, members).equals(member))
@@ -140,8 +150,8 @@ public final class Attempt {
     return phase;
   }
 
-  Recordings recordings() {
-    return recordings;
+  long openEpoch() {
+    return openEpoch;
   }
 
   /** Null while it deploys or runs. */
@@ -217,9 +227,9 @@ public final class Attempt {
 
   /** Moves on as far as {@code history} allows. A barrier waits unless {@code mayEndEpoch}. */
   void step(History history, boolean mayEndEpoch) {
-    // An epoch that restores other snapshots has the number of this attempt's open one.
-    lastEpoch = history.attempt() == number ? history.lastEpoch() : lastEpoch;
-    recordings.committed(lastEpoch);
+    long committedBefore = wanted.lastEpoch();
+    long openBefore = openEpoch;
+    wanted = captures.wanted();
     boolean committed = history.lastEpoch() == openEpoch - 1;
     if (history.stopped()) {
       retire(STOPPED, true);
@@ -241,8 +251,12 @@ public final class Attempt {
     } else if (phase == Phase.RUNNING && committed && mayEndEpoch) {
       considerBarrier(history);
     }
-    if (phase == Phase.CLOSING && recordings.decided(lastEpoch)) {
-      stop();
+    // Logs that give way to a slow checkpoint go on once they hear of its commit.
+    if (phase == Phase.RUNNING
+        && wanted.lastEpoch() > committedBefore
+        && !wanted.pending().isEmpty()
+        && openEpoch == openBefore) {
+      steer();
     }
   }
 
@@ -279,10 +293,22 @@ public final class Attempt {
     }
   }
 
-  /** Ends the attempt now, giving up any logs that are still uploading. */
-  void abort(Outcome why) {
-    close(why);
-    stop();
+  /** Ends the attempt now. */
+  void close(Outcome why) {
+    if (phase != Phase.OVER) {
+      phase = Phase.OVER;
+      outcome = why;
+      nodes.keySet().forEach(node -> context.env.send(node, new Message.Stop(pipeline, number)));
+    }
+  }
+
+  /** Chooses the operators to record in an epoch that is about to begin. */
+  private Set<String> toRecord(long epoch) {
+    String why = shedding.choose(context.storeFull());
+    if (why != null) {
+      captures.unrecorded(number, epoch, why);
+    }
+    return why == null ? new TreeSet<>(version.submission().capture()) : Set.of();
   }
 
   private void considerBarrier(History history) {
@@ -296,7 +322,8 @@ public final class Attempt {
     } else if (!drained) {
       retiring = moving;
     }
-    barrier = new Barrier(openEpoch, recordings.open(openEpoch + 1, !drained && retiring == null));
+    boolean last = drained || retiring != null;
+    barrier = new Barrier(openEpoch, last ? Set.of() : toRecord(openEpoch + 1));
     openEpoch++;
     closedStartWall = openedAtWall;
     openedAtWall = context.env.wallMillis();
@@ -322,9 +349,7 @@ public final class Attempt {
 
   private void steer() {
     steeredAt = context.now();
-    var steer =
-        new Message.Steer(
-            pipeline, number, phase != Phase.DEPLOYING, barrier, recordings.unsettled());
+    var steer = new Message.Steer(pipeline, number, phase != Phase.DEPLOYING, barrier, wanted);
     nodes.keySet().forEach(member -> context.env.send(member, steer));
   }
 
@@ -332,8 +357,8 @@ public final class Attempt {
     node.heardAt = context.now();
     node.ready = progress.ready();
     node.gauges = progress.gauges();
-    recordings.pressure(progress.pressure());
-    recordings.backlog(gauges().stream().anyMatch(Gauge::behind));
+    captures.heard(number, from, nodes.size());
+    shedding.roomUsed(from, progress.logRoomUsed());
     if (progress.reports() > node.reports) {
       fail("a report from " + from + " was lost");
     } else if (context.cutOffFromStore(progress.storeSilentMillis())) {
@@ -348,7 +373,12 @@ public final class Attempt {
           node.checkpoint = done.snapshots();
         }
       }
-      case Report.Recorded recorded -> recordings.add(from, recorded);
+      case Report.Recorded recorded -> {
+        captures.add(number, from, recorded);
+        if (!recorded.abandoned().isEmpty()) {
+          shedding.logLost();
+        }
+      }
       case Report.Drained _ -> node.drained = true;
       case Report.Failed failed -> close(outcome(failed));
     }
@@ -383,26 +413,7 @@ public final class Attempt {
   }
 
   private void fail(String why) {
-    abort(new Outcome(why, true, null));
-  }
-
-  private void close(Outcome why) {
-    if (outcome == null) {
-      outcome = why;
-      if (phase == Phase.DEPLOYING) {
-        stop();
-      } else {
-        phase = Phase.CLOSING;
-      }
-    }
-  }
-
-  private void stop() {
-    if (phase != Phase.OVER) {
-      phase = Phase.OVER;
-      recordings.end(outcome == null ? "" : outcome.why());
-      nodes.keySet().forEach(node -> context.env.send(node, new Message.Stop(pipeline, number)));
-    }
+    close(new Outcome(why, true, null));
   }
 
   private static String clip(String text) {

@@ -242,7 +242,7 @@ final class Clients {
                   && publisher.backlogFull(history)
                   && publisher.problem() != null);
       case Request.Switch _ ->
-          !history.stopped() || (!tasksRun && (settled(history) || publisher.problem() != null));
+          !history.stopped() || (!tasksRun && (atRest(history) || publisher.problem() != null));
       case Request.Purge _ -> housekeeper.evictionsSwept(history);
       default -> true;
     };
@@ -250,6 +250,11 @@ final class Clients {
 
   private boolean closed(History history) {
     return history.ended() && settled(history);
+  }
+
+  /** Whether a copy of the store would say that nothing is left to do. */
+  private static boolean atRest(History history) {
+    return history.published() == history.lastEpoch() && history.pending().isEmpty();
   }
 
   private boolean settled(History history) {

@@ -67,7 +67,7 @@ final class Collector {
   /**
    * Deletes the garbage, and returns the epochs whose snapshots it collected.
    *
-   * @param forfeited the live attempt's epochs that its leader will never list
+   * @param forfeited the live attempt's epochs that will be gaps as they commit, if they do
    */
   List<Long> sweep(Set<Long> forfeited) throws IOException {
     List<Epoch> released = released(history, nowMillis);

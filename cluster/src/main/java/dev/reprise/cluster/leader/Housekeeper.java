@@ -29,13 +29,20 @@ final class Housekeeper {
   private final Context context;
   private final Store store;
   private final String reserve;
+  private final PendingCaptures captures;
   private final Sweeper sweeper;
   private final Job reserver;
   private boolean reserved;
   private boolean writeRefused;
   private long consideredAt;
 
-  Housekeeper(Context context, String pipeline, Manifest manifest, Runnable wake) {
+  Housekeeper(
+      Context context,
+      String pipeline,
+      Manifest manifest,
+      PendingCaptures captures,
+      Runnable wake) {
+    this.captures = captures;
     this.context = context;
     store = context.env.store();
     reserve = Layout.reserve(pipeline);
@@ -96,7 +103,10 @@ final class Housekeeper {
     boolean spends =
         writeRefused
             && draft.entries().stream()
-                .anyMatch(e -> e instanceof Entry.Expired || e instanceof Entry.Purged);
+                .anyMatch(e ->
+                    e instanceof Entry.Expired
+                        || e instanceof Entry.Purged
+                        || e instanceof Entry.Gap);
     reserved &= !spends;
     return spends;
   }
@@ -122,9 +132,8 @@ final class Housekeeper {
   private Set<Long> forfeit(History history, @Nullable Attempt attempt) {
     boolean desperate =
         full() && (writeRefused || Expiry.downTo(history, context.env.wallMillis(), 0).isEmpty());
-    return desperate && attempt != null && attempt.number() == history.attempt()
-        ? attempt.recordings().forfeit("the store is full")
-        : Set.of();
+    long open = attempt != null && attempt.number() == history.attempt() ? attempt.openEpoch() : 0;
+    return desperate ? captures.forfeit(history.attempt(), open) : Set.of();
   }
 
   private boolean full() {

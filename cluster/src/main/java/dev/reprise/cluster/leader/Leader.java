@@ -54,6 +54,8 @@ public final class Leader {
   private final Housekeeper housekeeper;
   private final Clients clients;
   private final Spread spread;
+  private final PendingCaptures captures;
+  private final Shedding shedding = new Shedding();
   private @Nullable History history;
   private List<Epoch> pending = List.of();
   private long wroteAt;
@@ -85,7 +87,8 @@ public final class Leader {
     manifest = new Manifest(context.env.store(), pipeline, context.env.threads());
     writer = new Job(context, "reach its manifest", this::step);
     publisher = new Publisher(context, manifest, this::step);
-    housekeeper = new Housekeeper(context, pipeline, manifest, this::step);
+    captures = new PendingCaptures(context, pipeline);
+    housekeeper = new Housekeeper(context, pipeline, manifest, captures, this::step);
     clients = new Clients(context, publisher, housekeeper);
     spread = new Spread(context, pipeline);
     restartAt = context.env.monotonicMillis();
@@ -120,7 +123,7 @@ public final class Leader {
     if (!stopped) {
       stopped = true;
       if (attempt != null) {
-        attempt.abort(new Outcome("its leader changed", false, null));
+        attempt.close(new Outcome("its leader changed", false, null));
       }
       attempt = null;
       history = null;
@@ -153,7 +156,12 @@ public final class Leader {
     }
     long wall = context.env.wallMillis();
     Long due = housekeeper.nextDue(now);
-    if (due != null && due - wall >= Rests.SHORTEST_MILLIS) {
+    if (due == null || due - wall < Rests.SHORTEST_MILLIS) {
+      return;
+    }
+    if (context.now() - verifiedAt > Context.SILENCE_MILLIS) {
+      refresh(now); // A leader that was replaced must not speak for the pipeline.
+    } else {
       long until = acted ? Math.min(due, wall + Rests.LATE_WRITE_MILLIS) : due;
       rest = new Rest(fence, until, status(now));
       stop();
@@ -180,6 +188,11 @@ public final class Leader {
       attempt.receive(from, news);
       step();
     }
+  }
+
+  public void offered(Message.LogsHeld offer) {
+    captures.offered(offer);
+    step();
   }
 
   private void step() {
@@ -218,10 +231,9 @@ public final class Leader {
     return attempt != null && attempt.phase() != Phase.OVER;
   }
 
-  /** Whether a new leader would find nothing half done. */
+  /** Whether a new leader would find nothing half done, but for logs that nodes still hold. */
   private boolean settled(History now) {
     return !tasksRun()
-        && pending.isEmpty()
         && (now.published() == now.lastEpoch()
             || publisher.problem() != null
             || publisher.delay() != null);
@@ -276,11 +288,7 @@ public final class Leader {
       history = read;
       pending = read.pending();
       context.env.sampling().offer(pipeline, read);
-      if (attempt != null) {
-        attempt
-            .recordings()
-            .settledBefore(pending.isEmpty() ? read.lastEpoch() + 1 : pending.getFirst().number());
-      }
+      captures.adopt(read);
     }
   }
 
@@ -297,7 +305,7 @@ public final class Leader {
 
   private void stepAttempt(Attempt current, History now) {
     if (publisher.stalled(now)) {
-      current.abort(new Outcome("its output could not be published", false, null));
+      current.close(new Outcome("its output could not be published", false, null));
     }
     current.step(now, !publisher.backlogFull(now));
     Outcome ended = current.outcome();
@@ -355,7 +363,8 @@ public final class Leader {
           if (appended.written() && !toDeploy.isEmpty() && !stopped) {
             LOG.info(
                 "Attempt {} of {} starts on {}", appended.history().attempt(), pipeline, toDeploy);
-            attempt = new Attempt(context, appended.history(), toDeploy, this::step);
+            attempt =
+                new Attempt(context, appended.history(), toDeploy, captures, shedding, this::step);
           }
         });
   }
@@ -366,16 +375,12 @@ public final class Leader {
     Entry commit = current == null ? null : current.commit(draft.history());
     if (commit != null) {
       draft.add(commit);
+      captures.committing(draft.history().attempt(), draft.history().lastEpoch());
       open = true;
     }
     for (Epoch epoch : open ? draft.history().pending() : List.<Epoch>of()) {
-      Entry verdict =
-          current != null && current.number() == epoch.attempt()
-              ? current.recordings().verdict(epoch.number())
-              : Recordings.gap(
-                  draft.history().version(epoch.attempt()),
-                  epoch.number(),
-                  "its leader was lost before it was listed");
+      boolean runs = current != null && current.number() == epoch.attempt() && tasksRun();
+      Entry verdict = captures.verdict(draft.history(), epoch, runs);
       if (verdict != null) {
         draft.add(verdict);
       }
@@ -489,7 +494,8 @@ public final class Leader {
         now.lateRecords(),
         now.epochs().stream().filter(epoch -> epoch.status() == Epoch.Status.LISTED).count(),
         now.epochs().stream().filter(epoch -> epoch.status() == Epoch.Status.GAP).count(),
-        attempt == null || now.ended() ? List.of() : attempt.recordings().shed(),
+        pending.size(),
+        shedding.active() && tasksRun() ? now.version().submission().capture() : List.of(),
         Expiry.captureBytes(now),
         PipelineStatus.Pace.of(now),
         now.holds(),

@@ -62,7 +62,7 @@ final class Upgrades {
         new Entry.Submitted(request, submission, written),
         new Entry.AttemptStarted(attempt, history.nodes(), reason),
         new Entry.EpochCommitted(attempt, epoch, nowMillis, origin.snapshots()),
-        Recordings.gap(
+        PendingCaptures.gap(
             new Version(attempt, request, submission, written),
             epoch,
             reason + ", and has no events"),

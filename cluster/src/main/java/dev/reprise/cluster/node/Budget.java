@@ -2,9 +2,12 @@ package dev.reprise.cluster.node;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.reprise.runtime.Worker;
+import dev.reprise.store.DirectoryStore;
+import dev.reprise.store.Store;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
+import java.nio.file.Path;
 
 /** Divides a node's memory. The defaults leave room for several nodes on one machine. */
 final class Budget {
@@ -25,17 +28,29 @@ final class Budget {
       throw new IllegalArgumentException(
           "a node needs at least " + (LEAST_BYTES >> 20) + " MiB of memory");
     }
-    long disk = options.diskBytes();
-    if (disk < 0) {
-      throw new IllegalArgumentException("a node's disk limit can't be negative");
-    } else if (disk == 0) {
-      long free = Files.getFileStore(options.dir()).getUsableSpace();
-      disk = Math.min(free / 8, MOST_DEFAULT_DISK_BYTES);
-    }
+    long disk = disk(options, options.diskBytes());
     long recorder =
         Math.clamp(memory / 4, Math.min(memory / 2, USEFUL_RECORDER_BYTES), MOST_RECORDER_BYTES);
     long output = Math.min(memory / 8, MOST_OUTPUT_BYTES);
     return new Worker.Limits(memory - recorder - output, recorder, output, disk);
+  }
+
+  /**
+   * By default none if the store is on the same disk, where waiting would only write logs twice.
+   */
+  static long logDiskBytes(Node.Options options, Store store) throws IOException {
+    boolean sameDisk =
+        store instanceof DirectoryStore
+            && Files.getFileStore(Path.of(store.url())).equals(Files.getFileStore(options.dir()));
+    return sameDisk && options.logDiskBytes() == 0 ? 0 : disk(options, options.logDiskBytes());
+  }
+
+  private static long disk(Node.Options options, long asked) throws IOException {
+    if (asked < 0) {
+      throw new IllegalArgumentException("a node's disk limit can't be negative");
+    }
+    long free = Files.getFileStore(options.dir()).getUsableSpace();
+    return asked > 0 ? asked : Math.min(free / 8, MOST_DEFAULT_DISK_BYTES);
   }
 
   /** An eighth of the machine's memory, or of the container's. */

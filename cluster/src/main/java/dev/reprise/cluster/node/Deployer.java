@@ -5,6 +5,7 @@ import dev.reprise.cluster.net.Transport;
 import dev.reprise.cluster.protocol.Member;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.runtime.Assignment;
+import dev.reprise.runtime.AttemptLogs;
 import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.Gauge;
 import dev.reprise.runtime.Report;
@@ -124,8 +125,13 @@ final class Deployer {
     }
 
     @Override
-    public void settledBefore(long epoch) {
-      tasks.settledBefore(epoch);
+    public void committedBefore(long epoch) {
+      tasks.committedBefore(epoch);
+    }
+
+    @Override
+    public AttemptLogs logs() {
+      return tasks.logs();
     }
 
     @Override

@@ -208,12 +208,13 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   }
 
   @Override
-  public Pressure pressure() {
-    return switch (worker.pressure()) {
-      case NONE -> Pressure.NONE;
-      case SLOW -> Pressure.SLOW;
-      case FULL -> Pressure.FULL;
-    };
+  public boolean storeFull() {
+    return worker.storeFull();
+  }
+
+  @Override
+  public double logRoomUsed() {
+    return worker.logRoomUsed();
   }
 
   @Override

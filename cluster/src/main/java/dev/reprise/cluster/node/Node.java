@@ -3,10 +3,13 @@ package dev.reprise.cluster.node;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.reprise.capture.recorder.LogDisk;
 import dev.reprise.cluster.net.Secret;
 import dev.reprise.cluster.protocol.Member;
 import dev.reprise.cluster.protocol.Sampling;
 import dev.reprise.runtime.Worker;
+import dev.reprise.store.DirectoryStore;
+import dev.reprise.store.FileTrees;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import java.io.IOException;
@@ -38,6 +41,7 @@ public final class Node implements AutoCloseable {
    * @param advertisedHost how others reach this node, if not by the address that it listens on
    * @param memoryBytes for state and logs, outside the heap; 0 for the default
    * @param diskBytes for cached state; 0 for the default
+   * @param logDiskBytes for logs that wait for the store; 0 for the default
    */
   public record Options(
       String store,
@@ -45,12 +49,13 @@ public final class Node implements AutoCloseable {
       InetSocketAddress listen,
       @Nullable String advertisedHost,
       long memoryBytes,
-      long diskBytes) {
+      long diskBytes,
+      long logDiskBytes) {
 
     /** Any free loopback port, and default limits. */
     public static Options local(String store, Path dir) {
       return new Options(
-          store, dir, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, 0, 0);
+          store, dir, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, 0, 0, 0);
     }
   }
 
@@ -111,20 +116,24 @@ public final class Node implements AutoCloseable {
     Stores.probe(store);
     Secret secret = Secret.readOrCreate(store);
     JarCache jars = new JarCache(store, dir.resolve("code"));
-    Worker worker = new Worker(store, dir.resolve("state"), limits);
+    Path logs = dir.resolve("waiting-logs");
+    FileTrees.delete(logs);
+    var logDisk = new LogDisk(own(new DirectoryStore(logs)), Budget.logDiskBytes(options, store));
+    Worker worker = new Worker(store, dir.resolve("state"), limits, logDisk);
     parts.push(() -> stop(worker));
     environment =
         own(new LiveEnvironment(store, secret, worker, jars, service, sampling, this::crash));
     Member self = environment.join(options.listen(), host);
     LOG.info(
-        "Node {} is listening on {} with {} cores, {} MiB for state, {} MiB for logs and {} MiB of"
-            + " disk; its store is {}",
+        "Node {} is listening on {} with {} cores, {} MiB for state, {} MiB for logs, and on disk"
+            + " {} MiB for state and {} MiB for logs; its store is {}",
         self.id(),
         self,
         self.cores(),
         limits.stateBytes() >> 20,
         limits.recorderBytes() >> 20,
         limits.diskBytes() >> 20,
+        logDisk.bytes() >> 20,
         store.url());
     return self;
   }

@@ -1,7 +1,5 @@
 package dev.reprise.cluster.protocol;
 
-import dev.reprise.cluster.protocol.Environment.Pressure;
-
 /** What all the roles on one node share. */
 public final class Context {
   public static final long TICK_MILLIS = 250;
@@ -60,7 +58,7 @@ public final class Context {
 
   /** Whether any node has lately been refused a write for lack of space. */
   public boolean storeFull() {
-    return storeFullElsewhere || env.pressure() == Pressure.FULL;
+    return storeFullElsewhere || env.storeFull();
   }
 
   public void storeFullElsewhere(boolean full) {

@@ -13,7 +13,7 @@ public final class Drain {
   private final Supplier<List<String>> work;
   private boolean wanted;
 
-  /** {@code work} names the pipelines that this node leads or has tasks of. */
+  /** {@code work} names the pipelines that this node leads, or has tasks or logs of. */
   public Drain(Context context, Supplier<List<String>> work) {
     this.context = context;
     this.work = work;

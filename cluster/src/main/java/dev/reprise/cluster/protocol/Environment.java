@@ -23,15 +23,6 @@ public interface Environment {
     T run() throws Exception;
   }
 
-  /** How this node's writes to the store have fared in the last second or so. */
-  enum Pressure {
-    NONE,
-    /** Captures are queueing behind a store that can't keep up. */
-    SLOW,
-    /** The store refused a write for lack of space. */
-    FULL
-  }
-
   /** The time of day. It dates entries and expires captures; safety never rests on it. */
   long wallMillis();
 
@@ -63,7 +54,13 @@ public interface Environment {
   /** Threads for blocking calls that {@link Work} wants to overlap. */
   Executor threads();
 
-  Pressure pressure();
+  /**
+   * Whether the store has refused this node a write for lack of space, in the last second or so.
+   */
+  boolean storeFull();
+
+  /** The fraction of this node's room for logs that waiting ones have taken. */
+  double logRoomUsed();
 
   default Sampling sampling() {
     return Sampling.NONE;

@@ -1,6 +1,5 @@
 package dev.reprise.cluster.protocol;
 
-import dev.reprise.cluster.protocol.Environment.Pressure;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.Gauge;
 import dev.reprise.runtime.Report;
@@ -106,9 +105,12 @@ public sealed interface Message {
   record Deploy(String pipeline, long attempt, Assignment assignment, List<Member> nodes)
       implements ToWorker {}
 
-  /** Whether the tasks should be running, and the newest barrier. Answered by {@link Progress}. */
+  /**
+   * Whether the tasks should be running, the newest barrier, and what has committed. Answered by
+   * {@link Progress}.
+   */
   record Steer(
-      String pipeline, long attempt, boolean start, @Nullable Barrier barrier, long unsettledEpoch)
+      String pipeline, long attempt, boolean start, @Nullable Barrier barrier, WantedLogs wanted)
       implements ToWorker {}
 
   record Stop(String pipeline, long attempt) implements ToWorker {}
@@ -125,6 +127,7 @@ public sealed interface Message {
    *
    * @param ready whether the node can take batches
    * @param reports how many {@link Reported} messages it has sent
+   * @param logRoomUsed the fraction of the node's room for logs that waiting ones have taken
    */
   record Progress(
       String pipeline,
@@ -132,7 +135,7 @@ public sealed interface Message {
       boolean ready,
       int reports,
       List<Gauge> gauges,
-      Pressure pressure,
+      double logRoomUsed,
       long storeSilentMillis)
       implements ToLeader {}
 
@@ -141,4 +144,17 @@ public sealed interface Message {
   /** The node can't go on with the attempt, perhaps because it can't reach another. */
   record Abandoned(String pipeline, long attempt, String why, @Nullable Member unreachable)
       implements ToLeader {}
+
+  /**
+   * From a node that has logs of an attempt which nobody steers. The controller passes it on, if
+   * the node does not know the leader. Answered by {@link LogsWanted}.
+   *
+   * @param nodes how many the attempt ran on
+   * @param reports of the oldest epochs whose logs have landed, or were lost
+   */
+  record LogsHeld(
+      String pipeline, long attempt, Member holder, int nodes, List<Report.Recorded> reports)
+      implements Message {}
+
+  record LogsWanted(String pipeline, WantedLogs wanted) implements Message {}
 }

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param lateRecords those that missed a window in committed epochs
  * @param listed the retained epochs that have a capture
  * @param gaps the retained epochs that have none
- * @param shed the operators that are not being recorded because of storage pressure
+ * @param pending the committed epochs whose logs have yet to reach the store
+ * @param shed the operators that are not being recorded, for lack of room for their logs
  * @param captureBytes what captures alone keep in the store
  * @param pace null while no epoch is retained
  * @param samples how each operator has fared in the background audit
@@ -42,6 +43,7 @@ public record PipelineStatus(
     long lateRecords,
     long listed,
     long gaps,
+    long pending,
     List<String> shed,
     long captureBytes,
     @Nullable Pace pace,

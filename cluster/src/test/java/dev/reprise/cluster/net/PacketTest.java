@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.reprise.cluster.protocol.Member;
 import dev.reprise.cluster.protocol.Message;
 import dev.reprise.cluster.protocol.Roster;
+import dev.reprise.cluster.protocol.WantedLogs;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.fixtures.Fuzz;
+import dev.reprise.runtime.Report;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Peer;
@@ -140,7 +142,18 @@ class PacketTest {
                 false,
                 4),
             new Message.Canvassed(1, true),
-            new Message.Steer("p", 1, true, new Barrier(7, Set.of("s")), 6),
+            new Message.Steer(
+                "p",
+                1,
+                true,
+                new Barrier(7, Set.of("s")),
+                new WantedLogs(2, 7, List.of(new WantedLogs.Run(1, 3, 5)))),
+            new Message.LogsHeld(
+                "p",
+                1,
+                new Member("n", "host", 1, 2),
+                3,
+                List.of(new Report.Recorded(3, List.of(), List.of(), Map.of("in", "lost")))),
             new Message.Abandoned("p", 1, "why", members.getFirst()));
     Fuzz.run(
         500,

@@ -54,7 +54,7 @@ class NodeTest {
   void aStartThatFailsSaysWhyAndLeavesTheFolderFree() throws Exception {
     try (Node first = Node.start(options("first"))) {
       var taken = new InetSocketAddress(first.member().host(), first.member().port());
-      var clash = new Node.Options(store(), dir.resolve("second"), taken, null, 0, 0);
+      var clash = new Node.Options(store(), dir.resolve("second"), taken, null, 0, 0, 0);
 
       assertThatIOException()
           .isThrownBy(() -> Node.start(clash))

@@ -149,6 +149,17 @@ final class Ledger {
                 || (number > 1 && epoch(number - 1).runs.contains(name));
         check(!pinned, "a listed capture is never torn", name + " of epoch " + number);
       }
+      if (epoch.open) {
+        Layout.Data data = Layout.parseData(name).orElseThrow();
+        boolean pinned =
+            (data.kind() == Layout.Kind.LOG
+                    && data.epoch() == number
+                    && data.attempt() == now.epoch(number).orElseThrow().attempt())
+                || epoch.staged.contains(name)
+                || epoch.runs.contains(name)
+                || (number > 1 && epoch(number - 1).runs.contains(name));
+        check(!pinned, "a pending capture keeps what it will need", name + " of epoch " + number);
+      }
       check(
           epoch.unpublished.isEmpty() || !epoch.staged.contains(name),
           "staged output stays until it is published",

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.reprise.cluster.protocol.Member;
 import dev.reprise.runtime.Assignment;
+import dev.reprise.runtime.AttemptLogs;
 import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.Gauge;
 import dev.reprise.runtime.Report;
@@ -22,6 +23,7 @@ import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.TaskLog;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,9 +38,6 @@ import java.util.function.Consumer;
  */
 final class ModelTasks implements Deployment {
   static final int PARTITIONS = 4;
-
-  /** Large beside a manifest's changes, so that expiring captures makes room in a full store. */
-  private static final byte[] LOG = new byte[8_000];
 
   private static final byte[] RUN = new byte[500];
 
@@ -70,6 +69,7 @@ final class ModelTasks implements Deployment {
   private final long lines;
   private final Map<Integer, Long> positions = new TreeMap<>();
   private final Map<Integer, List<Run>> runs = new TreeMap<>();
+  private final Map<Long, ModelRoom.Logs> waiting = new TreeMap<>();
   private Set<String> capture;
   private long epoch;
   private long readAt;
@@ -110,7 +110,17 @@ final class ModelTasks implements Deployment {
   }
 
   @Override
-  public void settledBefore(long epoch) {}
+  public void committedBefore(long epoch) {}
+
+  @Override
+  public AttemptLogs logs() {
+    return wanted ->
+        waiting.forEach((number, logs) -> {
+          if (!wanted.test(number)) {
+            node.room.withdraw(logs);
+          }
+        });
+  }
 
   @Override
   public void inject(Barrier barrier) {
@@ -242,25 +252,36 @@ final class ModelTasks implements Deployment {
   }
 
   private void record(long ended) {
-    var group = new Group();
     List<TaskLog> logs = new ArrayList<>();
     List<StoredObject> objects = new ArrayList<>();
-    Map<String, String> abandoned = new TreeMap<>();
+    var objectNames = new ArrayDeque<String>();
     for (Plan.Task task : tasks) {
       String operator = task.operator().name();
       if (capture.contains(operator)) {
-        StoredObject log = upload(Kind.LOG, LOG, group);
-        if (node.world.captureBottleneck.loses(capture, assignment.plan())) {
-          node.sawSlowStore(1_000);
-          abandoned.put(operator, "the recorder ran out of memory");
-        } else {
-          objects.add(log);
-          logs.add(new TaskLog(operator, task.index(), new Extent(log.name(), 0, 1, 0), 1));
-        }
+        String name = name(Kind.LOG);
+        objectNames.add(name);
+        objects.add(Checked.describe(name, ByteBuffer.wrap(ModelRoom.LOG)));
+        logs.add(new TaskLog(operator, task.index(), new Extent(name, 0, 1, 0), 1));
       }
     }
     ledger.recording(assignment.attempt(), ended, capture);
-    group.whenDone(() -> reports.accept(new Report.Recorded(ended, logs, objects, abandoned)));
+    var landed = new Report.Recorded(ended, logs, objects, Map.of());
+    if (logs.isEmpty()) {
+      reports.accept(landed);
+      return;
+    }
+    var unsent =
+        new ModelRoom.Logs(
+            objectNames,
+            lost -> {
+              waiting.remove(ended);
+              reports.accept(
+                  lost == null
+                      ? landed
+                      : new Report.Recorded(ended, List.of(), List.of(), Map.of("read", lost)));
+            });
+    waiting.put(ended, unsent);
+    node.room.add(unsent);
   }
 
   private void crash() {
@@ -272,20 +293,15 @@ final class ModelTasks implements Deployment {
     group.whenDone(() -> reports.accept(report));
   }
 
-  private StoredObject upload(Kind kind, byte[] content, Group group) {
+  private String name(Kind kind) {
     String unique = node.member.id() + "-" + names++;
-    String name =
-        Layout.data(assignment.submission().name(), assignment.attempt(), epoch, kind, unique);
+    return Layout.data(assignment.submission().name(), assignment.attempt(), epoch, kind, unique);
+  }
+
+  private StoredObject upload(Kind kind, byte[] content, Group group) {
+    String name = name(kind);
     group.outstanding++;
-    long millis = time.between(1, 40);
-    if (node.world.captureBottleneck != Bottleneck.NONE) {
-      millis += 400;
-    }
-    if (kind == Kind.LOG) {
-      millis += node.logDelayMillis + time.between(0, node.world.captureDelayMillis);
-      node.sawSlowStore(millis - 2_000);
-    }
-    node.after(millis, () -> land(name, content, group));
+    node.after(time.between(1, 40), () -> land(name, content, group));
     return Checked.describe(name, ByteBuffer.wrap(content));
   }
 
@@ -306,7 +322,7 @@ final class ModelTasks implements Deployment {
       node.sawFullStore();
     }
     if (!closed) {
-      node.after(name.contains("/LOG-") ? 1_000 : 300, () -> land(name, content, group));
+      node.after(300, () -> land(name, content, group));
     }
   }
 

@@ -21,13 +21,16 @@ final class SimulatedNode extends Host implements Environment {
   private final ControlPlane plane;
   private final long clockErrorMillis;
   private long fullUntil;
-  private long slowUntil;
+  final ModelRoom room = new ModelRoom(this);
 
   /** How much longer than usual a barrier takes to pass this node's tasks. */
   long barrierDelayMillis;
 
   /** How much longer than usual this node's logs take to land. */
   long logDelayMillis;
+
+  /** Whether state and output leave the store no time for this node's logs. */
+  boolean logsStuck;
 
   SimulatedNode(World world, Member member) {
     super(world, member);
@@ -38,10 +41,6 @@ final class SimulatedNode extends Host implements Environment {
 
   void sawFullStore() {
     fullUntil = time.now() + 2_000;
-  }
-
-  void sawSlowStore(long millis) {
-    slowUntil = Math.max(slowUntil, time.now() + millis);
   }
 
   @Override
@@ -116,10 +115,13 @@ final class SimulatedNode extends Host implements Environment {
   }
 
   @Override
-  public Pressure pressure() {
-    return time.now() < fullUntil
-        ? Pressure.FULL
-        : time.now() < slowUntil ? Pressure.SLOW : Pressure.NONE;
+  public boolean storeFull() {
+    return time.now() < fullUntil;
+  }
+
+  @Override
+  public double logRoomUsed() {
+    return room.used();
   }
 
   @Override

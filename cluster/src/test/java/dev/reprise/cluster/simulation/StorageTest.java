@@ -9,88 +9,14 @@ import dev.reprise.cluster.protocol.Request;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Retention;
-import dev.reprise.store.manifest.Submission;
-import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Shedding, retention and a full store, in simulated time. */
+/** Retention and a full store, in simulated time. */
 class StorageTest {
   private final Rig rig = new Rig(1, 3);
   private final World world = rig.world;
-
-  @Test
-  void aLastingBacklogShedsTheSourcesOfAPipelineThatLeftCaptureToTheDefault() {
-    var rig = new Rig(1, 2);
-    rig.start("insists", 2);
-    Request.Submit plain =
-        World.submission("p", 2, Rig.ENDLESS, Rig.EPOCH_MILLIS, World.OPERATORS, Retention.DEFAULT);
-    Submission was = plain.submission();
-    var submission =
-        new Submission(
-            was.name(),
-            was.code(),
-            was.parameters(),
-            was.inputs(),
-            was.outputs(),
-            was.epochMillis(),
-            was.capture(),
-            was.retention(),
-            true,
-            null,
-            null);
-    rig.status(new Request.Submit("submit-p", submission, plain.plan()));
-    rig.world.loads.putAll(Map.of("p", 0.1, "insists", 0.1));
-
-    rig.world.behind = true;
-    rig.time.run(8_000);
-    assertThat(rig.status("p").shed()).isEmpty();
-    rig.time.run(12_000);
-    assertThat(rig.status("p").shed()).containsExactly("read");
-    assertThat(rig.status("insists").shed()).isEmpty();
-    Epoch last = rig.world.ledger("p").history().epochs().reversed().get(1);
-    assertThat(last.operators()).containsExactly("count");
-    assertThat(last.gaps().get("read")).contains("behind");
-
-    rig.world.behind = false;
-    rig.time.run(2 * Rig.EPOCH_MILLIS);
-    assertThat(rig.status("p").shed()).isEmpty();
-  }
-
-  @Test
-  void sourcesAreShedFirstAndTheRestComesInRuns() {
-    Ledger ledger = rig.start("p", 3);
-    world.captureBottleneck = Bottleneck.SOURCES;
-    rig.time.run(5 * EPOCH_MILLIS);
-    assertThat(rig.status("p").shed()).containsExactly("read");
-    int from = ledger.epochs().size();
-    rig.time.run(101 * EPOCH_MILLIS);
-    List<Ledger.Committed> epochs = ledger.epochs().subList(from, from + 100);
-    assertThat(epochs.stream().filter(epoch -> epoch.listed.equals(List.of("count"))))
-        .hasSizeGreaterThan(85);
-    assertThat(ledger.history().epoch(from + 1).orElseThrow().gaps())
-        .containsEntry("read", "shed under storage pressure");
-  }
-
-  @ParameterizedTest
-  @EnumSource(names = {"SOURCES", "ALL"})
-  void captureIsBackWithinTwoEpochsOfThePressureEnding(Bottleneck bottleneck) {
-    Ledger ledger = rig.start("p", 3);
-    for (int round = 0; round < 30; round++) {
-      world.captureBottleneck = bottleneck;
-      rig.time.run(rig.time.between(5 * EPOCH_MILLIS, 10 * EPOCH_MILLIS));
-      world.captureBottleneck = Bottleneck.NONE;
-      long running = ledger.runningEpoch;
-      rig.time.run(5 * EPOCH_MILLIS);
-      assertThat(ledger.history().epoch(running + 2).orElseThrow().operators())
-          .as(rig.time::story)
-          .isEqualTo(World.OPERATORS);
-    }
-    assertThat(ledger.history().attempt()).isOne();
-  }
 
   @Test
   void storageStaysBoundedOnAPipelineThatRunsOn() {

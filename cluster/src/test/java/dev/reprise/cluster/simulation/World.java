@@ -43,7 +43,11 @@ final class World {
   boolean behind;
 
   long captureDelayMillis = 30;
-  Bottleneck captureBottleneck = Bottleneck.NONE;
+
+  /** How many epochs' logs can wait on a node. */
+  int logRoomEpochs = 100;
+
+  double logDamageChance;
   boolean everFull;
   long storeCalls;
 

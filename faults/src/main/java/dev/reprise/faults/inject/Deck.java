@@ -24,6 +24,7 @@ public final class Deck {
                 NodeFaults.all(),
                 NetworkFaults.all(),
                 StoreFaults.all(),
+                LateLogFaults.all(),
                 StepFaults.all(),
                 Operations.all())
             .flatMap(List::stream)

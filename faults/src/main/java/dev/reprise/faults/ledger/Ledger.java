@@ -74,6 +74,7 @@ public final class Ledger implements PipelineDefinition {
     Flow<Move> moves =
         pipeline
             .read("moves", Move.class)
+            .allowFutureTimes() // The feed ends with such a time, to fire every timer.
             .eventTime(Move::ts, Duration.ofMillis(LAG_MILLIS))
             .filter(move -> !move.account().isEmpty());
     Flow<Booked> booked = post(moves);

@@ -12,8 +12,12 @@ final class NarrowLink {
 
   private NarrowLink() {}
 
-  /** Leaves room for all that checkpoints need, and {@code share} of what capture needs. */
-  static void throttle(Trial trial, int epochs, double share)
+  /**
+   * Lets through all that checkpoints need, and {@code share} of what capture needs.
+   *
+   * @param roomy whether the nodes can hold the logs that do not get through
+   */
+  static void throttle(Trial trial, int epochs, double share, boolean roomy)
       throws IOException, InterruptedException {
     Throttle link = trial.cluster.throttle();
     trial.start();
@@ -34,17 +38,18 @@ final class NarrowLink {
         (total - capture) / 1e6, capture / 1e6, limit / 1e6);
 
     long lifted = trial.pass(epochs);
+    int waiting = trial.job().history().pending().size();
     link.lift();
     long end = trial.pass(CALM_EPOCHS);
     Timeline all = trial.finish();
     Timeline pressed = all.during(start, lifted);
-    long delay = pressed.oldestMillis() - trial.options.epochMillis;
-    trial.expect(
-        delay < 2 * trial.options.epochMillis,
-        "a record's commit came at most %d ms later than its epoch's length (%d ms before)",
-        delay,
-        all.during(calm, start).oldestMillis() - trial.options.epochMillis);
-    trial.expect(pressed.epochsUntilWhole() > 0, "under the throttle: %s", pressed);
+    trial.expectPromptCommits(pressed);
+    if (roomy) {
+      trial.expect(waiting > 2, "the logs of %d epochs were waiting at its end", waiting);
+      trial.expect(all.epochsUntilWhole() == 0, "no gap under the throttle: %s", pressed);
+    } else {
+      trial.expect(pressed.epochsUntilWhole() > 0, "under the throttle: %s", pressed);
+    }
     List<Integer> runs = pressed.runs();
     trial.expect(runs.stream().anyMatch(run -> run >= 2), "runs of listed epochs: %s", runs);
     trial.expectCaptureBack(all, lifted, end);
@@ -58,7 +63,8 @@ final class NarrowLink {
     long back = System.currentTimeMillis();
     trial.say("the first commit came %d ms after the store", trial.pass(1) - back);
     trial.say("the backlog was gone after %d ms", trial.catchUp() - back);
-    long end = trial.pass(CALM_EPOCHS);
-    trial.expectCaptureBack(trial.finish(), back, end);
+    trial.pass(CALM_EPOCHS);
+    Timeline all = trial.finish();
+    trial.expect(all.epochsUntilWhole() == 0, "no gap: %s", all);
   }
 }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -23,10 +24,19 @@ import picocli.CommandLine.Parameters;
 public final class Pressure implements Callable<Integer> {
   enum Scenario {
     THROTTLED,
+    NO_ROOM,
     OUTAGE,
     FULL_DIRECTORY,
     FULL_S3,
-    FLAPPING
+    FLAPPING,
+    DISK,
+    DAMAGED_DISK,
+    FULL_DISK;
+
+    /** Whether nodes reach the store by the proxy, and not by the throttle. */
+    boolean refusesLogs() {
+      return this == FLAPPING || this == DISK || this == DAMAGED_DISK || this == FULL_DISK;
+    }
   }
 
   @Parameters(description = "Any of ${COMPLETION-CANDIDATES}.")
@@ -53,7 +63,9 @@ public final class Pressure implements Callable<Integer> {
   @Option(names = "--outage-seconds", description = "How long the outage lasts.")
   int outageSeconds = 120;
 
-  @Option(names = "--memory", description = "Each node's --memory.")
+  @Option(
+      names = "--memory",
+      description = "Each node's --memory, unless it is meant to run short.")
   String memory = "512m";
 
   public static void main(String[] arguments) {
@@ -73,21 +85,30 @@ public final class Pressure implements Callable<Integer> {
     return passed ? 0 : 1;
   }
 
+  List<String> nodeOptions(Scenario scenario) {
+    return switch (scenario) {
+      case NO_ROOM, FLAPPING -> List.of("--memory", "32m", "--log-disk", "1");
+      case DISK, DAMAGED_DISK, FULL_DISK -> List.of("--memory", "64m");
+      default -> List.of("--memory", memory);
+    };
+  }
+
   private boolean run(Scenario scenario) throws IOException, InterruptedException {
     String name = scenario.name().toLowerCase(Locale.ROOT);
     Path folder = dir.toAbsolutePath().resolve(name);
     boolean full = scenario == Scenario.FULL_DIRECTORY || scenario == Scenario.FULL_S3;
     boolean passed;
     try (var disk = full ? new SmallDisk(folder.resolve("data/shared")) : null;
-        var trial = new Trial(this, name, folder, scenario != Scenario.FULL_DIRECTORY)) {
-      if (disk != null) {
-        disk.fill(trial);
-      } else if (scenario == Scenario.THROTTLED) {
-        NarrowLink.throttle(trial, epochs, share);
-      } else if (scenario == Scenario.OUTAGE) {
-        NarrowLink.cut(trial, outageSeconds);
-      } else {
-        SameOutput.check(trial);
+        var trial = new Trial(this, name, folder, scenario)) {
+      switch (scenario) {
+        case FULL_DIRECTORY, FULL_S3 -> Objects.requireNonNull(disk).fill(trial);
+        case THROTTLED -> NarrowLink.throttle(trial, epochs, share, true);
+        case NO_ROOM -> NarrowLink.throttle(trial, epochs, share, false);
+        case OUTAGE -> NarrowLink.cut(trial, outageSeconds);
+        case FLAPPING -> SameOutput.check(trial);
+        case DISK -> LogsOnDisk.sound(trial);
+        case DAMAGED_DISK -> LogsOnDisk.damaged(trial);
+        case FULL_DISK -> LogsOnDisk.full(trial);
       }
       passed = trial.passed();
     }

@@ -53,12 +53,8 @@ final class SmallDisk implements AutoCloseable {
 
     Timeline all = trial.finish();
     Timeline pressed = all.during(start, stuffed);
-    long delay = pressed.oldestMillis() - trial.options.epochMillis;
     trial.expect(expired, "old captures expired to make room: %s", pressed);
-    trial.expect(
-        delay < 2 * trial.options.epochMillis,
-        "a record's commit came at most %d ms later than its epoch's length",
-        delay);
+    trial.expectPromptCommits(pressed);
     trial.expect(
         status.contains("is full"), "with no byte left, status says that the store is full");
     trial.expectCaptureBack(all, freed, end);

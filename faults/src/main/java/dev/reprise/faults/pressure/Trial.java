@@ -33,13 +33,14 @@ final class Trial implements AutoCloseable {
   private @Nullable LedgerJob job;
   private boolean missed;
 
-  Trial(Pressure options, String name, Path folder, boolean s3)
+  Trial(Pressure options, String name, Path folder, Pressure.Scenario scenario)
       throws IOException, InterruptedException {
     this.options = options;
     this.name = name;
     this.folder = folder;
-    var shape = new Cluster.Shape(NODES, null, s3, List.of(), List.of("--memory", options.memory));
-    cluster = new Cluster(shape, folder, true);
+    boolean s3 = scenario != Pressure.Scenario.FULL_DIRECTORY;
+    var shape = new Cluster.Shape(NODES, null, s3, List.of(), options.nodeOptions(scenario));
+    cluster = new Cluster(shape, folder, !scenario.refusesLogs());
   }
 
   void startNodes() throws IOException, InterruptedException {
@@ -58,6 +59,19 @@ final class Trial implements AutoCloseable {
 
   LedgerJob job() {
     return Objects.requireNonNull(job);
+  }
+
+  /** Has the store refuse every log, and nothing else, until the proxy passes all again. */
+  void refuseLogs() {
+    cluster
+        .proxy()
+        .intercept(request -> {
+          if (request.method().equals("PUT") && request.target().contains("/LOG-")) {
+            request.refuse(503, "SlowDown");
+          } else {
+            request.pass();
+          }
+        });
   }
 
   /** Waits for so many commits, and returns the time then. */
@@ -107,6 +121,15 @@ final class Trial implements AutoCloseable {
             .where(row -> row.epoch().startMillis() >= fromMillis)
             .epochsUntilWhole();
     expect(epochs <= 2, "epochs begun after the trouble and before capture was whole: %d", epochs);
+  }
+
+  /** Checks that no record of these epochs was delayed by two epochs. */
+  void expectPromptCommits(Timeline pressed) {
+    long delay = pressed.oldestMillis() - options.epochMillis;
+    expect(
+        delay < 2 * options.epochMillis,
+        "a record's commit came at most %d ms later than its epoch's length",
+        delay);
   }
 
   void expect(boolean met, String figure, Object... values) {

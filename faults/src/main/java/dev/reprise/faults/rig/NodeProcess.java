@@ -111,10 +111,14 @@ public final class NodeProcess {
     Machine.delete(disk);
   }
 
-  /** Truncates each file, or changes bytes all through it. Returns how many there were. */
   public int damageDisk(RandomGenerator random) throws IOException {
+    return damage(disk, random);
+  }
+
+  /** Truncates each file, or changes bytes all through it. Returns how many there were. */
+  public static int damage(Path folder, RandomGenerator random) throws IOException {
     int damaged = 0;
-    for (Path path : Machine.tree(disk)) {
+    for (Path path : Machine.tree(folder)) {
       if (Files.isRegularFile(path) && Files.size(path) > 0) {
         damaged++;
         try (var file = new RandomAccessFile(path.toFile(), "rw")) {

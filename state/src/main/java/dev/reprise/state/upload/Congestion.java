@@ -10,14 +10,17 @@ import java.util.concurrent.TimeUnit;
  * and a prompt one widens it. Times are {@link System#nanoTime} readings. Not thread-safe.
  */
 final class Congestion {
-  static final int MOST_CAPTURES = 8;
+  static final int FIRST_CAPTURES = 8;
+
+  /** One connection to S3 carries under 100 MB/s. */
+  static final int MOST_CAPTURES = 32;
 
   private static final double SLOWDOWN = 3;
 
   /**
    * No upload is slow before this. Shorter stalls come from syncs, and backing off won't end them.
    */
-  private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The best speed is that of this period and the last, so a store that stays slow is relearnt. */
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(15);
@@ -25,7 +28,12 @@ final class Congestion {
   /** Smaller uploads need little bandwidth, and say little about it. */
   static final long SMALL_BYTES = 1 << 20;
 
-  private double window = MOST_CAPTURES;
+  private double window = FIRST_CAPTURES;
+
+  /** How many captures may run while they start again, one more for each that lands. */
+  private int restarted = MOST_CAPTURES;
+
+  private double recentBytesPerNano = Double.POSITIVE_INFINITY;
   private long narrowedAt;
   private long periodStart;
   private double bestBytesPerNano;
@@ -43,9 +51,14 @@ final class Congestion {
         && (bytes < SMALL_BYTES || elapsedNanos * best > SLOWDOWN * bytes);
   }
 
-  void landed(long bytes, long start, long now) {
+  /** A window that is not in use says nothing of the store, so it drifts back to the first. */
+  void landed(long bytes, long start, long now, int runningCaptures) {
     if (!slow(bytes, now - start)) {
-      window = Math.min(MOST_CAPTURES, window + 1 / window);
+      boolean widen = window < FIRST_CAPTURES || 2 * runningCaptures >= window;
+      window =
+          widen
+              ? Math.min(MOST_CAPTURES, window + 1 / Math.min(window, FIRST_CAPTURES))
+              : Math.max(FIRST_CAPTURES, window - 1 / window);
     } else if (start - narrowedAt >= 0) { // Uploads that overlap report the same congestion.
       window = Math.max(1, window / 2);
       narrowedAt = now;
@@ -56,12 +69,28 @@ final class Congestion {
         earlierBestBytesPerNano = bestBytesPerNano;
         bestBytesPerNano = 0;
       }
-      bestBytesPerNano = Math.max(bestBytesPerNano, (double) bytes / Math.max(1, now - start));
+      double speed = (double) bytes / Math.max(1, now - start);
+      bestBytesPerNano = Math.max(bestBytesPerNano, speed);
+      recentBytesPerNano = 1 / (0.75 / recentBytesPerNano + 0.25 / speed);
     }
   }
 
   /** How many capture uploads may run at once. */
   int captures() {
-    return (int) window;
+    return Math.min((int) window, restarted);
+  }
+
+  /** Captures have been held back, and must not all start at once. */
+  void restartCaptures() {
+    restarted = 1;
+  }
+
+  void captureLanded() {
+    restarted = Math.min(MOST_CAPTURES, restarted + 1);
+  }
+
+  /** What one upload has lately carried in a quarter of the time that makes it slow. */
+  long briefBytes() {
+    return (long) (recentBytesPerNano * GRACE_NANOS / 4);
   }
 }

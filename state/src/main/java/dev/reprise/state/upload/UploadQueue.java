@@ -19,16 +19,19 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -40,21 +43,16 @@ import org.slf4j.LoggerFactory;
  * <p>Each priority has a lane with slots of its own, so a checkpoint never queues behind a capture.
  * Compaction and capture start nothing while a checkpoint is under way, unless that is small and
  * not overdue. {@link Congestion} sets the width of capture's lane.
+ *
+ * <p>Other nodes share the store too, and a node can't see their checkpoints. So while its own are
+ * slow, a pipeline's captures wait from each barrier until its commit, and use only the time that
+ * is left before the next.
  */
 public final class UploadQueue implements AutoCloseable {
-  /** How writes to the store are faring. */
-  public enum Pressure {
-    NONE,
-    /** Captures are queueing behind a store that can't keep up. */
-    SLOW,
-    /** The store has just refused a write for lack of space. */
-    FULL
-  }
-
   private static final Logger LOG = LoggerFactory.getLogger(UploadQueue.class);
   private static final int CHECKPOINT_SLOTS = 16;
   private static final int COMPACTION_SLOTS = 2;
-  private static final long BEHIND_NANOS = SECONDS.toNanos(2);
+  private static final long CONTENDED_NANOS = SECONDS.toNanos(10);
   private static final long FULL_NANOS = SECONDS.toNanos(1);
   private static final long WARNING_NANOS = SECONDS.toNanos(10);
   private static final long LONGEST_RETRY_MILLIS = 500;
@@ -65,6 +63,11 @@ public final class UploadQueue implements AutoCloseable {
   }
 
   private final Store store;
+  private final BooleanSupplier capturesUrgent;
+
+  /** Those whose last barrier's epoch has not committed. */
+  private final Set<Session> committing = new HashSet<>();
+
   private final Map<Priority, Lane> lanes = new EnumMap<>(Priority.class);
   private final Congestion congestion = new Congestion(System.nanoTime());
 
@@ -73,20 +76,64 @@ public final class UploadQueue implements AutoCloseable {
 
   private long fullAt = System.nanoTime() - FULL_NANOS;
   private long warnedAt = System.nanoTime() - WARNING_NANOS;
+  private long slowAt = System.nanoTime() - CONTENDED_NANOS;
   private boolean closed;
+  private volatile long briefBytes = Long.MAX_VALUE;
 
   public UploadQueue(Store store) {
+    this(store, () -> false);
+  }
+
+  /** While {@code capturesUrgent}, captures wait for nothing. It must take no lock. */
+  public UploadQueue(Store store, BooleanSupplier capturesUrgent) {
     this.store = store;
+    this.capturesUrgent = capturesUrgent;
     for (Priority priority : Priority.values()) {
       lanes.put(priority, new Lane());
     }
   }
 
-  /** The uploads of one deployment. */
+  /** Uploads for one pipeline that end together. */
   public final class Session implements Uploads, AutoCloseable {
+    private final String pipeline;
     private boolean ended;
 
-    private Session() {}
+    /** Whether state or output has been slow to land since the last barrier, or the one before. */
+    private boolean slow;
+
+    private boolean slowBefore;
+
+    private Session(String pipeline) {
+      this.pipeline = pipeline;
+    }
+
+    @Override
+    public long briefBytes() {
+      return briefBytes;
+    }
+
+    /** Says that an epoch is ending. */
+    public void barrier() {
+      synchronized (UploadQueue.this) {
+        slowBefore = slow;
+        slow = false;
+        if (!ended) {
+          committing.add(this);
+        }
+      }
+    }
+
+    /** Says that the last barrier's epoch has committed. */
+    public void committed() {
+      synchronized (UploadQueue.this) {
+        if (committing.remove(this)) {
+          if (slow || slowBefore) {
+            congestion.restartCaptures();
+          }
+          dispatch();
+        }
+      }
+    }
 
     @Override
     public CompletableFuture<StoredObject> put(
@@ -120,6 +167,7 @@ public final class UploadQueue implements AutoCloseable {
         ended = true;
       }
       withdraw(upload -> upload.session == this);
+      committed();
     }
   }
 
@@ -158,21 +206,18 @@ public final class UploadQueue implements AutoCloseable {
     }
   }
 
+  /** For uploads that have nothing to do with any pipeline's captures. */
   public Session open() {
-    return new Session();
+    return open("");
   }
 
-  public synchronized Pressure pressure() {
-    long now = System.nanoTime();
-    if (now - fullAt < FULL_NANOS) {
-      return Pressure.FULL;
-    }
-    Lane captures = lane(CAPTURE);
-    Upload next = captures.waiting.peek();
-    boolean behind =
-        (next != null && now - next.queuedAt > BEHIND_NANOS)
-            || overdue(captures, now - BEHIND_NANOS);
-    return behind ? Pressure.SLOW : Pressure.NONE;
+  public Session open(String pipeline) {
+    return new Session(pipeline);
+  }
+
+  /** Whether the store has just refused a write for lack of space. */
+  public synchronized boolean storeFull() {
+    return System.nanoTime() - fullAt < FULL_NANOS;
   }
 
   @Override
@@ -194,13 +239,21 @@ public final class UploadQueue implements AutoCloseable {
     }
     long now = System.nanoTime();
     // A barrier waits for its epoch's earlier output too, so neither lane holds back the other.
-    start(lane(CHECKPOINT), CHECKPOINT_SLOTS);
-    start(lane(OUTPUT), CHECKPOINT_SLOTS);
+    start(lane(CHECKPOINT), CHECKPOINT_SLOTS, _ -> true);
+    start(lane(OUTPUT), CHECKPOINT_SLOTS, _ -> true);
+    if (capturesUrgent.getAsBoolean()) {
+      start(lane(CAPTURE), Congestion.MOST_CAPTURES, _ -> true);
+    }
     long awaited = lane(CHECKPOINT).running.stream().mapToLong(upload -> upload.bytes).sum();
     if (awaited < Congestion.SMALL_BYTES && !overdue(lane(CHECKPOINT), now)) {
-      start(lane(COMPACTION), COMPACTION_SLOTS);
-      start(lane(CAPTURE), congestion.captures());
+      start(lane(COMPACTION), COMPACTION_SLOTS, _ -> true);
+      start(lane(CAPTURE), congestion.captures(), upload -> !awaitsSlowCommit(upload.session));
     }
+  }
+
+  private boolean awaitsSlowCommit(Session of) {
+    return committing.stream()
+        .anyMatch(other -> (other.slow || other.slowBefore) && other.pipeline.equals(of.pipeline));
   }
 
   private boolean overdue(Lane lane, long now) {
@@ -208,11 +261,15 @@ public final class UploadQueue implements AutoCloseable {
         .anyMatch(upload -> congestion.slow(upload.bytes, now - upload.queuedAt));
   }
 
-  private void start(Lane lane, int slots) {
-    while (lane.running.size() < slots && !lane.waiting.isEmpty()) {
-      Upload upload = lane.waiting.remove();
-      lane.running.add(upload);
-      threads.execute(() -> run(upload));
+  private void start(Lane lane, int slots, Predicate<Upload> mayStart) {
+    for (var waiting = lane.waiting.iterator();
+        lane.running.size() < slots && waiting.hasNext(); ) {
+      Upload upload = waiting.next();
+      if (mayStart.test(upload)) {
+        waiting.remove();
+        lane.running.add(upload);
+        threads.execute(() -> run(upload));
+      }
     }
   }
 
@@ -265,7 +322,19 @@ public final class UploadQueue implements AutoCloseable {
   }
 
   private synchronized void landed(Upload upload, long start) {
-    congestion.landed(upload.bytes, start, System.nanoTime());
+    long now = System.nanoTime();
+    congestion.landed(upload.bytes, start, now, lane(CAPTURE).running.size());
+    if (upload.priority == CAPTURE) {
+      congestion.captureLanded();
+    }
+    if ((upload.priority == CHECKPOINT || upload.priority == OUTPUT)
+        && now - upload.queuedAt > Congestion.GRACE_NANOS) {
+      upload.session.slow = true;
+      slowAt = now;
+    }
+    // Small objects would only slow a store whose time goes on each call.
+    boolean contended = now - slowAt < CONTENDED_NANOS && !capturesUrgent.getAsBoolean();
+    briefBytes = contended ? congestion.briefBytes() : Long.MAX_VALUE;
   }
 
   private synchronized void failed(Upload upload, IOException e) {

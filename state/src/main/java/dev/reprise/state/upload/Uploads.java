@@ -34,4 +34,12 @@ public interface Uploads {
       Priority priority, StoredObject object, ByteBuffer... content) {
     return put(priority, object.name(), content);
   }
+
+  /**
+   * The most bytes for a write that should give way to checkpoints, which it can not do once it has
+   * begun. There is a limit only while those are slow.
+   */
+  default long briefBytes() {
+    return Long.MAX_VALUE;
+  }
 }

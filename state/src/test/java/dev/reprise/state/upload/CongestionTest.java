@@ -14,7 +14,7 @@ class CongestionTest {
   @Test
   void aStoreThatHasAlwaysBeenSlowIsNotCongested() {
     upload(10, 2000);
-    assertThat(congestion.captures()).isEqualTo(Congestion.MOST_CAPTURES);
+    assertThat(congestion.captures()).isEqualTo(Congestion.FIRST_CAPTURES);
   }
 
   @Test
@@ -30,35 +30,55 @@ class CongestionTest {
     upload(3, 1100);
     assertThat(congestion.captures()).isOne();
     upload(40, 20);
-    assertThat(congestion.captures()).isEqualTo(Congestion.MOST_CAPTURES);
+    assertThat(congestion.captures()).isEqualTo(Congestion.FIRST_CAPTURES);
   }
 
   @Test
   void slowSyncsAreNotCongestion() {
     upload(1, 5);
     upload(10, 600);
-    assertThat(congestion.captures()).isEqualTo(Congestion.MOST_CAPTURES);
+    assertThat(congestion.captures()).isEqualTo(Congestion.FIRST_CAPTURES);
   }
 
   @Test
   void oneStallCountsOnceHoweverManyUploadsItHits() {
     upload(1, 20);
     for (int i = 0; i < 8; i++) {
-      congestion.landed(BYTES, now, now + 2000 * MILLI);
+      congestion.landed(BYTES, now, now + 2000 * MILLI, 0);
     }
-    assertThat(congestion.captures()).isEqualTo(Congestion.MOST_CAPTURES / 2);
+    assertThat(congestion.captures()).isEqualTo(Congestion.FIRST_CAPTURES / 2);
   }
 
   @Test
   void aStoreThatStaysSlowIsRelearnt() {
     upload(1, 20);
     upload(70, 1100);
+    assertThat(congestion.captures()).isEqualTo(Congestion.FIRST_CAPTURES);
+  }
+
+  @Test
+  void theWindowWidensWhileItIsFullAndUploadsArePrompt() {
+    for (int i = 0; i < 200; i++) {
+      congestion.landed(BYTES, now, now + 100 * MILLI, congestion.captures());
+    }
     assertThat(congestion.captures()).isEqualTo(Congestion.MOST_CAPTURES);
+    upload(1_000, 100);
+    assertThat(congestion.captures()).isEqualTo(Congestion.FIRST_CAPTURES);
+  }
+
+  @Test
+  void capturesThatWereHeldBackStartOneByOneAndAreSmallOnASlowLink() {
+    congestion.restartCaptures();
+    assertThat(congestion.captures()).isOne();
+    congestion.captureLanded();
+    assertThat(congestion.captures()).isEqualTo(2);
+    upload(20, 1000);
+    assertThat(congestion.briefBytes()).isBetween(BYTES / 5, BYTES / 3);
   }
 
   private void upload(int count, long millis) {
     for (int i = 0; i < count; i++) {
-      congestion.landed(BYTES, now, now + millis * MILLI);
+      congestion.landed(BYTES, now, now + millis * MILLI, 0);
       now += millis * MILLI;
     }
   }

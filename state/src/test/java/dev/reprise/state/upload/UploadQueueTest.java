@@ -5,7 +5,6 @@ import static dev.reprise.state.upload.Uploads.Priority.CHECKPOINT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.reprise.state.upload.UploadQueue.Pressure;
 import dev.reprise.state.upload.Uploads.Priority;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
@@ -54,7 +53,7 @@ class UploadQueueTest {
     writes.take().fail(new IOException("down"));
     writes.take().fail(new StoreFull("test", "no space"));
     Write last = writes.take();
-    assertThat(queue.pressure()).isEqualTo(Pressure.FULL);
+    assertThat(queue.storeFull()).isTrue();
     last.land();
     assertThat(result.get()).isEqualTo(Checked.describe("state", content));
   }
@@ -75,18 +74,48 @@ class UploadQueueTest {
   }
 
   @Test
-  void stuckCapturesShowAsPressureAndHoldUpNoCheckpoint() throws Exception {
+  void stuckCapturesHoldUpNoCheckpoint() throws Exception {
     for (int i = 0; i < 50; i++) {
       assertThat(put(CAPTURE, "log" + i)).isNotDone();
     }
-    for (int i = 0; i < Congestion.MOST_CAPTURES; i++) {
+    for (int i = 0; i < Congestion.FIRST_CAPTURES; i++) {
       writes.take();
     }
     var state = put(CHECKPOINT, "state");
     writes.take().land();
     assertThat(state.get().name()).isEqualTo("state");
-    while (queue.pressure() != Pressure.SLOW) {
-      Thread.sleep(50);
+  }
+
+  @Test
+  void afterASlowCheckpointAPipelinesCapturesWaitForItsCommit() throws Exception {
+    var tasks = queue.open("p");
+    tasks.barrier();
+    var state = tasks.put(CHECKPOINT, "state", content);
+    Write slow = writes.take();
+    Thread.sleep(1100);
+    slow.land();
+    state.get();
+    var log = queue.open("p").put(CAPTURE, "log", content);
+    var other = queue.open("other").put(CAPTURE, "other", content);
+    writes.take().land();
+    other.get();
+    tasks.barrier();
+    assertThat(writes.poll(100, TimeUnit.MILLISECONDS)).isNull();
+    tasks.committed();
+    writes.take().land();
+    assertThat(log.get().name()).isEqualTo("log");
+  }
+
+  @Test
+  void urgentCapturesWaitForNoCheckpoint() throws Exception {
+    try (var sharing = new UploadQueue(heldStore(), () -> true)) {
+      var state = sharing.open().put(CHECKPOINT, "state", ByteBuffer.allocate(4 << 20));
+      Write large = writes.take();
+      var log = sharing.open().put(CAPTURE, "log", content);
+      writes.take().land();
+      assertThat(log.get().name()).isEqualTo("log");
+      assertThat(state).isNotDone();
+      large.land();
     }
   }
 

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param inputs each source's URL
  * @param outputs each output's URL
  * @param capture the operators to record
- * @param shedsWhenBehind whether sources go unrecorded while that would add to a lasting backlog
  * @param redirected for some outputs, the last attempt whose version's sink is given up. What those
  *     versions left unpublished goes where this one publishes
  * @param id tells the pipeline from any other that had its name, and is the same in all its
@@ -29,7 +28,6 @@ public record Submission(
     long epochMillis,
     List<String> capture,
     Retention retention,
-    boolean shedsWhenBehind,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, Long> redirected,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String id) {
 
@@ -43,7 +41,7 @@ public record Submission(
             .formatted(name);
   }
 
-  /** A submission that records all that it names, however far behind it is. */
+  /** A submission that redirects no output. */
   public Submission(
       String name,
       StoredObject code,
@@ -53,18 +51,7 @@ public record Submission(
       long epochMillis,
       List<String> capture,
       Retention retention) {
-    this(
-        name,
-        code,
-        parameters,
-        inputs,
-        outputs,
-        epochMillis,
-        capture,
-        retention,
-        false,
-        null,
-        null);
+    this(name, code, parameters, inputs, outputs, epochMillis, capture, retention, null, null);
   }
 
   /** The same, with the default retention. */

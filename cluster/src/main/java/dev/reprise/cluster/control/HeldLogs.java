@@ -1,0 +1,156 @@
+package dev.reprise.cluster.control;
+
+import static dev.reprise.cluster.protocol.Context.BEAT_MILLIS;
+import static dev.reprise.cluster.protocol.Context.SILENCE_MILLIS;
+
+import dev.reprise.cluster.protocol.Context;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.cluster.protocol.Message;
+import dev.reprise.cluster.protocol.WantedLogs;
+import dev.reprise.runtime.AttemptLogs;
+import dev.reprise.runtime.Report;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What this node has of captures that are not settled: logs that wait, and reports of logs that
+ * have landed. They outlive their attempt and its leader. The node offers them to whoever leads the
+ * pipeline, until it is told that they are no longer wanted.
+ */
+final class HeldLogs {
+  /** After this long without an answer, offers also go by way of the controller. */
+  private static final long UNANSWERED_MILLIS = 3 * BEAT_MILLIS;
+
+  /** Nobody leads a pipeline that is silent for so long while the store answers. */
+  private static final long FORSAKEN_MILLIS = 600_000;
+
+  /** Reports are repeated until their epochs are settled, so only the oldest are sent. */
+  private static final int REPORTS_AN_OFFER = 64;
+
+  /** This node's part in one attempt. */
+  final class Part {
+    private final String pipeline;
+    private final long attempt;
+    private final int nodes;
+    private final AttemptLogs logs;
+
+    /** The epochs that have been checkpointed here, and may still be wanted. */
+    private final NavigableSet<Long> ended = new TreeSet<>();
+
+    private final NavigableMap<Long, Report.Recorded> reports = new TreeMap<>();
+    private Member leader;
+    private long answeredAt = context.now();
+    private long offeredAt = context.now();
+    private boolean running = true;
+
+    private Part(Member leader, Message.Deploy deploy, AttemptLogs logs) {
+      this.leader = leader;
+      this.logs = logs;
+      pipeline = deploy.pipeline();
+      attempt = deploy.attempt();
+      nodes = deploy.nodes().size();
+    }
+
+    void reported(Report report) {
+      if (report instanceof Report.Checkpointed done && running) {
+        ended.add(done.epoch());
+      } else if (report instanceof Report.Recorded recorded
+          && (running || ended.contains(recorded.epoch()))) {
+        reports.put(recorded.epoch(), recorded);
+        if (!running) {
+          offer();
+        }
+      }
+    }
+
+    /** The tasks have stopped, so no other epoch of theirs can commit. */
+    void stopped() {
+      running = false;
+      logs.keepOnly(ended::contains);
+      reports.keySet().retainAll(ended);
+      offer();
+    }
+
+    private void answered(Member by, WantedLogs wanted) {
+      leader = by;
+      answeredAt = context.now();
+      logs.keepOnly(epoch -> wanted.includes(attempt, epoch));
+      ended.removeIf(epoch -> !wanted.includes(attempt, epoch));
+      reports.keySet().removeIf(epoch -> !wanted.includes(attempt, epoch));
+    }
+
+    private long unansweredMillis() {
+      return context.now() - answeredAt;
+    }
+
+    private void offer() {
+      if (ended.isEmpty()) {
+        return;
+      }
+      offeredAt = context.now();
+      var offer =
+          new Message.LogsHeld(
+              pipeline,
+              attempt,
+              context.self,
+              nodes,
+              reports.values().stream().limit(REPORTS_AN_OFFER).toList());
+      Member router = controller.get();
+      if (unansweredMillis() < SILENCE_MILLIS) {
+        context.env.send(leader, offer);
+      }
+      if (router != null && unansweredMillis() >= UNANSWERED_MILLIS) {
+        context.env.send(router, offer);
+      }
+    }
+  }
+
+  private final Context context;
+  private final Supplier<@Nullable Member> controller;
+  private final List<Part> parts = new ArrayList<>();
+
+  HeldLogs(Context context, Supplier<@Nullable Member> controller) {
+    this.context = context;
+    this.controller = controller;
+  }
+
+  Part add(Member leader, Message.Deploy deploy, AttemptLogs logs) {
+    var part = new Part(leader, deploy, logs);
+    parts.add(part);
+    return part;
+  }
+
+  /** The pipelines that would lose a capture if this node left. */
+  List<String> pipelines() {
+    return parts.stream()
+        .filter(part -> !part.ended.isEmpty() && part.unansweredMillis() < 3 * SILENCE_MILLIS)
+        .map(part -> part.pipeline)
+        .toList();
+  }
+
+  void wanted(Member leader, String pipeline, WantedLogs wanted) {
+    parts.stream()
+        .filter(part -> part.pipeline.equals(pipeline))
+        .forEach(part -> part.answered(leader, wanted));
+  }
+
+  void tick() {
+    for (Part part : parts) {
+      if (Math.min(part.unansweredMillis(), context.storeSteadyMillis()) > FORSAKEN_MILLIS) {
+        part.logs.keepOnly(_ -> false);
+        part.ended.clear();
+      }
+      boolean steered = part.running && part.unansweredMillis() < UNANSWERED_MILLIS;
+      if (!steered && context.now() - part.offeredAt >= BEAT_MILLIS) {
+        part.offer();
+      }
+    }
+    parts.removeIf(part -> !part.running && part.ended.isEmpty());
+  }
+}
