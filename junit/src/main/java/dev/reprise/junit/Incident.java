@@ -4,11 +4,14 @@ import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.code.Reloaded;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.EventId;
 import dev.reprise.replay.keep.Approval;
 import dev.reprise.replay.keep.Transcript;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,7 @@ public final class Incident {
   private final Path bundle;
   private final Path resources;
   private final Answers answers = new Answers();
+  private final List<String> watched = new ArrayList<>();
 
   private Incident(Path bundle, Path resources) {
     this.resources = resources;
@@ -70,13 +74,28 @@ public final class Incident {
   }
 
   /**
+   * Has the approved file hold the key's state just after an event, as well as the outputs.
+   *
+   * @param event an id as {@code reprise show} prints it, such as {@code ledger.0.a1.e7.n12}
+   */
+  public Incident withStateAfter(String event) {
+    if (EventId.parse(event) == null) {
+      throw new IllegalArgumentException(
+          event + " is not an event's id; `reprise show` lists them");
+    }
+    watched.add(event);
+    return this;
+  }
+
+  /**
    * Runs the bundle's events through the definition's operator, on this thread. A bundle that is
    * missing or damaged, or that the code can't read, fails the test.
    */
   public Replayed replay(PipelineDefinition definition) {
     try {
       return new Replayed(
-          Transcript.of(bundle, answers.givenTo(Reloaded.of(() -> definition))), resources);
+          Transcript.of(bundle, answers.givenTo(Reloaded.of(() -> definition)), watched),
+          resources);
     } catch (CannotVerify e) {
       throw new AssertionError("cannot verify " + bundle + ": " + e.getMessage(), e);
     }

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.replay.show.Listing;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -239,5 +242,21 @@ class IncidentTest {
     byte[] whole = Files.readAllBytes(Path.of("src/test/resources", BUNDLE));
     Path cut = Files.write(dir.resolve("cut.bundle"), Arrays.copyOf(whole, whole.length - 1));
     assertFails(() -> Incident.file(cut).replay(FIXED), "cannot verify", "damaged");
+  }
+
+  @Test
+  void theStateAfterAnEventIsApprovedAndOutlivesNewFields(@TempDir Path dir) throws Exception {
+    List<String> ids = new ArrayList<>();
+    Listing.show(
+        Resources.folderOf(BUNDLE).resolve(BUNDLE), null, it -> ids.add(it.path("event").asText()));
+    ids.removeIf(String::isEmpty);
+    Incident incident = Incident.resource(BUNDLE).withStateAfter(ids.getLast());
+    Path file = dir.resolve("state.jsonl");
+    approving(() -> incident.replay(FIXED).assertMatchesApproved(file.toString()));
+
+    incident.replay(later(leg -> leg.legMs >= 0)).assertMatchesApproved(file.toString());
+    Files.writeString(file, Files.readString(file).replace("\"pace_ms\":", "\"pace_ms\":1"));
+    assertFails(
+        () -> incident.replay(FIXED).assertMatchesApproved(file.toString()), "holds.state.pace_ms");
   }
 }

@@ -8,6 +8,7 @@ import dev.reprise.replay.sample.Fixes;
 import dev.reprise.replay.trial.Change;
 import dev.reprise.replay.trial.Changes;
 import dev.reprise.replay.verify.Replay;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -63,8 +64,7 @@ class DroppedInputTest {
     assertThat(focus(chain).toString()).contains("total 5 -> 1559");
     Keeper.Kept kept = Keeper.keep(chain, fixed, project, null);
     assertThat(kept.scope()).contains("in, ledger, branches");
-    assertThat(Files.readAllLines(Path.of(kept.files().get(2))).getLast())
-        .endsWith("\"total\":1559}}");
+    assertThat(lastOutput(kept)).endsWith("\"total\":1559}}");
   }
 
   @Test
@@ -74,7 +74,13 @@ class DroppedInputTest {
     Path wide = chain(4, Selection.Chain.Width.ALL);
     assertThat(focus(wide).toString()).contains("total 1 -> 778");
     Keeper.Kept kept = Keeper.keep(wide, fixed, project, null);
-    assertThat(Files.readAllLines(Path.of(kept.files().get(2))).getLast())
-        .endsWith("\"total\":778}}");
+    assertThat(lastOutput(kept)).endsWith("\"total\":778}}");
+  }
+
+  private static String lastOutput(Keeper.Kept kept) throws IOException {
+    return Files.readAllLines(Path.of(kept.files().get(2))).stream()
+        .filter(it -> it.contains("\"record\":"))
+        .toList()
+        .getLast();
   }
 }

@@ -73,8 +73,8 @@ class HoardTest {
       Keeper.Kept kept = Keeper.keep(key, Recording.jar(dir, Hoard.Evened.class), project, null);
       Path small = Path.of(kept.files().get(1));
       assertThat(Files.readAllLines(Path.of(kept.files().get(2))))
-          .isEqualTo(Transcript.of(small, Hoard.Evened::new).lines(true))
-          .isNotEqualTo(Transcript.of(small, Hoard::new).lines(true));
+          .isEqualTo(Transcript.of(small, Hoard.Evened::new, kept.causes()).lines(true))
+          .isNotEqualTo(Transcript.of(small, Hoard::new, kept.causes()).lines(true));
     }
   }
 

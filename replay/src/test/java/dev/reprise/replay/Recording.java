@@ -60,7 +60,7 @@ public final class Recording implements AutoCloseable {
 
   public final Store store = new MemoryStore();
   public final Manifest manifest = new Manifest(store, NAME);
-  final Path dir;
+  public final Path dir;
   public History history = History.EMPTY;
 
   private final Worker worker =
@@ -231,11 +231,16 @@ public final class Recording implements AutoCloseable {
   }
 
   /** Commits and lists the epoch once the tasks have handled this many more events. */
-  Recording commitAfter(long count) throws Exception {
+  public Recording commitAfter(long count) throws Exception {
+    return awaitEvents(count).cut();
+  }
+
+  /** Waits until the tasks have handled this many events in the epoch. */
+  public Recording awaitEvents(long count) throws InterruptedException {
     while (events() - read < count) {
       Thread.sleep(2);
     }
-    return cut();
+    return this;
   }
 
   private Recording cut() throws Exception {

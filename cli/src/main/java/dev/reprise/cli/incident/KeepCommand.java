@@ -19,9 +19,10 @@ import picocli.CommandLine.Parameters;
     name = "keep",
     description = {
       "Turn a bundle into a JUnit test.",
-      "Cuts it to the fewest events that tell the bug from the fix, confirms that the test fails on"
-          + " production's jar and passes on yours, and adds the test, the events and the approved"
-          + " output to a Maven project. It says what production data those hold."
+      "Cuts it to the fewest events that tell the bug from the fix, confirms that the test passes"
+          + " on your jar and fails on production's and on code that emits nothing, and adds the"
+          + " test, the events and the approved output to a Maven project. It says what production"
+          + " data those hold."
     },
     footer = {
       "",

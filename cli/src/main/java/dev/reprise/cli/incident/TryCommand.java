@@ -34,7 +34,8 @@ public final class TryCommand extends PipelineCommand {
       names = "--epochs",
       paramLabel = "N",
       description =
-          "How many captures. Default: up to 10, or fewer once they have 10 million events.")
+          "How many captures, taking the state before them as right. Default: 10, then up to 120 if"
+              + " nothing changes, within 10 million events.")
   @Nullable Integer epochs;
 
   @Mixin FormatOption format;

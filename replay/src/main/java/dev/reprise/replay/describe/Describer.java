@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
@@ -14,6 +15,7 @@ import dev.reprise.replay.bundle.Event;
 import dev.reprise.state.Cell;
 import dev.reprise.state.KeyedState;
 import dev.reprise.state.collection.TreeJson;
+import dev.reprise.state.collection.TreeSchemas;
 import dev.reprise.store.manifest.Plan;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Shows one task's bytes as JSON, by the schemas in a plan. It needs none of the classes. */
 public final class Describer {
+  private static final long MOST_ELEMENTS = 10_000;
+
   private final Plan.Operator operator;
   private final List<Plan.Route> routes;
   private final Map<Bytes, Plan.Operator> tables = new HashMap<>();
@@ -131,15 +135,50 @@ public final class Describer {
 
   /** As {@link #cell}, with the elements of its lists, maps and joins spelt out. */
   public String readable(Cell cell) {
+    return spelt(cell, Long.MAX_VALUE);
+  }
+
+  /** As {@link #readable}, with only the two ends of one that is very long. */
+  public String abridged(Cell cell) {
+    return spelt(cell, MOST_ELEMENTS);
+  }
+
+  private String spelt(Cell cell, long mostElements) {
+    return trees().hasTrees()
+        ? trees().expand(Trees.of(cell(cell)), parts(cell), mostElements).toString()
+        : cell(cell);
+  }
+
+  /** The timers that the pipeline's own code has set for a key, on event time or on the clock. */
+  public Set<TreeJson.Timer> timers(Cell cell) {
+    if (operator.kind() != Plan.Kind.PROCESS) {
+      return Set.of();
+    }
+    JsonNode json = Trees.of(cell(cell));
+    Set<TreeJson.Timer> timers = trees().timers(json, parts(cell));
+    // With fields, the cell wakes for the earliest of many reasons, and its value has the code's
+    // own.
+    JsonNode wake =
+        TreeSchemas.isWithFields(schema(operator.stateSchema()))
+            ? json.path("state").path(TreeSchemas.WAKE)
+            : json.path("timer");
+    if (wake.isNumber()) {
+      timers.add(new TreeJson.Timer("", "", wake.longValue()));
+    }
+    return timers;
+  }
+
+  private TreeJson trees() {
     if (trees == null) {
       trees = new TreeJson(schema(operator.stateSchema()), Trees::of);
     }
-    if (!trees.hasTrees()) {
-      return cell(cell);
-    }
+    return trees;
+  }
+
+  private static Map<Long, byte[]> parts(Cell cell) {
     Map<Long, byte[]> parts = new HashMap<>();
     cell.parts().forEach(part -> parts.put(part.id(), part.bytes()));
-    return trees.expand(Trees.of(cell(cell)), parts).toString();
+    return parts;
   }
 
   private static long digest(Cell cell) {

@@ -265,7 +265,10 @@ final class ChainFetch {
         List.copyOf(segments), SEGMENTS_AT_ONCE, it -> then.apply(reader.pick(it, isWanted)));
   }
 
-  /** A source has no state, so its part has the wanted lines alone. */
+  /**
+   * A source has no state, so its part has the wanted lines alone. Each step has the watermark from
+   * before its lines, which says whether a record that a fix sends for one is late.
+   */
   private void lines(Plan.Task task, Wanted here, Path file) throws IOException {
     here.direct.addAll(dropped.find(task));
     var epochs = new TreeSet<>(here.outputs.keySet());
@@ -277,12 +280,14 @@ final class ChainFetch {
       for (long epoch : epochs) {
         var reader = new SliceReader(window.capture(epoch), task);
         out.add(reader.opening());
+        long watermark = Long.MIN_VALUE;
         for (var segments = pick(reader, epoch, here, SliceReader.Segment::steps);
             segments.hasNext(); ) {
           for (Step step : segments.next()) {
             if (step.events() > 0) {
-              out.add(step);
+              out.add(step.ending(Long.MIN_VALUE, watermark));
             }
+            watermark = Math.max(watermark, step.effects().watermark());
           }
         }
         out.add(Frame.Closing.EARLY);

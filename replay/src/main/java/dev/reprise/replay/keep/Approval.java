@@ -35,7 +35,9 @@ public final class Approval {
     String is = line < actual.size() ? actual.get(line) : "nothing";
     var text = new StringBuilder("line " + (line + 1) + " differs");
     text.append("\n  approved: ").append(was).append("\n  actual:   ").append(is);
-    for (var field : Divergence.fields(was, is)) {
+    // An output and a state have no field in common.
+    boolean alike = was.startsWith(StateTrail.START) == is.startsWith(StateTrail.START);
+    for (var field : alike ? Divergence.fields(was, is) : List.<Divergence.Field>of()) {
       text.append(
           "\n  %s: approved %s, actual %s"
               .formatted(field.path(), field.production(), field.replay()));

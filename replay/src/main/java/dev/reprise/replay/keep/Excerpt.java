@@ -31,6 +31,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -44,10 +45,16 @@ import org.jspecify.annotations.Nullable;
  */
 record Excerpt(Contents whole, Scratch scratch) {
   /**
+   * Up to so many of a key's events between two wanted ones are read too, as those may need them.
+   */
+  private static final int MOST_BETWEEN = 64;
+
+  /**
    * One event, or a {@link Stop}.
    *
-   * @param step without any watermark
+   * @param step without any watermark, but for the one that a source had before its line
    * @param before its key's state
+   * @param clean whether the fix would have had that state too, so that a test may start from it
    * @param tables the broadcast tables before it
    * @param input the task's watermark before it
    */
@@ -56,6 +63,7 @@ record Excerpt(Contents whole, Scratch scratch) {
       Frame.Opening opening,
       Step step,
       @Nullable Cell before,
+      boolean clean,
       TableTrail.Place tables,
       long input,
       long emitted) {
@@ -80,8 +88,23 @@ record Excerpt(Contents whole, Scratch scratch) {
     final Set<Bytes> keys = new HashSet<>();
     final Set<Place> events = new HashSet<>();
 
+    /** The events after which the two versions' states of the key differ. */
+    final Set<Place> spoiling = new HashSet<>();
+
     /** In order. */
-    final Queue<Stop> stops = new ArrayDeque<>();
+    final List<Stop> stops = new ArrayList<>();
+
+    /** These and one more event. */
+    Wanted with(Bytes key, Place event) {
+      var more = new Wanted();
+      more.keys.addAll(keys);
+      more.keys.add(key);
+      more.events.addAll(events);
+      more.events.add(event);
+      more.spoiling.addAll(spoiling);
+      more.stops.addAll(stops);
+      return more;
+    }
   }
 
   record Place(long epoch, long number) {}
@@ -107,67 +130,114 @@ record Excerpt(Contents whole, Scratch scratch) {
   /** Reads a part's wanted events, in order. States come from running production's code. */
   List<Piece> read(int index, Bundle part, Wanted wanted, Supplier<PipelineDefinition> production)
       throws IOException, CannotVerify {
-    List<Piece> pieces = new ArrayList<>();
-    var trail = new TableTrail();
-    try (Parts slice = Parts.open(List.of(slice(part, wanted, trail)));
+    var reading = new Reading(index, wanted);
+    try (Parts slice = Parts.open(List.of(slice(part, wanted, reading.trail)));
         var rerun = new Rerun(slice, production, scratch, Rerun.ALL_STATES)) {
-      Map<Bytes, Cell> states = new HashMap<>();
-      slice.all().getFirst().forEachCell(cell -> states.put(Bytes.of(cell.key()), cell));
-      Frame.Opening opening = null;
-      long input = 0;
-      long emitted = 0;
+      slice.all().getFirst().forEachCell(cell -> reading.states.put(Bytes.of(cell.key()), cell));
       for (Rerun.Round round; (round = rerun.next()) != null; ) {
-        Frame frame = round.frames().getFirst();
-        while (opening != null
-            && !wanted.stops.isEmpty()
-            && wanted.stops.element().isDue(opening.header().epoch(), frame)) {
-          Stop stop = wanted.stops.remove();
-          Step none = Step.watermarks(stop.before.number, Long.MIN_VALUE, Long.MIN_VALUE);
-          pieces.add(
-              new Piece(
-                  index,
-                  opening,
-                  none,
-                  states.getOrDefault(stop.key, Cell.empty(stop.key.toArray())),
-                  trail.end(),
-                  stop.watermark(input),
-                  stop.watermark(emitted)));
-        }
-        round.played().stream()
-            .filter(it -> it.after() != null)
-            .forEach(it -> states.put(it.event().key(), it.after()));
-        if (frame instanceof Frame.Opening next) {
-          opening = next;
-          input = next.header().watermark();
-          emitted = next.header().emittedWatermark();
-        } else if (frame instanceof Step step && opening != null) {
-          for (Pairing.Pair pair : Pairing.of(round.recorded(), round.played())) {
-            Event event = pair.either().event();
-            if (pair.was() != null && trail.has(event.key())) {
-              trail.changes.add(step.only(List.of(event)).stoppingAt(event));
-            } else if (pair.was() != null
-                && wanted.events.contains(new Place(opening.header().epoch(), event.number()))) {
-              Cell before = pair.is() == null ? null : pair.is().before();
-              if (before != null || event.kind() == Event.Kind.LINE) {
-                pieces.add(
-                    new Piece(
-                        index,
-                        opening,
-                        step.only(List.of(event)).stoppingAt(event),
-                        before,
-                        trail.end(),
-                        input,
-                        emitted));
-              }
-            }
-          }
-          input = Math.max(input, step.inputWatermark());
-          emitted = Math.max(emitted, step.effects().watermark());
-        }
+        reading.add(round);
       }
     }
-    pieces.sort(Piece.ORDER);
-    return pieces;
+    reading.pieces.sort(Piece.ORDER);
+    return reading.pieces;
+  }
+
+  /** Turns the rounds of one part's replay into pieces. */
+  private static final class Reading {
+    final List<Piece> pieces = new ArrayList<>();
+    final TableTrail trail = new TableTrail();
+    final Map<Bytes, Cell> states = new HashMap<>();
+
+    private final int part;
+    private final Wanted wanted;
+    private final Queue<Stop> stops;
+    private final Set<Bytes> spoilt = new HashSet<>();
+
+    /** Each key's events since its last wanted one, while they are few. */
+    private final Map<Bytes, List<Piece>> between = new HashMap<>();
+
+    private Frame.@Nullable Opening opening;
+    private long input;
+    private long emitted;
+
+    Reading(int part, Wanted wanted) {
+      this.part = part;
+      this.wanted = wanted;
+      this.stops = new ArrayDeque<>(wanted.stops);
+    }
+
+    void add(Rerun.Round round) {
+      Frame frame = round.frames().getFirst();
+      while (opening != null
+          && !stops.isEmpty()
+          && stops.element().isDue(opening.header().epoch(), frame)) {
+        add(stops.remove(), opening);
+      }
+      round.played().stream()
+          .filter(it -> it.after() != null)
+          .forEach(it -> states.put(it.event().key(), it.after()));
+      if (frame instanceof Frame.Opening next) {
+        opening = next;
+        input = next.header().watermark();
+        emitted = next.header().emittedWatermark();
+      } else if (frame instanceof Step step && opening != null) {
+        for (Pairing.Pair pair : Pairing.of(round.recorded(), round.played())) {
+          if (pair.was() != null) {
+            add(step, pair.was().event(), pair.is() == null ? null : pair.is().before(), opening);
+          }
+        }
+        input = Math.max(input, step.inputWatermark());
+        emitted = Math.max(emitted, step.effects().watermark());
+      }
+    }
+
+    private void add(Stop stop, Frame.Opening epoch) {
+      keep(
+          stop.key,
+          new Piece(
+              part,
+              epoch,
+              Step.watermarks(stop.before.number, Long.MIN_VALUE, Long.MIN_VALUE),
+              states.getOrDefault(stop.key, Cell.empty(stop.key.toArray())),
+              !spoilt.contains(stop.key),
+              trail.end(),
+              stop.watermark(input),
+              stop.watermark(emitted)));
+      spoilt.add(stop.key);
+    }
+
+    private void add(Step step, Event event, @Nullable Cell before, Frame.Opening epoch) {
+      if (trail.has(event.key())) {
+        trail.changes.add(step.only(List.of(event)).stoppingAt(event));
+        return;
+      }
+      Bytes key = Bytes.of(event.key().toArray());
+      var place = new Place(epoch.header().epoch(), event.number());
+      boolean clean = !spoilt.remove(key);
+      if (wanted.spoiling.contains(place)) {
+        spoilt.add(key);
+      }
+      boolean isWanted = wanted.events.contains(place);
+      List<Piece> waiting = between.get(key);
+      if ((before == null && event.kind() != Event.Kind.LINE) || (!isWanted && waiting == null)) {
+        return;
+      }
+      Step alone =
+          event.kind() == Event.Kind.LINE ? step : step.only(List.of(event)).stoppingAt(event);
+      var piece = new Piece(part, epoch, alone, before, clean, trail.end(), input, emitted);
+      if (isWanted) {
+        keep(key, piece);
+      } else if (Objects.requireNonNull(waiting).size() < MOST_BETWEEN) {
+        waiting.add(piece);
+      } else {
+        between.remove(key);
+      }
+    }
+
+    private void keep(Bytes key, Piece piece) {
+      pieces.addAll(Objects.requireNonNullElse(between.put(key, new ArrayList<>()), List.of()));
+      pieces.add(piece);
+    }
   }
 
   /** The wanted keys' events alone, or a source's wanted lines, which are quick to play singly. */
@@ -182,13 +252,17 @@ record Excerpt(Contents whole, Scratch scratch) {
         keys.addAll(tables);
         var slice = new KeySlice(opening, out);
         List<Plan.Route> routes = opening.plan().routes(opening.task());
+        long before = opening.header().emittedWatermark();
         while (tape.next() instanceof Step step) {
+          // Only a whole task's step has the watermark from after its lines.
+          long behind = part.contents().wholeTask() ? before : step.effects().watermark();
+          before = step.effects().watermark();
           if (step.kind() != Event.Kind.LINE) {
             slice.cut(step, keys);
           } else {
             for (Event line : step.split(routes)) {
               if (wanted.events.contains(new Place(opening.header().epoch(), line.number()))) {
-                out.add(step.only(List.of(line)));
+                out.add(step.only(List.of(line)).ending(Long.MIN_VALUE, behind));
               }
             }
           }

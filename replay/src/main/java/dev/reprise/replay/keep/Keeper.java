@@ -44,6 +44,8 @@ public final class Keeper {
    * @param test the name of its class
    * @param bytes of all the files
    * @param failure how it fails on production's code
+   * @param failsOnSilence whether it fails on code that emits nothing, as all but a crash's must
+   * @param causes the events just after which the state is approved
    * @param productionData what committing the files puts into the project's history
    * @param disguised the fields whose values have pseudonyms
    * @param todo what is left to check or to add to the project
@@ -54,6 +56,8 @@ public final class Keeper {
       long bytes,
       String scope,
       String failure,
+      boolean failsOnSilence,
+      List<String> causes,
       List<String> productionData,
       List<String> disguised,
       List<String> todo) {
@@ -65,6 +69,11 @@ public final class Keeper {
       files.forEach(file -> lines.add("  " + file));
       lines.add("The test passes on the fix, and fails on production's code:");
       failure.lines().forEach(line -> lines.add("  " + line));
+      lines.add(
+          failsOnSilence
+              ? "It also fails on code that emits nothing."
+              : "The fix emits nothing for this event, so the test shows only that it no longer"
+                  + " throws, and what state it leaves.");
       lines.add("Committing it puts this production data into git:");
       productionData.forEach(item -> lines.add("  - " + item));
       if (!disguised.isEmpty()) {
@@ -139,6 +148,7 @@ public final class Keeper {
                 fixed.get().getClass(),
                 small.contents(),
                 shrunk.byState(),
+                shrunk.causes(),
                 options.answers);
         return write(test, shrunk, bundle.contents(), small, options.disguised, project, scratch);
       }
@@ -154,9 +164,12 @@ public final class Keeper {
       Shrinker shrinker, Shrinker.Shrunk plain, List<String> fields)
       throws IOException, CannotVerify {
     Shrinker.Shrunk shrunk =
-        shrinker.tells(Disguise.apply(plain.file(), fields, shrinker.buggy(), shrinker.scratch()));
+        shrinker.tells(
+            Disguise.apply(plain.file(), fields, shrinker.buggy(), shrinker.scratch()),
+            plain.approximate());
     if (shrunk == null
         || (shrunk.byState() && !plain.byState())
+        || !shrunk.causes().containsAll(plain.causes())
         || !type(shrunk.before().thrown()).equals(type(plain.before().thrown()))) {
       throw new CannotVerify(
           "with pseudonyms for %s the test no longer tells the bug from the fix, so the bug depends on those values; name fewer fields"
@@ -217,9 +230,11 @@ public final class Keeper {
         before.thrown() != null
             ? "it throws " + before.thrown()
             : Approval.difference(approved, before.lines(shrunk.byState())).orElseThrow(),
+        shrunk.failsOnSilence(),
+        shrunk.causes(),
         productionData(small, approved.size(), scratch),
         disguised,
-        todo(project, fetched, small.contents()));
+        todo(project, fetched, small.contents(), shrunk.approximate()));
   }
 
   private static List<String> productionData(Bundle small, int approvedLines, Scratch scratch)
@@ -267,9 +282,14 @@ public final class Keeper {
             Describer.shape(task.schema(task.operator().stateSchema())));
   }
 
-  private static List<String> todo(Path project, Contents fetched, Contents kept)
-      throws IOException {
+  private static List<String> todo(
+      Path project, Contents fetched, Contents kept, boolean approximate) throws IOException {
     List<String> todo = new ArrayList<>();
+    if (approximate) {
+      todo.add(
+          "The corrected line depends on more than %s events. The test has the cause and that line's event without those between, so its values differ from what `reprise replay --code` shows."
+              .formatted(Fewest.MOST_FOR_THE_OUTPUT));
+    }
     if (fetched.output() != null
         && kept.output() == null
         && EventId.parse(fetched.output().id()) == null) {

@@ -1,7 +1,10 @@
 package dev.reprise.replay.keep;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.reprise.replay.bundle.Contents;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import javax.lang.model.SourceVersion;
@@ -12,12 +15,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name has only letters, digits, '-' and '_'
  * @param definition the pipeline's class, in whose package the test goes
+ * @param causes the ids of the events just after which the state is approved
  */
 record TestSource(
     String name,
     Class<?> definition,
     Contents contents,
     boolean byState,
+    List<String> causes,
     @Nullable Path answersFile) {
   private static final Pattern WORD = Pattern.compile("(?:^|[-_]+)(.?)");
 
@@ -61,7 +66,7 @@ record TestSource(
       @Test
       @DisplayName(%s)
       void givesTheApprovedOutput() {
-        Incident.resource(%s)%s
+        Incident.resource(%s)%s%s
             .replay(new %s())
             .%s(%s);
       }
@@ -74,6 +79,9 @@ record TestSource(
             literal(contents.scope()),
             literal(bundle()),
             answersFile == null ? "" : "\n        .answeringFrom(" + literal(answers()) + ")",
+            causes.stream()
+                .map(id -> "\n        .withStateAfter(" + literal(id) + ")")
+                .collect(joining()),
             definition
                 .getCanonicalName()
                 .substring(inPackage.isEmpty() ? 0 : inPackage.length() + 1),

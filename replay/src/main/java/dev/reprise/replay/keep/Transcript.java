@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,12 +42,14 @@ import org.jspecify.annotations.Nullable;
  * in memory, so it is for small bundles.
  *
  * @param verdict how that compares with production
+ * @param statesAfter the states just after chosen events, as JSON
  * @param states each touched key's final state and timer, as JSON
  * @param thrown what the code threw, which ended the replay
  */
 public record Transcript(
     Verdict verdict,
     List<Output> outputs,
+    List<String> statesAfter,
     List<String> states,
     @Nullable Throwable thrown,
     GainedFields gained) {
@@ -81,9 +84,15 @@ public record Transcript(
   }
 
   public static Transcript of(Path file, Supplier<PipelineDefinition> code) throws CannotVerify {
+    return of(file, code, List.of());
+  }
+
+  /** As the shorter form, and with the state just after each of the events with these ids. */
+  public static Transcript of(Path file, Supplier<PipelineDefinition> code, List<String> events)
+      throws CannotVerify {
     try (Bundle bundle = Bundle.open(file);
         var scratch = new Scratch()) {
-      return of(bundle, code, scratch);
+      return of(bundle, code, scratch).withStatesAfter(events, bundle, code, scratch);
     } catch (IOException | RuntimeException e) {
       throw new CannotVerify(e);
     }
@@ -112,6 +121,7 @@ public record Transcript(
       return new Transcript(
           verdict,
           outputs,
+          List.of(),
           states,
           thrown(verifier.failure()),
           gained(code, player.opening.header()));
@@ -148,6 +158,7 @@ public record Transcript(
       return new Transcript(
           Replay.run(bundle, code, production, scratch, null),
           outputs,
+          List.of(),
           states,
           thrown(rerun.failure()),
           gained(code, log));
@@ -190,9 +201,39 @@ public record Transcript(
     }
   }
 
-  /** The lines of an approved file: the outputs in order, and then the states if asked for. */
+  Transcript withStatesAfter(
+      List<String> events, Bundle bundle, Supplier<PipelineDefinition> code, Scratch scratch)
+      throws IOException, CannotVerify {
+    return events.isEmpty()
+        ? this
+        : new Transcript(
+            verdict,
+            outputs,
+            StateTrail.of(bundle, code, scratch).lines(events),
+            states,
+            thrown,
+            gained);
+  }
+
+  /** The outputs of the bundle's only operator, or of the one with this name. */
+  Stream<Output> outputsOf(String operator) {
+    return outputs.stream().filter(it -> it.from == null || it.from.equals(operator));
+  }
+
+  /** What the same code would do if the bundle's last operator emitted nothing. */
+  Transcript silenced(String lastOperator) {
+    List<Output> rest = new ArrayList<>(outputs);
+    rest.removeAll(outputsOf(lastOperator).toList());
+    return new Transcript(verdict, rest, statesAfter, states, thrown, gained);
+  }
+
+  /**
+   * The lines of an approved file: the outputs in order, the states after the chosen events, and
+   * then the final states if asked for.
+   */
   public List<String> lines(boolean withStates) {
     List<String> lines = new ArrayList<>(outputs.stream().map(Output::toString).toList());
+    lines.addAll(statesAfter);
     lines.addAll(withStates ? states : List.of());
     return lines;
   }

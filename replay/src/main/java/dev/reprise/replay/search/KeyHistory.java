@@ -17,7 +17,7 @@ import dev.reprise.replay.stored.Capture;
 import dev.reprise.replay.stored.SliceReader;
 import dev.reprise.replay.verify.Handled;
 import dev.reprise.replay.verify.Moment;
-import dev.reprise.replay.verify.Rerun;
+import dev.reprise.replay.verify.Narration;
 import dev.reprise.store.ReadAhead;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Epoch;
@@ -156,10 +156,8 @@ public record KeyHistory(
     int room = limit - events.size();
     try (Bundle bundle = Bundle.open(file)) {
       List<Handled> own =
-          Rerun.narrate(bundle, SliceFetch.EVENTS_BEFORE_AN_OUTPUT, jars.of(capture), scratch)
-              .stream()
-              .filter(Handled::hasState)
-              .toList();
+          new Narration(bundle, SliceFetch.EVENTS_BEFORE_AN_OUTPUT, jars.of(capture), scratch)
+              .events().stream().filter(Handled::hasState).toList();
       own.reversed().stream().limit(room).forEach(it -> events.addFirst(it.moment()));
       return own.size() <= room
           && contents.cut() == Contents.Cut.WHOLE_EPOCHS

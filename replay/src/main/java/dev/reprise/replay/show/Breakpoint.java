@@ -13,6 +13,7 @@ import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.describe.Divergence;
 import dev.reprise.replay.verify.Replay;
 import dev.reprise.replay.verify.Rerun;
+import dev.reprise.replay.verify.StateBudget;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -40,7 +41,9 @@ public final class Breakpoint {
         var scratch = new Scratch();
         Parts parts = Parts.of(bundle, scratch);
         PipelineCode code = jar == null ? Code.of(bundle, scratch) : PipelineCode.load(jar);
-        var rerun = new Rerun(parts, answers.givenTo(code), scratch, Rerun.ALL_STATES)) {
+        var rerun =
+            new Rerun(parts, answers.givenTo(code), scratch, Rerun.ALL_STATES)
+                .within(StateBudget.none())) {
       Predicate<EventId> wanted =
           choose(
               event.strip(),

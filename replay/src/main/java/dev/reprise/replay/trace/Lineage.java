@@ -7,13 +7,13 @@ import dev.reprise.replay.Parts;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Counts;
-import dev.reprise.replay.verify.Handled;
 import dev.reprise.replay.verify.Moment;
-import dev.reprise.replay.verify.Rerun;
+import dev.reprise.replay.verify.Narration;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How an output or an event came about. It is read from a chain by replaying production's jar.
@@ -29,9 +29,30 @@ public record Lineage(
   /**
    * One event on the way.
    *
+   * @param link how it led to the cause before it in the list; null for the first
+   * @param alternatives other events that may just as well have done so
    * @param stateFrom the earlier events that last wrote each field of the state that it read
    */
-  public record Cause(Moment event, List<Write> stateFrom) {}
+  public record Cause(
+      Moment event, @Nullable Link link, List<String> alternatives, List<Write> stateFrom) {}
+
+  /** How one event led to another. */
+  public enum Link {
+    SENT_THE_RECORD(
+        "That record was sent by",
+        "Equal records were sent by several events. That record may be from"),
+    SET_THE_TIMER("That timer was set by", "Several timers ended there. One was set by"),
+    /** No call sets the timer of a window, a join, a waiting record or expiry. */
+    WROTE_THE_STATE("That timer is the operator's own, and fired on state from", "");
+
+    private final String sure;
+    private final String unsure;
+
+    Link(String sure, String unsure) {
+      this.sure = sure;
+      this.unsure = unsure;
+    }
+  }
 
   /**
    * An event that changed its key's state.
@@ -46,17 +67,17 @@ public record Lineage(
         var scratch = new Scratch();
         Parts parts = Parts.of(bundle, scratch);
         PipelineCode code = Code.of(bundle, scratch)) {
-      List<Handled> events = new ArrayList<>();
+      List<Narration> narrations = new ArrayList<>();
       List<String> notes = new ArrayList<>();
       for (Bundle part : parts.all()) {
-        events.addAll(Rerun.narrate(part, EVENTS_A_PART, code, scratch));
+        narrations.add(new Narration(part, EVENTS_A_PART, code, scratch));
         if (part.contents().events() > EVENTS_A_PART) {
           notes.add(
               "Only the last %s of %s were looked at."
                   .formatted(Counts.of(EVENTS_A_PART, "event"), part.contents().operator()));
         }
       }
-      return new Tracer(events, bundle.contents()).trace(notes);
+      return new Tracer(narrations, bundle.contents()).trace(notes);
     } catch (IOException | RuntimeException e) {
       throw new CannotVerify(e);
     }
@@ -65,15 +86,15 @@ public record Lineage(
   @Override
   public String toString() {
     List<String> lines = new ArrayList<>();
-    for (int i = 0; i < causes.size(); i++) {
-      if (i > 0) {
-        lines.add(
-            causes.get(i - 1).event.kind().equals("timer")
-                ? "\nThat timer was set by"
-                : "\nThat record was sent by");
+    for (Cause cause : causes) {
+      if (cause.link != null) {
+        lines.add("\n" + (cause.alternatives.isEmpty() ? cause.link.sure : cause.link.unsure));
       }
-      lines.add(causes.get(i).event.toString());
-      for (Write write : causes.get(i).stateFrom) {
+      lines.add(cause.event.toString());
+      if (!cause.alternatives.isEmpty()) {
+        lines.add("  the others: " + Moment.brief(String.join(", ", cause.alternatives)));
+      }
+      for (Write write : cause.stateFrom) {
         lines.add(
             "  state written in epoch %s by %s: %s"
                 .formatted(

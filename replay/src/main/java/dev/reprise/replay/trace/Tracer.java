@@ -1,5 +1,7 @@
 package dev.reprise.replay.trace;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.EventId;
@@ -8,7 +10,10 @@ import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.describe.Trees;
 import dev.reprise.replay.verify.Handled;
 import dev.reprise.replay.verify.Moment;
+import dev.reprise.replay.verify.Narration;
 import dev.reprise.state.Cell;
+import dev.reprise.state.collection.TreeJson;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,26 +22,55 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Works out a {@link Lineage} from a chain's events, which are upstream first and then in order.
  */
-record Tracer(List<Handled> events, Contents contents) {
+final class Tracer {
   /** A state with more fields than this has only its newest writes listed. */
   private static final int MOST_WRITES = 8;
 
-  Lineage trace(List<String> notes) throws CannotVerify {
+  /** The indexes of the events that may have led to another, likeliest first. */
+  private record Candidates(Lineage.Link link, List<Integer> indexes) {}
+
+  private final List<Narration> parts;
+  private final Contents contents;
+  private List<Handled> events;
+
+  Tracer(List<Narration> parts, Contents contents) {
+    this.parts = parts;
+    this.contents = contents;
+    this.events = eventsOf(parts);
+  }
+
+  private static List<Handled> eventsOf(List<Narration> parts) {
+    return parts.stream().flatMap(it -> it.events().stream()).toList();
+  }
+
+  Lineage trace(List<String> notes) throws IOException, CannotVerify {
     Contents.Focus focus = Objects.requireNonNull(contents.output());
     EventId id = EventId.of(focus);
     int start = last(events.size(), it -> it.id().equals(id));
     if (start < 0) {
       throw new CannotVerify("the bundle lacks " + id);
     }
-
-    List<Lineage.Cause> causes = new ArrayList<>();
-    for (int at = start; at >= 0; at = cause(at, notes)) {
-      causes.add(new Lineage.Cause(events.get(at).moment(), writes(at)));
+    List<Lineage.Cause> causes = new ArrayList<>(List.of(cause(start, null, List.of())));
+    for (int at = start; events.get(at).event().kind() != Event.Kind.LINE; ) {
+      boolean timer = events.get(at).event().kind() == Event.Kind.TIMER;
+      Candidates found = timer ? setters(at) : senders(at);
+      if (found.indexes.isEmpty()) {
+        notes.add(
+            timer
+                ? "The event that set the timer %s is before the chain, or among those whose states are not shown."
+                    .formatted(events.get(at).id())
+                : "The event that sent the record %s is not in the chain. Trace that id to go on."
+                    .formatted(events.get(at).id()));
+        break;
+      }
+      at = found.indexes.getFirst();
+      causes.add(cause(at, found.link, found.indexes.subList(1, found.indexes.size())));
     }
     List<Moment> consequences = new ArrayList<>();
     if (EventId.parse(focus.id()) != null) {
@@ -49,40 +83,93 @@ record Tracer(List<Handled> events, Contents contents) {
     return new Lineage(focus.id(), causes, consequences, notes);
   }
 
-  /** The index of the event that sent this one's record or set its timer, or -1. */
-  private int cause(int at, List<String> notes) {
-    Handled event = events.get(at);
-    if (event.event().kind() == Event.Kind.LINE) {
-      return -1;
+  private Lineage.Cause cause(int at, Lineage.@Nullable Link link, List<Integer> others)
+      throws IOException, CannotVerify {
+    int index = at;
+    for (Narration part : parts) {
+      if (index >= 0 && index < part.events().size()) {
+        part.lookAt(index);
+      }
+      index -= part.events().size();
     }
-    boolean timer = event.event().kind() == Event.Kind.TIMER;
-    int found = timer ? setter(at) : last(at, it -> sent(it, event));
-    if (found < 0) {
-      notes.add(
-          "The event that %s %s is not in the chain."
-              .formatted(timer ? "set the timer" : "sent the record", event.id()));
-    }
-    return found;
+    events = eventsOf(parts);
+    return new Lineage.Cause(
+        events.get(at).moment(),
+        link,
+        others.stream().map(it -> events.get(it).id().toString()).toList(),
+        writes(at));
   }
 
-  /** A key with several timers shows only its first, so failing that its last write is taken. */
-  private int setter(int at) {
+  /** A bundle knows a record by its bytes, so equal ones can't be told apart. */
+  private Candidates senders(int at) {
+    return new Candidates(
+        Lineage.Link.SENT_THE_RECORD,
+        before(at).filter(it -> sent(events.get(it), events.get(at))).boxed().toList());
+  }
+
+  /** Finds the timers in the key's state, and for each the event that put it there. */
+  private Candidates setters(int at) {
     Handled timer = events.get(at);
     long time = Event.first(timer.event().input()).time();
-    int set =
-        last(at, it -> sameKey(it, timer) && wakes(it.after(), time) && !wakes(it.before(), time));
-    return set >= 0
-        ? set
-        : last(
-            at,
-            it ->
-                sameKey(it, timer)
-                    && !Objects.equals(it.before(), it.after())
-                    && !wakes(it.before(), time));
+    if (!hasStates(timer)) {
+      return new Candidates(Lineage.Link.SET_THE_TIMER, List.of());
+    }
+    Set<TreeJson.Timer> left = timers(timer, timer.after());
+    Set<TreeJson.Timer> due = timers(timer, timer.before());
+    // An alarm fires all that the clock has passed, and not only the timer that it came for.
+    Set<TreeJson.Timer> open =
+        due.stream().filter(it -> it.time() == time || !left.contains(it)).collect(toSet());
+    if (open.stream().noneMatch(it -> it.time() == time)) {
+      return new Candidates(Lineage.Link.WROTE_THE_STATE, writer(at, time).boxed().toList());
+    }
+    List<Integer> found = new ArrayList<>();
+    boolean named = false;
+    for (int i = at; !open.isEmpty() && (i = lastChange(i, timer)) >= 0; ) {
+      Set<TreeJson.Timer> earlier = timers(timer, events.get(i).before());
+      boolean own = open.stream().anyMatch(it -> it.time() == time && !earlier.contains(it));
+      if (open.retainAll(earlier)) {
+        found.add(own && !named ? 0 : found.size(), i);
+        named |= own;
+      }
+    }
+    return new Candidates(Lineage.Link.SET_THE_TIMER, named ? found : List.of());
   }
 
-  private static boolean wakes(@Nullable Cell cell, long time) {
-    return cell != null && cell.wake() == time;
+  /** The record that waited for a time, or else the last before it that changed the key's state. */
+  private IntStream writer(int at, long time) {
+    List<Integer> records = new ArrayList<>();
+    for (int i = at; (i = lastChange(i, events.get(at))) >= 0; ) {
+      Event event = events.get(i).event();
+      if (event.kind() == Event.Kind.RECORD && Event.first(event.input()).time() <= time) {
+        records.add(Event.first(event.input()).time() == time ? 0 : records.size(), i);
+      }
+    }
+    return records.stream().limit(1).mapToInt(Integer::intValue);
+  }
+
+  private static Set<TreeJson.Timer> timers(Handled event, @Nullable Cell cell) {
+    return event.writes().timers(Objects.requireNonNull(cell));
+  }
+
+  private static boolean hasStates(Handled event) {
+    return event.before() != null && event.after() != null;
+  }
+
+  /**
+   * The last event before {@code at} that changed a key's state. It is -1 if there is none, or if
+   * one whose states are unknown may have.
+   */
+  private int lastChange(int at, Handled ofKey) {
+    int found =
+        last(
+            at,
+            it ->
+                sameKey(it, ofKey) && (!hasStates(it) || !Objects.equals(it.before(), it.after())));
+    return found >= 0 && hasStates(events.get(found)) ? found : -1;
+  }
+
+  private static IntStream before(int at) {
+    return IntStream.iterate(at - 1, it -> it >= 0, it -> it - 1);
   }
 
   private static boolean sent(Handled sender, Handled receiver) {
@@ -98,12 +185,8 @@ record Tracer(List<Handled> events, Contents contents) {
         && one.event().key().equals(other.event().key());
   }
 
-  private int last(int before, Predicate<Handled> wanted) {
-    int at = before - 1;
-    while (at >= 0 && !wanted.test(events.get(at))) {
-      at--;
-    }
-    return at;
+  private int last(int at, Predicate<Handled> wanted) {
+    return before(at).filter(it -> wanted.test(events.get(it))).findFirst().orElse(-1);
   }
 
   /** Goes back through the key's events until each field of its state is accounted for. */
@@ -112,10 +195,7 @@ record Tracer(List<Handled> events, Contents contents) {
     Set<String> open = new HashSet<>(fields(event.state(event.before())).keySet());
     List<Lineage.Write> writes = new ArrayList<>();
     for (int i = at;
-        !open.isEmpty()
-            && writes.size() < MOST_WRITES
-            && (i = last(i, it -> sameKey(it, event) && !Objects.equals(it.before(), it.after())))
-                >= 0; ) {
+        !open.isEmpty() && writes.size() < MOST_WRITES && (i = lastChange(i, event)) >= 0; ) {
       Handled earlier = events.get(i);
       Map<String, JsonNode> before = fields(earlier.state(earlier.before()));
       Map<String, JsonNode> after = fields(earlier.state(earlier.after()));

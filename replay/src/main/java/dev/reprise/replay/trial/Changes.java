@@ -11,8 +11,10 @@ import dev.reprise.replay.Parts;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.describe.Divergence;
 import dev.reprise.replay.verify.Pairing;
 import dev.reprise.replay.verify.Rerun;
+import dev.reprise.replay.verify.StateBudget;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -71,9 +73,12 @@ public final class Changes {
    * How a comparison ended.
    *
    * @param events how many of production's were compared
+   * @param skipped how many were not, since the code threw
    * @param thrown what the code threw, and on which event
+   * @param divergence the last part's first, which may lie in no one event, as a watermark's does
    */
-  public record Ran(long events, @Nullable String thrown) {}
+  public record Ran(
+      long events, long skipped, @Nullable String thrown, @Nullable Divergence divergence) {}
 
   /** With {@code production}, states are compared field by field, and otherwise by fingerprint. */
   public static Ran compare(
@@ -89,10 +94,13 @@ public final class Changes {
     List<Pairing.Pair> found = new ArrayList<>();
     long events = 0;
     try (var after =
-            new Rerun(
-                parts, code, scratch, production == null ? Rerun.NO_STATES : Rerun.ALL_STATES);
+            new Rerun(parts, code, scratch, production == null ? Rerun.NO_STATES : Rerun.ALL_STATES)
+                .within(StateBudget.fromTheStart());
         var before =
-            production == null ? null : new Rerun(parts, production, scratch, Rerun.ALL_STATES)) {
+            production == null
+                ? null
+                : new Rerun(parts, production, scratch, Rerun.ALL_STATES)
+                    .within(StateBudget.fromTheStart())) {
       for (Rerun.Round round; (round = after.next()) != null; ) {
         Rerun.Round again = before == null ? null : before.next();
         List<Pairing.Pair> pairs =
@@ -115,6 +123,7 @@ public final class Changes {
       EventFailed failure = after.failure();
       return new Ran(
           events,
+          Math.max(0, parts.events() - events),
           failure == null
               ? null
               : failure.thrown()
@@ -122,7 +131,8 @@ public final class Changes {
                   + failure.event()
                   + (failure.thrown() instanceof Unanswered
                       ? ". Give the answer with --answers FILE"
-                      : ""));
+                      : ""),
+          after.divergence());
     }
   }
 }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The sum of what other code changes.
  *
  * @param events how many of production's were compared
+ * @param skipped how many of production's were not, since the code threw
  * @param changed how many events differ
  * @param thrown each exception that the code threw, which ended a task's replay
  * @param fetchedFor the id that the bundle was fetched for
@@ -30,11 +31,13 @@ import org.jspecify.annotations.Nullable;
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Tally(
     long events,
+    long skipped,
     long changed,
     List<Row> rows,
     List<String> thrown,
     @Nullable String fetchedFor,
     @Nullable Change focus) {
+  private static final int THROWN_SHOWN = 5;
 
   /**
    * The changes to one operator's states, or to its records for one destination.
@@ -94,6 +97,7 @@ public record Tally(
     private final @Nullable String focusId;
     private @Nullable Change focus;
     private long events;
+    private long skipped;
     private long changed;
 
     Builder(Contents.@Nullable Focus fetchedFor) {
@@ -135,6 +139,7 @@ public record Tally(
 
     synchronized void ran(Changes.Ran ran) {
       events += ran.events();
+      skipped += ran.skipped();
       if (ran.thrown() != null) {
         thrown.add(ran.thrown());
       }
@@ -143,6 +148,7 @@ public record Tally(
     synchronized Tally build() {
       return new Tally(
           events,
+          skipped,
           changed,
           List.copyOf(rows.values()),
           List.copyOf(thrown),
@@ -154,20 +160,31 @@ public record Tally(
   @Override
   public String toString() {
     List<String> lines = new ArrayList<>();
+    String changes = "This code changes " + Counts.of(changed, "event");
     lines.add(
-        String.format(
-            Locale.ROOT,
-            "This code changes %s; production had %,d.",
-            Counts.of(changed, "event"),
-            events));
+        skipped == 0
+            ? String.format(Locale.ROOT, "%s; production had %,d.", changes, events)
+            : String.format(
+                Locale.ROOT,
+                "%s of the %,d that were compared. Production had %,d; the rest were left out once"
+                    + " the code had thrown.",
+                changes,
+                events,
+                events + skipped));
     rows.forEach(row -> lines.add("  " + row));
-    thrown.stream().limit(5).forEach(it -> lines.add("It throws " + it));
+    thrown.stream().limit(THROWN_SHOWN).forEach(it -> lines.add("It throws " + it));
+    if (thrown.size() > THROWN_SHOWN) {
+      lines.add("It throws " + Counts.of(thrown.size() - THROWN_SHOWN, "more time") + ".");
+    }
     // What is wrong about an input usually lies in the events that it led to.
     if (fetchedFor != null && (focus != null || EventId.parse(fetchedFor) == null)) {
-      lines.add(
-          focus == null
-              ? "It does not change %s, which the bundle was fetched for.".formatted(fetchedFor)
-              : "It changes %s, which the bundle was fetched for:".formatted(fetchedFor));
+      String finding =
+          focus != null
+              ? "It changes %s, which the bundle was fetched for:"
+              : skipped == 0
+                  ? "It does not change %s, which the bundle was fetched for."
+                  : "It is not known whether it changes %s, which the bundle was fetched for.";
+      lines.add(finding.formatted(fetchedFor));
       lines.addAll(
           focus == null ? List.of() : focus.items().stream().map(it -> "  " + it).toList());
     }

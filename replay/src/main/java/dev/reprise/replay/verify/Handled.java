@@ -106,9 +106,9 @@ public record Handled(
     return reads.input(event.kind(), event.input());
   }
 
-  /** As JSON, or null if it was not looked at. */
+  /** As JSON, without the middle of a very long list, or null if it was not looked at. */
   public @Nullable String state(@Nullable Cell cell) {
-    return cell == null ? null : writes.readable(cell);
+    return cell == null ? null : writes.abridged(cell);
   }
 
   public Plan.Route route(LogEntry.Output output) {

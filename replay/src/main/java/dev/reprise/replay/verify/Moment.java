@@ -32,7 +32,8 @@ public record Moment(
   private static final int LONGEST_STATE = 2000;
 
   public static final String STATES_UNKNOWN =
-      "Some states are not shown, since production's code did not replay to them.";
+      "Some states are not shown: they are too large to show at every event, or production's code"
+          + " did not replay to them.";
 
   /**
    * One output.
@@ -42,7 +43,7 @@ public record Moment(
    */
   public record Output(String to, String json) {}
 
-  /** A state may hold a list of any length; its JSON has it all. */
+  /** A state may hold long lists, of which its JSON has more. */
   public static String brief(String json) {
     return json.length() <= LONGEST_STATE ? json : json.substring(0, LONGEST_STATE) + "...";
   }

@@ -14,11 +14,13 @@ import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.bundle.Tape;
 import dev.reprise.replay.describe.Describer;
+import dev.reprise.replay.describe.Divergence;
 import dev.reprise.state.Cell;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -81,7 +83,10 @@ public final class Rerun implements AutoCloseable {
 
   private Tap tap = (_, _) -> {};
   private Consumer<EventId> beforeEach = _ -> {};
+  private StateBudget budget = StateBudget.unlimited();
   private long unwatched;
+  private long place;
+  private boolean looking;
   private int part = -1;
   private @Nullable Verifier verifier;
   private @Nullable Tape tape;
@@ -98,6 +103,12 @@ public final class Rerun implements AutoCloseable {
     this.scratch = scratch;
     this.unwatched = unwatched;
     this.splice = this.parts.size() > 1 ? new Splice(this.parts) : null;
+  }
+
+  /** Looks at states only as far as a budget allows. */
+  public Rerun within(StateBudget newBudget) {
+    budget = newBudget;
+    return this;
   }
 
   public Rerun tap(Tap newTap) {
@@ -125,12 +136,18 @@ public final class Rerun implements AutoCloseable {
       throw new CannotVerify("the bundle's frames are out of order");
     }
     Describer task = production;
+    var sentBehind = new IdentityHashMap<Handled, Long>();
     for (Splice.Fed fed :
         splice == null
             ? List.of(new Splice.Fed(frames.getFirst(), false))
             : splice.feed(part, frames)) {
       added = fed.added();
+      long watermark = Math.max(emitted, fed.watermark());
+      int from = played.size();
       feed(fed.frame(), task);
+      if (splice != null) {
+        played.subList(from, played.size()).forEach(it -> sentBehind.put(it, watermark));
+      }
     }
     List<Handled> recorded = new ArrayList<>();
     LogHeader log = verifier().player().opening.header();
@@ -141,7 +158,7 @@ public final class Rerun implements AutoCloseable {
       }
     }
     if (splice != null) {
-      splice.sent(recorded, played);
+      splice.sent(recorded, played, sentBehind);
     }
     return new Round(part, frames, recorded, played);
   }
@@ -175,11 +192,15 @@ public final class Rerun implements AutoCloseable {
     } else if (step.events() <= unwatched) {
       unwatched -= step.events();
       accept(step);
+      place += step.events();
     } else {
       unwatched = ALL_STATES;
       for (Step one : step.singly(task.routes())) {
         Player player = verifier().player();
-        if (one.events() > 0 && one.kind() != Event.Kind.LINE && !one.has(task.tables())) {
+        looking = budget.looksAt(place);
+        if (!looking) {
+          states.clear();
+        } else if (one.events() > 0 && one.kind() != Event.Kind.LINE && !one.has(task.tables())) {
           states.computeIfAbsent(
               Event.key(Event.first(one.inputs())), key -> player.cell(key.toArray()));
         }
@@ -187,6 +208,7 @@ public final class Rerun implements AutoCloseable {
           beforeEach.accept(EventId.of(player.opening.header(), one.firstEvent()));
         }
         accept(one);
+        place += one.events();
       }
     }
   }
@@ -200,19 +222,22 @@ public final class Rerun implements AutoCloseable {
   }
 
   private void note(Player player, Step step) throws IOException {
-    // A slice lacks the other keys' timers, which held production's watermark back.
-    tap.add(
-        part, step.ending(step.inputWatermark(), Math.min(emitted, step.effects().watermark())));
-    if (step.events() == 0) {
-      return;
-    }
     List<Plan.Route> routes = player.replay.routes();
-    List<Event> events = step.only(step.split(routes)).split(routes); // Copies their bytes.
+    // This copies the bytes, and numbers only the timers that did fire.
+    Step own =
+        step.events() > 0
+            ? step.only(step.split(routes))
+            : step.kind() == Event.Kind.TIMER ? step.withoutEvents() : step;
+    // A slice lacks the other keys' timers, which held production's watermark back.
+    long watermark =
+        step.kind() == Event.Kind.LINE ? emitted : Math.min(emitted, step.effects().watermark());
+    tap.add(part, own.ending(step.inputWatermark(), watermark));
+    List<Event> events = own.split(routes);
     for (Event event : events) {
       Handled handled = Handled.played(player, event, added);
       Cell before = null;
       Cell after = null;
-      if (unwatched == ALL_STATES && handled.hasState()) {
+      if (looking && handled.hasState()) {
         before = states.remove(event.key());
         // Of a key's timers that fired together, only the last one's state can be seen.
         if (events.reversed().stream()
@@ -222,6 +247,7 @@ public final class Rerun implements AutoCloseable {
             .equals(event)) {
           after = player.cell(event.key().toArray());
           states.put(event.key(), after);
+          budget.saw(place, after);
         }
       }
       played.add(handled.between(before, after));
@@ -232,28 +258,19 @@ public final class Rerun implements AutoCloseable {
     return Objects.requireNonNull(verifier);
   }
 
+  /** Where the current part first differed from production, by all that a replay compares. */
+  public @Nullable Divergence divergence() {
+    return verifier == null ? null : verifier.divergence();
+  }
+
   /** What the code threw, which ended the run. */
   public @Nullable EventFailed failure() {
     return verifier == null ? null : verifier.failure();
   }
 
-  /** About the last {@code count} events of one part, with the states that the code reproduces. */
-  public static List<Handled> narrate(
-      Bundle part, long count, Supplier<PipelineDefinition> production, Scratch scratch)
-      throws IOException, CannotVerify {
-    List<Handled> events = new ArrayList<>();
-    try (Parts alone = Parts.of(part, scratch);
-        var rerun =
-            new Rerun(alone, production, scratch, Math.max(0, part.contents().events() - count))) {
-      for (Round round; (round = rerun.next()) != null; ) {
-        events.addAll(rerun.unwatched == ALL_STATES ? round.withStates() : List.of());
-      }
-      EventFailed failure = rerun.failure();
-      if (failure != null) {
-        throw new CannotVerify("production's code does not replay: it throws " + failure.thrown());
-      }
-    }
-    return events;
+  /** Whether it has got past the events that were to go unwatched. */
+  boolean isWatching() {
+    return unwatched == ALL_STATES;
   }
 
   /** Runs to the end. */

@@ -38,13 +38,24 @@ import org.jspecify.annotations.Nullable;
  *   <li>An added record comes after those sent before it on its channel, and just before the first
  *       of: the next sent on its channel, a record of a later event time, a watermark that reaches
  *       its time, and the end of the epoch.
+ *   <li>An added record that is behind its sender's watermark can't overtake that. It waits for the
+ *       first of: the next sent on its channel, a higher watermark, and the end of the epoch.
  * </ul>
  *
  * Watermarks, and records from events outside the chain, stay as production had them.
  */
 final class Splice {
-  /** A frame to play; {@code added} if its record is one that production never sent. */
-  record Fed(Frame frame, boolean added) {}
+  /**
+   * A frame to play.
+   *
+   * @param added whether its record is one that production never sent
+   * @param watermark one that the task had reached before it, which no earlier frame shows
+   */
+  record Fed(Frame frame, boolean added, long watermark) {
+    Fed(Frame frame, boolean added) {
+      this(frame, added, Long.MIN_VALUE);
+    }
+  }
 
   /** {@code task} is -1 for an ordinary key, which any part may hold; each task has each table. */
   private record Key(String operator, int task, Bytes key) {}
@@ -53,8 +64,22 @@ final class Splice {
 
   private record Link(int channel, Bytes record) {}
 
-  /** One record between two parts. {@code order} sorts those of one channel and epoch. */
-  record Edit(long epoch, long order, int channel, @Nullable Bytes was, @Nullable Bytes is) {}
+  /**
+   * One record between two parts.
+   *
+   * @param order sorts those of one channel and epoch
+   * @param behind the watermark that the sender had sent before it
+   */
+  record Edit(
+      long epoch, long order, int channel, @Nullable Bytes was, @Nullable Bytes is, long behind) {
+    long time() {
+      return Event.first(Objects.requireNonNull(is)).time();
+    }
+
+    boolean isAddedLate() {
+      return was == null && time() <= behind;
+    }
+  }
 
   private final List<Bundle> parts;
   private final Map<Key, Integer> partOf = new HashMap<>();
@@ -88,12 +113,24 @@ final class Splice {
     }
   }
 
-  /** Notes what one part's epoch sent in production and on replay. */
-  void sent(List<Handled> recorded, List<Handled> played) {
-    Pairing.of(recorded, played).forEach(this::note);
+  /**
+   * Notes what one part's epoch sent in production and on replay.
+   *
+   * @param watermarks the part's own, before each event that was played
+   */
+  void sent(
+      List<Handled> recorded, List<Handled> played, IdentityHashMap<Handled, Long> watermarks) {
+    for (Pairing.Pair pair : Pairing.of(recorded, played)) {
+      // A test that was kept under the old rules approved the order that they gave.
+      note(
+          pair,
+          pair.either().log().hasOldRules()
+              ? Long.MIN_VALUE
+              : watermarks.getOrDefault(pair.is(), Long.MIN_VALUE));
+    }
   }
 
-  private void note(Pairing.Pair pair) {
+  private void note(Pairing.Pair pair, long behind) {
     Handled was = pair.was();
     Handled is = pair.is();
     long epoch = pair.either().log().epoch();
@@ -111,11 +148,12 @@ final class Splice {
             Queue<Bytes> left = old.get(lane);
             add(
                 lane,
-                new Edit(epoch, order, lane.channel, left == null ? null : left.poll(), record));
+                new Edit(
+                    epoch, order, lane.channel, left == null ? null : left.poll(), record, behind));
           });
     }
     old.forEach((lane, left) ->
-        left.forEach(it -> add(lane, new Edit(epoch, order, lane.channel, it, null))));
+        left.forEach(it -> add(lane, new Edit(epoch, order, lane.channel, it, null, behind))));
   }
 
   private void forEachSent(Handled event, BiConsumer<Lane, Bytes> action) {
@@ -161,11 +199,12 @@ final class Splice {
           "the chain's parts disagree on how the pipeline's tasks are connected");
     }
     List<Plan.Route> routes = opening.plan().routes(opening.task());
-    List<Step> steps = new ArrayList<>();
-    for (Frame frame : frames) {
-      steps.addAll(frame instanceof Step step ? step.singly(routes) : List.of());
-    }
     List<Edit> due = takeDue(part, opening.header().epoch());
+    boolean slicedSource =
+        opening.task().operator().kind() == Plan.Kind.SOURCE
+            && !parts.get(part).contents().wholeTask();
+    List<Step> steps =
+        singly(frames, routes, slicedSource, due.stream().anyMatch(Edit::isAddedLate));
     @Nullable Edit[] replacing = match(steps, due);
     Map<Integer, List<Edit>> added = place(steps, due, replacing);
     var input = new Retyped(opening, schemas.get(opening.header().operator()));
@@ -175,6 +214,11 @@ final class Splice {
     for (int i = 0; i <= steps.size(); i++) {
       next = i < steps.size() ? steps.get(i).firstEvent() : next;
       for (Edit edit : added.getOrDefault(i, List.of())) {
+        if (edit.isAddedLate() && i < steps.size() && steps.get(i).inputWatermark() > edit.behind) {
+          // A slice has only the last of several rises, and the sender's own came on the way.
+          long emitted = Math.min(edit.behind, steps.get(i).effects().watermark());
+          fed.add(new Fed(Step.watermarks(next, edit.behind, emitted), false));
+        }
         fed.add(new Fed(Step.ofRecord(next, edit.channel, Objects.requireNonNull(edit.is)), true));
       }
       if (i < steps.size()) {
@@ -187,12 +231,38 @@ final class Splice {
                 record == null
                     ? step.withoutEvents()
                     : isRecord(step) ? step.reading(record, routes) : step,
-                false));
+                false,
+                slicedSource ? step.effects().watermark() : Long.MIN_VALUE));
         next = step.number(step.events());
       }
     }
     fed.add(new Fed(frames.getLast(), false));
     return fed;
+  }
+
+  /**
+   * A step for each event. A slice of a source has with each step the watermark from before it.
+   *
+   * @param watermarksApart whether a record may have to come between an event and its watermark
+   */
+  private static List<Step> singly(
+      List<Frame> frames, List<Plan.Route> routes, boolean slicedSource, boolean watermarksApart) {
+    List<Step> steps = new ArrayList<>();
+    for (Frame frame : frames) {
+      if (frame instanceof Step step) {
+        for (Step one : step.singly(routes)) {
+          if (slicedSource) {
+            steps.add(one.ending(Long.MIN_VALUE, step.effects().watermark()));
+          } else if (watermarksApart && isRecord(one)) {
+            steps.add(one.ending(Long.MIN_VALUE, Long.MIN_VALUE));
+            steps.add(one.withoutEvents());
+          } else {
+            steps.add(one);
+          }
+        }
+      }
+    }
+    return steps;
   }
 
   private static List<Object> wiring(Plan.Operator operator) {
@@ -233,7 +303,18 @@ final class Splice {
   }
 
   /** An added record, and the first and last step that it may come before on its channel. */
-  private record Waiting(Edit edit, long time, int earliest, int latest) {}
+  private record Waiting(Edit edit, long time, int earliest, int latest) {
+    boolean mustEnter(List<Step> steps, int at) {
+      if (latest <= at) {
+        return true;
+      }
+      Step step = steps.get(at);
+      return edit.isAddedLate()
+          ? step.inputWatermark() > edit.behind
+          : step.inputWatermark() >= time
+              || (isRecord(step) && Event.first(step.inputs()).time() > time);
+    }
+  }
 
   /** The added records, by the index of the step that they come before. */
   static Map<Integer, List<Edit>> place(
@@ -243,10 +324,11 @@ final class Splice {
     for (int at = 0; at <= steps.size() && !channels.isEmpty(); ) {
       int next = at;
       List<Queue<Waiting>> ready =
-          channels.stream().filter(it -> it.element().earliest <= next).toList();
-      if (ready.stream()
-          .map(Queue::element)
-          .anyMatch(it -> it.latest <= next || isLater(steps.get(next), it.time))) {
+          channels.stream()
+              .filter(it -> it.element().earliest <= next)
+              .filter(it -> !it.element().edit.isAddedLate() || it.element().mustEnter(steps, next))
+              .toList();
+      if (ready.stream().anyMatch(it -> it.element().mustEnter(steps, next))) {
         // One must enter here, and so must any of another channel that is earlier than it.
         Queue<Waiting> first =
             Collections.min(ready, Comparator.comparingLong(it -> it.element().time));
@@ -278,18 +360,12 @@ final class Splice {
       Edit edit = due.get(i);
       int earliest = limit.merge(edit.channel, places.getOrDefault(edit, -1) + 1, Math::max);
       if (edit.was == null) {
-        long time = Event.first(Objects.requireNonNull(edit.is)).time();
         channels
             .computeIfAbsent(edit.channel, _ -> new ArrayDeque<>())
-            .add(new Waiting(edit, time, earliest, latest[i]));
+            .add(new Waiting(edit, edit.time(), earliest, latest[i]));
       }
     }
     return channels.values();
-  }
-
-  private static boolean isLater(Step step, long time) {
-    return step.inputWatermark() >= time
-        || (isRecord(step) && Event.first(step.inputs()).time() > time);
   }
 
   private static boolean isRecord(Step step) {

@@ -7,13 +7,17 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import com.sun.source.tree.LiteralTree;
 import com.sun.source.util.JavacTask;
 import com.sun.source.util.TreeScanner;
+import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.OutputId;
+import dev.reprise.replay.Progress;
 import dev.reprise.replay.Recording;
 import dev.reprise.replay.Selection;
 import dev.reprise.replay.describe.Trees;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.search.Finder;
+import dev.reprise.replay.trial.Change;
+import dev.reprise.replay.trial.Changes;
 import dev.reprise.replay.verify.Replay;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,31 +62,33 @@ class KeeperTest {
   private static void assertTellsApart(Keeper.Kept kept, Bank fix, boolean byState)
       throws Exception {
     List<String> approved = Files.readAllLines(Path.of(kept.files().get(2)));
-    assertThat(Transcript.of(bundle(kept), () -> fix).lines(byState)).isEqualTo(approved);
-    Transcript before = Transcript.of(bundle(kept), Bank::new);
+    assertThat(Transcript.of(bundle(kept), () -> fix, kept.causes()).lines(byState))
+        .isEqualTo(approved);
+    Transcript before = Transcript.of(bundle(kept), Bank::new, kept.causes());
     assertThat(before.lines(byState)).isNotEqualTo(approved);
     assertThat(before.verdict().exitCode()).isZero();
     assertThat(kept.bytes()).isLessThan(50_000);
+    assertThat(approved.getFirst()).as("an output is approved").contains("\"record\":");
   }
 
   @Test
   void aBusyKeysOutputBecomesASmallTestThatHasTheWrongLine() throws Exception {
     List<Finder.Match> lines = busyLines();
-    // The nearest cause is as far back as it can be for production's own bytes to be kept.
-    Finder.Match wrong =
-        lines.get(
-            IntStream.range(3000, lines.size())
-                .filter(it -> isSeventh(lines.get(it - 7)))
-                .filter(
-                    it -> lines.subList(it - 6, it + 1).stream().noneMatch(KeeperTest::isSeventh))
-                .findFirst()
-                .orElseThrow());
-    Keeper.Kept kept =
-        Keeper.keep(run.fetch(new Selection.Output(wrong.id())), fixed, project, "busy-total");
+    // The bug first spoils the total at the key's first seventh entry, 20 events before this line.
+    int cause =
+        IntStream.range(0, lines.size())
+            .filter(it -> isSeventh(lines.get(it)))
+            .findFirst()
+            .orElseThrow();
+    Finder.Match wrong = lines.get(cause + 20);
+    Path fetched = run.fetch(new Selection.Output(wrong.id()));
+    Keeper.Kept kept = Keeper.keep(fetched, fixed, project, "busy-total");
 
     assertTellsApart(kept, new Bank.Fixed(), false);
     assertThat(Transcript.of(bundle(kept), Bank::new).outputs().getLast().json())
         .isEqualTo(wrong.line());
+    Change whole = Changes.list(fetched, fixed, new Answers(), _ -> {}, Progress.NONE).focus();
+    assertThat(Path.of(kept.files().get(2))).content().contains(whole.items().getFirst().replay());
     assertThat(Replay.run(bundle(kept), null, null).detail()).contains("without production's code");
     assertThat(kept.files().getFirst())
         .endsWith("src/test/java/dev/reprise/replay/sample/BusyTotalTest.java");
@@ -114,6 +120,7 @@ class KeeperTest {
 
     assertTellsApart(kept, new Bank.Fixed(), false);
     assertThat(kept.scope()).startsWith("2 events").endsWith("(thinned)");
+    assertThat(kept.toString()).contains("depends on more than 64 events");
     String last = Transcript.of(bundle(kept), Bank::new).outputs().getLast().json();
     assertThat(Trees.of(last).get("id")).isEqualTo(Trees.of(lines.get(far).line()).get("id"));
   }
@@ -194,6 +201,6 @@ class KeeperTest {
     }
     assertThat(problems.getDiagnostics()).isEmpty();
     assertThat(kept.scope()).contains("System.exit");
-    assertThat(literals).hasSize(3).startsWith(kept.scope());
+    assertThat(literals).hasSize(3 + kept.causes().size()).startsWith(kept.scope());
   }
 }

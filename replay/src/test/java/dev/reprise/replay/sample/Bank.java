@@ -2,6 +2,7 @@ package dev.reprise.replay.sample;
 
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Emitter;
+import dev.reprise.api.Flow;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.Pipeline;
@@ -51,8 +52,8 @@ public class Bank implements PipelineDefinition {
 
   @Override
   public void define(Pipeline pipeline) {
-    var payments = pipeline.read("in", Payment.class).eventTime(Payment::ts, Duration.ofMillis(50));
-    payments.filter(payment -> payment.amount() > largeAmount(payment)).writeTo("large");
+    var payments = pipeline.read("in", Payment.class).eventTime(Payment::ts, lag());
+    writeLarge(payments.filter(payment -> payment.amount() > largeAmount(payment)));
     var posted =
         payments
             .filter(this::accepts)
@@ -69,6 +70,10 @@ public class Bank implements PipelineDefinition {
             Aggregate.sum(Payment::amount),
             (branch, window, total) -> new Turnover(branch, window.end(), total))
         .writeTo("turnover");
+  }
+
+  protected void writeLarge(Flow<Payment> large) {
+    large.writeTo("large");
   }
 
   protected void sendOn(KeyedFlow<String, Posted> byBranch) {
@@ -122,6 +127,10 @@ public class Bank implements PipelineDefinition {
 
   protected long quietMillis() {
     return 300;
+  }
+
+  protected Duration lag() {
+    return Duration.ofMillis(50);
   }
 
   private static Posted entry(Payment payment, String entry, long total) {

@@ -180,7 +180,7 @@ class TraceTest {
 
     Path bundle = Path.of(kept.files().get(1));
     assertThat(kept.scope()).isEqualTo("4 events of ledger, branches in bank, epochs 1..11");
-    assertThat(Transcript.of(bundle, Fixes.Waived::new).lines(false))
+    assertThat(Transcript.of(bundle, Fixes.Waived::new, kept.causes()).lines(false))
         .isEqualTo(Files.readAllLines(Path.of(kept.files().get(2))));
     Transcript before = Transcript.of(bundle, Bank::new);
     assertThat(before.verdict().exitCode()).isZero();
@@ -207,7 +207,7 @@ class TraceTest {
         .singleElement()
         .asString()
         .matches("\"[a-z]{5}-\\d\"");
-    assertThat(approved).endsWith("\"total\":5}}\n");
+    assertThat(approved).contains("\"total\":5}}\n");
     assertThat(kept.toString()).contains("The values of account, branch are pseudonyms.");
     assertThat(Transcript.of(bundle, Bank::new).verdict().exitCode()).isZero();
     assertThat(Transcript.of(bundle, Bank::new).outputs().getLast().json()).endsWith("1559}");
@@ -280,8 +280,16 @@ class TraceTest {
         Trial.run(
             run.store, Recording.NAME, Recording.jar(project, Bank.class), null, Progress.NONE);
     assertThat(same.verdict()).isEqualTo(Verdict.Outcome.IDENTICAL);
-    assertThat(same.epochs()).hasSize(10).endsWith(12L);
-    assertThat(same.notes()).singleElement().asString().contains("2 older epochs", "up to 12");
+    assertThat(same.epochs()).hasSize(12);
+    assertThat(same.notes()).isEmpty();
+    Trial cause = Trial.run(run.store, Recording.NAME, waived, null, Progress.NONE);
+    assertThat(cause.verdict())
+        .as("a cause before the newest 10 epochs")
+        .isEqualTo(Verdict.Outcome.DIVERGED);
+    assertThat(Trial.run(run.store, Recording.NAME, waived, 10, Progress.NONE).notes())
+        .singleElement()
+        .asString()
+        .contains("2 older epochs", "up to 12");
 
     Trial mixed =
         Trial.run(

@@ -19,12 +19,15 @@ import dev.reprise.replay.keep.Keeper;
 import dev.reprise.replay.keep.Transcript;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.sample.Fixes;
+import dev.reprise.replay.sample.Tardy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -158,7 +161,7 @@ class SpliceTest {
             step(1, 30),
             step(0, 5),
             step(1, 40));
-    var next = new Splice.Edit(1, 9, 0, record(5), record(5));
+    var next = new Splice.Edit(1, 9, 0, record(5), record(5), Long.MIN_VALUE);
     Splice.Edit[] replacing = {null, null, null, null, next, null};
 
     Map.of(15L, 1, 20L, 2, 25L, 2, 26L, 3, 99L, 4)
@@ -182,7 +185,7 @@ class SpliceTest {
   }
 
   private static Splice.Edit added(int channel, long time) {
-    return new Splice.Edit(1, 0, channel, null, record(time));
+    return new Splice.Edit(1, 0, channel, null, record(time), Long.MIN_VALUE);
   }
 
   @Test
@@ -195,8 +198,35 @@ class SpliceTest {
     }
     assertThat(kept.bytes()).isLessThan(50_000);
     List<String> approved = Files.readAllLines(Path.of(kept.files().get(2)));
-    assertThat(Transcript.of(small, Fixes.Mixed::new).lines(false)).isEqualTo(approved);
-    assertThat(Transcript.of(small, Bank::new).lines(false)).isNotEqualTo(approved);
+    assertThat(Transcript.of(small, Fixes.Mixed::new, kept.causes()).lines(false))
+        .isEqualTo(approved);
+    assertThat(Transcript.of(small, Bank::new, kept.causes()).lines(false)).isNotEqualTo(approved);
     assertThat(Transcript.of(small, Bank::new).verdict().exitCode()).isZero();
+  }
+
+  @Test
+  void anAddedRecordThatIsBehindItsSendersWatermarkStaysBehindIt(@TempDir Path own)
+      throws Exception {
+    try (var tardy = new Recording(own, 1, Tardy.class).start(1, Set.of("in", "ledger"))) {
+      long handled = 0;
+      for (List<Bank.Payment> some :
+          List.of(
+              Collections.nCopies(3, new Bank.Payment(1, "bob", "b", 1000, 0)),
+              List.of(new Bank.Payment(2, "alice", "b", 100, Fixes.FEE)),
+              Collections.nCopies(3, new Bank.Payment(3, "bob", "b", 5000, 0)),
+              List.of(new Bank.Payment(4, "alice", "b", 6000, 0)))) {
+        handled += some.size() + some.stream().filter(it -> it.amount() != Fixes.FEE).count();
+        tardy.feed(some).awaitEvents(handled);
+      }
+      String id = tardy.commit().stop().find("{\"id\":4,").getFirst().id();
+      for (var width : List.of(Selection.Chain.Width.CHEAP, Selection.Chain.Width.ALL)) {
+        Path fetched = tardy.fetch(new Selection.Chain(id, null, width));
+        String late = "{\"id\":2,\"branch\":\"late\",\"total\":999}";
+        assertThat(Transcript.of(fetched, Tardy.Fixed::new).outputs())
+            .as("%s", width)
+            .extracting(Transcript.Output::json)
+            .contains(late);
+      }
+    }
   }
 }

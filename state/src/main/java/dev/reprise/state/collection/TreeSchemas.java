@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The Avro schemas of values that hold trees. */
 public final class TreeSchemas {
+  /** In a value {@link #withFields}, the time that the pipeline's code gave to {@code wakeAt}. */
+  public static final String WAKE = "_wake";
+
+  private static final String FIELDS = "dev.reprise.Fields";
+
   static final String NAMESPACE = "dev.reprise.tree";
   static final String WAITING = "waiting";
   static final String KEY = "key";
@@ -97,10 +102,10 @@ public final class TreeSchemas {
             .noDefault()
             .endRecord();
     var state =
-        SchemaBuilder.record("dev.reprise.Fields")
+        SchemaBuilder.record(FIELDS)
             .fields()
             .requiredLong("_next_part")
-            .optionalLong("_wake")
+            .optionalLong(WAKE)
             .name("_value")
             .type(Schema.createUnion(Schema.create(Schema.Type.NULL), value))
             .withDefault(null);
@@ -119,6 +124,10 @@ public final class TreeSchemas {
           .noDefault();
     }
     return state.endRecord();
+  }
+
+  public static boolean isWithFields(Schema state) {
+    return state.getFullName().equals(FIELDS);
   }
 
   private static Schema tree(StateField<?> field) {

@@ -84,7 +84,7 @@ public final class TreeUpgrade {
     }
   }
 
-  private static boolean isTree(Schema schema) {
+  static boolean isTree(Schema schema) {
     return schema.getType() == Schema.Type.RECORD
         && TreeSchemas.NAMESPACE.equals(schema.getNamespace());
   }

@@ -1,0 +1,48 @@
+# What a kept test must hold
+
+## The problem
+
+A library's pipeline missed a return that was typed in capitals, and a dozen epochs later reminded the member of the book. `keep` made a test
+of one event, the reminder, with an approved file of 0 bytes. It passed on code that emits nothing.
+
+Two things went wrong together. The search let a key start from production's state before any kept event, and so from one that the bug had
+already written. The fix happened to mend that state at the next event, so the test still told the two jars apart. And "tells them apart" was
+all that was asked: a fix that removes a line differs from the bug just as silence does.
+
+## The cause
+
+A key may now start only at an event before which both versions agree on its state. The cause is then in the test by construction, with no
+need to recognise it. The same bundle gives 3 events: a right reminder, the return, and the wrong reminder.
+
+This needs all 64 bits of each state's hash. With the one byte that a log keeps, a key of a thousand changed events seemed to agree again
+every few hundred, and a test that should have had 2 events had 3 and began from a spoilt total.
+
+It costs something. The search used to prefer the nearest cause, which for a running total is a few events back and keeps production's very
+bytes. It must now go back to the first, since the total never agrees again.
+
+## The state after it
+
+The alternatives were the final state, which existed, and the state after every event. The final state misses a fix that mends late what it
+should never have written. Every event's state doubles the file. So only the first event of each key after which the versions differ has its
+state approved, and the test names it (`withStateAfter`), where a person can see it and remove it. How a large state is cut into parts is left out,
+so that a change to the engine does not fail users' tests.
+
+## The corrected line
+
+[Shrinking](shrinking.md) chose at most 8 events for production's bytes, against 37 events and 15 KB. The corrected line is worth more than
+production's bytes were: it is the one that the engineer saw in `replay` and judged right. So the search first looks for a test that gives
+both the wrong and the corrected line exactly, with up to 64 events. At about 400 bytes an event, that stays under 50 KB.
+
+Beyond that it thins as before, and says so. For parcel-eta's hottest depot, a chain of 157,016 events gave 2 events in 3.6 KB, in 9.1 s against
+7.7 s before (one run each on a busy machine). Such a test has the fetched event, but with other values.
+
+Not built: a test in two halves, the second starting the fetched event from the fix's own state. It would hold the exact line at any distance,
+but that half passes on the bug, and its state may have a type that the bundle's plan lacks.
+
+## Silence
+
+If the fix has no output for the target, the search adds a witness: the key's last earlier event with an output, another key's, or the key's
+next. If there is none, `keep` refuses. The proof takes the operator's outputs out of the fix's transcript and runs the test's own comparison
+on the rest. Rewriting the user's jar to emit nothing would give the same lines.
+
+A crash is exempt. Its bundle has one event, and ignoring that event is a common and right fix. Its test approves the final state instead.
