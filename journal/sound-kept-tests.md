@@ -33,7 +33,7 @@ so that a change to the engine does not fail users' tests.
 production's bytes were: it is the one that the engineer saw in `replay` and judged right. So the search first looks for a test that gives
 both the wrong and the corrected line exactly, with up to 64 events. At about 400 bytes an event, that stays under 50 KB.
 
-Beyond that it thins as before, and says so. For parcel-eta's hottest depot, a chain of 157,016 events gave 2 events in 3.6 KB, in 9.1 s against
+Unbounded, that search took up to 50 s on a chain of thousands of changed events, so it stops after playing 60,000. Beyond either limit it thins as before, and says so. For parcel-eta's hottest depot, a chain of 157,016 events gave 2 events in 3.6 KB, in 9.1 s against
 7.7 s before (one run each on a busy machine). Such a test has the fetched event, but with other values.
 
 Not built: a test in two halves, the second starting the fetched event from the fix's own state. It would hold the exact line at any distance,

@@ -31,7 +31,10 @@ record Fewest(Shrinker versions, Excerpt excerpt, Suspects.Target target, Set<St
   private static final int MOST_FOR_PRODUCTION = 8;
 
   /** The very output is not looked for among more pieces than this. */
-  private static final int MOST_TO_SIFT = 20_000;
+  private static final int MOST_TO_SIFT = 10_000;
+
+  /** That search gives up once its tries have played so many pieces in all. */
+  private static final int MOST_PLAYED = 60_000;
 
   /** A cause is among a key's first changed events, and its effect usually among the last. */
   private static final int ENDS = 16;
@@ -64,10 +67,11 @@ record Fewest(Shrinker versions, Excerpt excerpt, Suspects.Target target, Set<St
     return target.evidence() == Suspects.Evidence.FOCUS ? excerpt.whole().output() : null;
   }
 
-  /** Drops chunks, halving, until no one piece can go. Null if too many must stay to be exact. */
+  /** Drops chunks, halving, until no one piece can go. Null if being exact takes too many. */
   private @Nullable List<Excerpt.Piece> reduce(List<Excerpt.Piece> start, boolean exact)
       throws IOException, CannotVerify {
     List<Excerpt.Piece> kept = start;
+    long played = 0;
     for (int chunk = Math.ceilDiv(kept.size(), 2), before = 0;
         chunk > 1 || before != kept.size();
         chunk = Math.ceilDiv(chunk, 2)) {
@@ -81,8 +85,10 @@ record Fewest(Shrinker versions, Excerpt excerpt, Suspects.Target target, Set<St
         } else {
           from += chunk;
         }
-        if (exact && from / chunk > MOST_FOR_THE_OUTPUT) {
-          return null; // Each chunk that stayed has a piece that must.
+        played += rest.size();
+        // Each chunk that stayed has a piece that must.
+        if (exact && (from / chunk > MOST_FOR_THE_OUTPUT || played > MOST_PLAYED)) {
+          return null;
         }
         versions
             .progress()

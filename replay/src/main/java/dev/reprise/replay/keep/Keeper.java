@@ -287,7 +287,7 @@ public final class Keeper {
     List<String> todo = new ArrayList<>();
     if (approximate) {
       todo.add(
-          "The corrected line depends on more than %s events. The test has the cause and that line's event without those between, so its values differ from what `reprise replay --code` shows."
+          "No %s events or fewer were found that give the very corrected line. The test has the cause and that line's event without those between, so its values differ from what `reprise replay --code` shows."
               .formatted(Fewest.MOST_FOR_THE_OUTPUT));
     }
     if (fetched.output() != null

@@ -15,6 +15,7 @@ import dev.reprise.replay.describe.Divergence;
 import dev.reprise.replay.verify.Pairing;
 import dev.reprise.replay.verify.Rerun;
 import dev.reprise.replay.verify.StateBudget;
+import dev.reprise.replay.verify.WholeHashes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -46,23 +47,23 @@ public final class Changes {
       throws CannotVerify {
     try (Bundle bundle = Bundle.open(file);
         var scratch = new Scratch();
-        Parts parts = Parts.of(bundle, scratch);
-        PipelineCode code = PipelineCode.load(jar)) {
-      boolean states =
-          parts.events() <= EVENTS_WITH_STATES
-              && bundle.code() != null
-              && bundle.contents().crash() == null;
+        PipelineCode code = PipelineCode.load(jar);
+        PipelineCode production =
+            bundle.contents().crash() == null ? Code.ifAny(bundle, scratch) : null;
+        // A log has too little of each state's hash to count the changed ones by.
+        Bundle exact =
+            Bundle.open(
+                production == null ? file : WholeHashes.copy(bundle, production, scratch).file());
+        Parts parts = Parts.of(exact, scratch)) {
       var tally = new Tally.Builder(bundle.contents().output());
-      try (PipelineCode production = states ? Code.of(bundle, scratch) : null) {
-        tally.ran(
-            compare(
-                parts,
-                production,
-                answers.givenTo(code),
-                scratch,
-                progress,
-                (_, pair) -> tally.add(pair).ifPresent(each)));
-      }
+      tally.ran(
+          compare(
+              parts,
+              parts.events() <= EVENTS_WITH_STATES ? production : null,
+              answers.givenTo(code),
+              scratch,
+              progress,
+              (_, pair) -> tally.add(pair).ifPresent(each)));
       return tally.build();
     } catch (IOException | RuntimeException e) {
       throw new CannotVerify(e);

@@ -120,7 +120,7 @@ class KeeperTest {
 
     assertTellsApart(kept, new Bank.Fixed(), false);
     assertThat(kept.scope()).startsWith("2 events").endsWith("(thinned)");
-    assertThat(kept.toString()).contains("depends on more than 64 events");
+    assertThat(kept.toString()).contains("No 64 events or fewer were found");
     String last = Transcript.of(bundle(kept), Bank::new).outputs().getLast().json();
     assertThat(Trees.of(last).get("id")).isEqualTo(Trees.of(lines.get(far).line()).get("id"));
   }
