@@ -1,9 +1,7 @@
 package dev.reprise.engine.operator;
 
 import dev.reprise.api.Emitter;
-import dev.reprise.api.KeyState;
 import dev.reprise.api.KeyedFlow;
-import dev.reprise.api.StateField;
 import dev.reprise.data.batch.RowCodec;
 import dev.reprise.data.batch.Rows;
 import dev.reprise.data.codec.Codec;
@@ -11,11 +9,10 @@ import dev.reprise.data.codec.Codecs;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.state.KeyedState;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a process operator's functions, decoding the key's value before and encoding it after. */
-public final class ProcessLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
+public final class ProcessLogic<K, T, S, R> implements KeyedLogic {
   private final KeyedFlow.OnRecord<T, S, R> onRecord;
   private final KeyedFlow.OnTimer<K, S, R> onTimer;
   private final Codec<K> keyCodec;
@@ -25,8 +22,6 @@ public final class ProcessLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   private final Outbox outbox;
   private final Emitter<R> out;
   private final TimerChain chain;
-  private @Nullable S value;
-  private boolean changed;
 
   ProcessLogic(
       Logic.Processed<K, T, S, R> process,
@@ -38,109 +33,74 @@ public final class ProcessLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
     this.onTimer = process.onTimer();
     this.keyCodec = Codecs.of(process.keyType());
     this.inputCodec = inputCodec;
-    this.stateCodec = Codecs.of(process.stateType());
+    this.stateCodec = Codecs.ofState(process.stateType());
     this.slot = slot;
     this.outbox = outbox;
     this.out = out;
     this.chain = new TimerChain(slot);
   }
 
+  /** Two calls, because the JIT must allocate a value that merges with null. */
   @Override
   public void onRecord(Rows row) {
-    load();
-    onRecord.handle(inputCodec.read(row), this, out);
-    save();
+    if (slot.hadValue()) {
+      call(row, stateCodec.read(slot.stored()));
+    } else {
+      call(row, null);
+    }
+  }
+
+  private void call(Rows row, @Nullable S value) {
+    var state = new ValueState<>(slot, outbox, chain, value);
+    onRecord.handle(inputCodec.read(row), state, out);
+    save(state);
   }
 
   @Override
   public void onTimer() {
-    load();
-    fire();
-    save();
+    ValueState<S> state = load();
+    fire(state);
+    save(state);
   }
 
   @Override
   public void onAlarm() {
-    load();
+    ValueState<S> state = load();
     while (EventTimes.overdue(slot)) {
       outbox.time(slot.wake);
       slot.wake = KeyedState.NO_WAKE;
-      fire();
+      fire(state);
     }
-    save();
+    save(state);
   }
 
-  private void fire() {
+  private void fire(ValueState<S> state) {
     K key = keyCodec.read(slot.key());
     chain.begin(outbox.time());
-    onTimer.handle(key, this, out);
+    onTimer.handle(key, state, out);
     while (chain.reaches(slot.wake)) {
       chain.link();
       outbox.time(slot.wake);
       slot.wake = KeyedState.NO_WAKE;
-      onTimer.handle(key, this, out);
+      onTimer.handle(key, state, out);
     }
     chain.end();
   }
 
-  private void load() {
-    value = slot.hadValue() ? stateCodec.read(slot.stored()) : null;
-    changed = false;
+  private ValueState<S> load() {
+    return new ValueState<>(
+        slot, outbox, chain, slot.hadValue() ? stateCodec.read(slot.stored()) : null);
   }
 
-  private void save() {
-    if (!changed) {
+  private void save(ValueState<S> state) {
+    if (!state.changed()) {
       return;
     }
+    S value = state.get();
     if (value == null) {
       slot.remove();
     } else {
       stateCodec.write(value, slot.replace());
     }
-  }
-
-  @Override
-  public @Nullable S get() {
-    return value;
-  }
-
-  @Override
-  public <V> V get(StateField<V> field) {
-    throw Logic.Processed.notKept(field);
-  }
-
-  @Override
-  public S set(S newValue) {
-    value = Objects.requireNonNull(newValue, "state can't be set to null; call remove");
-    changed = true;
-    return newValue;
-  }
-
-  @Override
-  public @Nullable S remove() {
-    S removed = value;
-    value = null;
-    changed = true;
-    return removed;
-  }
-
-  @Override
-  public void wakeAt(long timeMillis) {
-    slot.wake = Slot.wakeTime(timeMillis);
-  }
-
-  @Override
-  public void cancelWake() {
-    slot.wake = KeyedState.NO_WAKE;
-  }
-
-  @Override
-  public long time() {
-    return outbox.time();
-  }
-
-  @Override
-  public long watermark() {
-    return chain.watermark();
   }
 }
