@@ -23,7 +23,7 @@ public final class Codecs {
             return new Longs(schema);
           }
           return type.isRecord()
-              ? RecordCodec.generate(type, schema, false)
+              ? RecordCodec.generate(type, schema)
               : new Plain(schema, Coders.of(type, Shape.of(schema), "A " + type.getSimpleName()));
         }
       };
@@ -39,18 +39,6 @@ public final class Codecs {
   public static <T> Codec<T> of(Class<T> type) {
     return (Codec<T>) CODECS.get(type);
   }
-
-  @SuppressWarnings("unchecked")
-  public static <T> Codec<T> ofState(Class<T> type) {
-    return (Codec<T>) ST.get(type);
-  }
-
-  private static final ClassValue<Codec<?>> ST =
-      new ClassValue<>() {
-        protected Codec<?> computeValue(Class<?> type) {
-          return type.isRecord() ? RecordCodec.generate(type, of(type).schema(), true) : of(type);
-        }
-      };
 
   /** The types' schemas, with names that don't clash when they are parts of one schema. */
   public static List<Schema> schemasOf(List<? extends Class<?>> types) {

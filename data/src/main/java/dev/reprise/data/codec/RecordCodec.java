@@ -15,17 +15,15 @@ final class RecordCodec {
   private final ClassMaker maker;
   private final Class<?> type;
   private final Shape shape;
-  private final boolean aligned;
 
-  private RecordCodec(Class<?> type, Shape shape, boolean aligned) {
-    this.aligned = aligned;
+  private RecordCodec(Class<?> type, Shape shape) {
     this.maker = new ClassMaker(MethodHandles.lookup(), type);
     this.type = type;
     this.shape = shape;
   }
 
-  static Codec<?> generate(Class<?> type, Schema schema, boolean aligned) {
-    var codec = new RecordCodec(type, Shape.of(schema), aligned);
+  static Codec<?> generate(Class<?> type, Schema schema) {
+    var codec = new RecordCodec(type, Shape.of(schema));
     ClassMaker maker = codec.maker;
     maker.implement(Codec.class, "write", code -> codec.write(code, () -> code.loadConstant(1)));
     maker.implement(Codec.class, "read", code -> codec.read(code, () -> code.loadConstant(1)));
@@ -42,7 +40,7 @@ final class RecordCodec {
   }
 
   private void write(CodeBuilder code, Runnable depth) {
-    var out = new Appender(maker, code, type, aligned ? AlignedScalars.class : Scalars.class, 0);
+    var out = new Appender(maker, code, type, Scalars.class, 0);
     RecordComponent[] components = type.getRecordComponents();
     for (int i = 0; i < components.length; i++) {
       RecordComponent component = components[i];
@@ -63,7 +61,7 @@ final class RecordCodec {
   }
 
   private void read(CodeBuilder code, Runnable depth) {
-    var in = new Taker(code, aligned);
+    var in = new Taker(code);
     RecordComponent[] components = type.getRecordComponents();
     maker.construct(
         code,

@@ -21,14 +21,12 @@ final class Taker {
   static final int IN = 1;
 
   private final CodeBuilder code;
-  private final boolean aligned;
   private final int array;
   private final int last;
   private final int at;
   private final int word;
 
-  Taker(CodeBuilder code, boolean aligned) {
-    this.aligned = aligned;
+  Taker(CodeBuilder code) {
     this.code = code;
     array = code.allocateLocal(TypeKind.REFERENCE);
     last = code.allocateLocal(TypeKind.INT);
@@ -45,8 +43,8 @@ final class Taker {
     Label done = code.newLabel();
     call(
         code.iload(at).iload(last).if_icmpgt(unusual).aload(array).iload(at).i2l(),
-        aligned ? AlignedScalars.class : Unchecked.class,
-        aligned ? "word" : "getLong");
+        Unchecked.class,
+        "getLong");
     code.lstore(word);
     if (component.getType() == int.class) {
       tryWord("Small", done);

@@ -9,7 +9,6 @@ import dev.reprise.data.codec.Codecs;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.state.KeyedState;
-import org.jspecify.annotations.Nullable;
 
 /** Calls a process operator's functions, decoding the key's value before and encoding it after. */
 public final class ProcessLogic<K, T, S, R> implements KeyedLogic {
@@ -33,25 +32,16 @@ public final class ProcessLogic<K, T, S, R> implements KeyedLogic {
     this.onTimer = process.onTimer();
     this.keyCodec = Codecs.of(process.keyType());
     this.inputCodec = inputCodec;
-    this.stateCodec = Codecs.ofState(process.stateType());
+    this.stateCodec = Codecs.of(process.stateType());
     this.slot = slot;
     this.outbox = outbox;
     this.out = out;
     this.chain = new TimerChain(slot);
   }
 
-  /** Two calls, because the JIT must allocate a value that merges with null. */
   @Override
   public void onRecord(Rows row) {
-    if (slot.hadValue()) {
-      call(row, stateCodec.read(slot.stored()));
-    } else {
-      call(row, null);
-    }
-  }
-
-  private void call(Rows row, @Nullable S value) {
-    var state = new ValueState<>(slot, outbox, chain, value);
+    ValueState<S> state = load();
     onRecord.handle(inputCodec.read(row), state, out);
     save(state);
   }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one event of a plain process operator sees of its key. It lasts for that event alone, so the
- * JIT can do without it, and without the values that pass through it.
+ * JIT can do without it where it inlines the function.
  */
 final class ValueState<S> implements KeyState<S> {
   private final Slot slot;
