@@ -1,8 +1,11 @@
 package dev.reprise.data.batch;
 
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.codec.Decimals;
+import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.record.Records;
+import java.math.BigDecimal;
 
 /**
  * The rows that wait on one route. The cursor stays after the last, where there is always room for
@@ -111,6 +114,18 @@ public final class RowWriter extends Rows {
   private void putStringElsewhere(int cell, String value) {
     Scalars.writeString(value, beginPiece(cell));
     endPiece(cell);
+  }
+
+  /** Generated codecs call this and {@link #putString} by the name of the type. */
+  void putBigDecimal(int cell, BigDecimal value) {
+    long word = Decimals.word(value);
+    if (word != 0) {
+      put(cell, word);
+      put(cell + 8, (long) Decimals.width(word) << 56);
+    } else {
+      Scalars.write(Kind.DECIMAL, value, beginPiece(cell));
+      endPiece(cell);
+    }
   }
 
   /** Gives a column the key's piece, which a packed batch then holds once. */

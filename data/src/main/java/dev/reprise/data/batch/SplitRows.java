@@ -1,7 +1,6 @@
 package dev.reprise.data.batch;
 
 import static dev.reprise.data.codec.ClassMaker.call;
-import static java.lang.constant.ConstantDescs.CD_String;
 
 import dev.reprise.data.codec.ClassMaker;
 import dev.reprise.data.codec.Codec;
@@ -146,10 +145,11 @@ final class SplitRows {
       call(code.aload(ROWS).loadConstant(field.offset), RowWriter.class, "putKey");
       code.goto_(done).labelBinding(other);
     }
-    if (field.shape.kind() == Kind.STRING) {
+    if (field.shape.kind() == Kind.STRING || field.shape.kind() == Kind.DECIMAL) {
       code.aload(ROWS).loadConstant(field.offset).aload(value);
       call(code.loadConstant(Schemas.where(field.component)), Coder.class, "present");
-      call(code.checkcast(CD_String), RowWriter.class, "putString");
+      code.checkcast(ClassMaker.describe(field.component.getType()));
+      call(code, RowWriter.class, ClassMaker.directName("put", field.component));
     } else {
       maker.push(code, Coders.of(field.component, field.shape), Coder.class);
       call(code.aload(value).aload(ROWS).loadConstant(field.offset), RowWriter.class, "beginPiece");

@@ -58,7 +58,7 @@ public final class Coders {
               of(argument(type, 0), shape.key(), "A key of " + where),
               of(argument(type, 1), shape.element(), "A value of " + where),
               where);
-      default -> new Scalar(shape.kind(), where);
+      default -> ScalarCoders.of(shape.kind(), where);
     };
   }
 
@@ -68,18 +68,6 @@ public final class Coders {
 
   private static Type argument(Type generic, int index) {
     return ((ParameterizedType) generic).getActualTypeArguments()[index];
-  }
-
-  private record Scalar(Kind kind, String where) implements Coder {
-    @Override
-    public void write(@Nullable Object value, ByteWriter out, int depth) {
-      Scalars.write(kind, present(value, where), out);
-    }
-
-    @Override
-    public Object read(ByteReader in, int depth) {
-      return Scalars.read(kind, in);
-    }
   }
 
   /** Finds a recursive record's codec on first use, since it may still be being made. */
@@ -205,8 +193,9 @@ public final class Coders {
 
     @Override
     public Object read(ByteReader in, int depth) {
-      var list = new ArrayList<@Nullable Object>();
-      readInto(list, element, in, depth);
+      int count = Items.readCount(in);
+      var list = new ArrayList<@Nullable Object>(Math.min(count, 64));
+      readInto(list, count, element, in, depth);
       return Collections.unmodifiableList(list);
     }
   }
@@ -226,14 +215,14 @@ public final class Coders {
     @Override
     public Object read(ByteReader in, int depth) {
       var set = new LinkedHashSet<@Nullable Object>();
-      readInto(set, element, in, depth);
+      readInto(set, Items.readCount(in), element, in, depth);
       return Collections.unmodifiableSet(set);
     }
   }
 
   private static void readInto(
-      Collection<@Nullable Object> into, Coder element, ByteReader in, int depth) {
-    for (int left = Items.readCount(in); left > 0; left = Items.next(left, in)) {
+      Collection<@Nullable Object> into, int count, Coder element, ByteReader in, int depth) {
+    for (int left = count; left > 0; left = Items.next(left, in)) {
       into.add(element.read(in, depth));
     }
   }

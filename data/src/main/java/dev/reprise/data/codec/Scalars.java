@@ -8,7 +8,6 @@ import dev.reprise.data.bytes.Unchecked;
 import dev.reprise.data.bytes.Utf8;
 import dev.reprise.data.bytes.Varints;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -36,7 +35,7 @@ public final class Scalars {
       case INSTANT -> writeInstant((Instant) value, out);
       case DURATION -> writeDuration((Duration) value, out);
       case UUID -> writeUuid((UUID) value, out);
-      case DECIMAL -> writeDecimal((BigDecimal) value, out);
+      case DECIMAL -> Decimals.write((BigDecimal) value, out);
       default -> throw new IllegalArgumentException(kind + " is not scalar");
     }
   }
@@ -53,14 +52,10 @@ public final class Scalars {
       case DOUBLE -> readDouble(in);
       case STRING -> readString(in);
       case BYTES -> readBytes(in);
-      case INSTANT ->
-          Instant.ofEpochSecond(
-              readBetween(in, Instant.MIN.getEpochSecond(), Instant.MAX.getEpochSecond()),
-              readBetween(in, 0, MAX_NANOS));
+      case INSTANT -> readInstant(in);
       case DURATION -> Duration.ofSeconds(readLong(in), readBetween(in, 0, MAX_NANOS));
-      case UUID ->
-          new UUID(Long.reverseBytes(in.readFixedLong()), Long.reverseBytes(in.readFixedLong()));
-      case DECIMAL -> readDecimal(in);
+      case UUID -> readUuid(in);
+      case DECIMAL -> Decimals.read(in);
       default -> throw new IllegalArgumentException(kind + " is not scalar");
     };
   }
@@ -197,17 +192,17 @@ public final class Scalars {
     return Utf8.decode(in.array(), in.skip(length), (int) length);
   }
 
-  private static void writeBytes(byte[] value, ByteWriter out) {
+  static void writeBytes(byte[] value, ByteWriter out) {
     writeIndex(value.length, out);
     out.write(value);
   }
 
-  private static byte[] readBytes(ByteReader in) {
+  static byte[] readBytes(ByteReader in) {
     int start = in.skip(readLength(in));
     return Arrays.copyOfRange(in.array(), start, in.position());
   }
 
-  private static void writeInstant(Instant value, ByteWriter out) {
+  static void writeInstant(Instant value, ByteWriter out) {
     out.writeZigzag(value.getEpochSecond());
     out.writeZigzag(value.getNano());
   }
@@ -217,25 +212,19 @@ public final class Scalars {
     out.writeZigzag(value.toNanosPart());
   }
 
-  private static void writeUuid(UUID value, ByteWriter out) {
+  static void writeUuid(UUID value, ByteWriter out) {
     out.writeFixedLong(Long.reverseBytes(value.getMostSignificantBits()));
     out.writeFixedLong(Long.reverseBytes(value.getLeastSignificantBits()));
   }
 
-  private static void writeDecimal(BigDecimal value, ByteWriter out) {
-    var body = new ByteWriter();
-    writeBytes(value.unscaledValue().toByteArray(), body);
-    body.writeZigzag(value.scale());
-    writeBytes(body.toArray(), out);
+  static Instant readInstant(ByteReader in) {
+    return Instant.ofEpochSecond(
+        readBetween(in, Instant.MIN.getEpochSecond(), Instant.MAX.getEpochSecond()),
+        readBetween(in, 0, MAX_NANOS));
   }
 
-  private static BigDecimal readDecimal(ByteReader in) {
-    var body = new ByteReader(readBytes(in));
-    byte[] unscaled = readBytes(body);
-    if (unscaled.length == 0) {
-      throw new Malformed("a decimal has no digits");
-    }
-    return new BigDecimal(new BigInteger(unscaled), readInt(body));
+  static UUID readUuid(ByteReader in) {
+    return new UUID(Long.reverseBytes(in.readFixedLong()), Long.reverseBytes(in.readFixedLong()));
   }
 
   private static long readBetween(ByteReader in, long min, long max) {

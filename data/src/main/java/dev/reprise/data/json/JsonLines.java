@@ -24,7 +24,7 @@ public final class JsonLines {
         }
       };
 
-  private static final ClassValue<RecordWriter.Printer> PRINTERS =
+  static final ClassValue<RecordWriter.Printer> PRINTERS =
       new ClassValue<>() {
         @Override
         protected RecordWriter.Printer computeValue(Class<?> type) {

@@ -6,7 +6,9 @@ import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.bytes.Unchecked;
 import dev.reprise.data.bytes.Utf8;
 import dev.reprise.data.codec.Appender;
+import java.time.LocalDate;
 import java.util.HexFormat;
+import java.util.stream.LongStream;
 
 /**
  * Writes JSON's scalar values. Generated writers call the put methods by name; each takes an array
@@ -15,6 +17,7 @@ import java.util.HexFormat;
 final class JsonOutput {
   private static final long ZEROS = '0' * LittleEndian.ONES;
   private static final long EIGHT_DIGITS = 100_000_000;
+  private static final long[] POWERS = LongStream.iterate(1, x -> x * 10).limit(19).toArray();
 
   /** The four digits of each number below 10,000, as values and not yet as characters. */
   private static final byte[] FOURS = new byte[4 * 10_000];
@@ -83,6 +86,40 @@ final class JsonOutput {
     long digits = digits(value);
     int zeroBits = Long.numberOfTrailingZeros(digits | 1L << 56) & ~7;
     return putText((digits | ZEROS) >>> zeroBits, 8 - (zeroBits >>> 3), to, at);
+  }
+
+  /** Puts a number that has at most so many digits, with zeros before it if it has fewer. */
+  static int putPadded(long value, int count, byte[] to, int at) {
+    if (count > 8) {
+      long high = value / EIGHT_DIGITS;
+      return putText(
+          digits(value - high * EIGHT_DIGITS) | ZEROS, 8, to, putPadded(high, count - 8, to, at));
+    }
+    return putText((digits(value) | ZEROS) >>> (64 - 8 * count), count, to, at);
+  }
+
+  /** Puts a number that is not negative, with a point before its last 0 to 18 digits. */
+  static int putScaled(long digits, int scale, byte[] to, int at) {
+    if (scale == 0) {
+      return putLong(digits, to, at);
+    }
+    long whole = digits / POWERS[scale];
+    int point = putLong(whole, to, at);
+    to[point] = '.';
+    return putPadded(digits - whole * POWERS[scale], scale, to, point + 1);
+  }
+
+  /** Puts seconds since 1970 as {@code 2027-01-31T03:00:00}. The year must have four digits. */
+  static int putDateAndTime(long seconds, char between, byte[] to, int at) {
+    LocalDate day = LocalDate.ofEpochDay(Math.floorDiv(seconds, 86_400));
+    int second = Math.floorMod(seconds, 86_400);
+    long date = digits(day.getYear() * 10_000L + day.getMonthValue() * 100L + day.getDayOfMonth());
+    long time = digits(second / 3600 * 10_000L + second / 60 % 60 * 100L + second % 60) >>> 16;
+    // "0000-00-", "00T00:00" and ":00", with the digits spread over their zeros.
+    putText(0x2D30302D30303030L | Long.expand(date, 0x00FFFF00FFFFFFFFL), 8, to, at);
+    long middle = 0x30303A3030003030L | (long) between << 16 | date >>> 48;
+    putText(middle | Long.expand(time, 0xFFFF00FFFF000000L), 8, to, at + 8);
+    return putText(0x30303AL | time >>> 32 << 8, 3, to, at + 16);
   }
 
   /** Splits a number below 10^8 into a digit a byte. */

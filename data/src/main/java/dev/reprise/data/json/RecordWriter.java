@@ -6,19 +6,20 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.codec.Appender;
 import dev.reprise.data.codec.ClassMaker;
-import dev.reprise.data.codec.Coders;
 import dev.reprise.data.codec.Kind;
+import dev.reprise.data.codec.Schemas;
 import dev.reprise.data.codec.Shape;
 import java.lang.classfile.CodeBuilder;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Generates the code that writes a record as JSON: each name as constants, then its value. */
 final class RecordWriter {
   interface Printer {
-    void print(Object value, ByteWriter out, ByteWriter scratch);
+    void print(@Nullable Object value, ByteWriter out, ByteWriter scratch);
   }
 
   private static final int SCRATCH = 3;
@@ -49,7 +50,7 @@ final class RecordWriter {
             if (ClassMaker.isDirect(component, held)) {
               out.putDirect(component);
             } else {
-              out.throughWriter(() -> writeViaAvro(code, maker, component, held));
+              out.throughWriter(() -> print(code, maker, component, held));
             }
           }
           putText(code, out, new byte[] {'}'});
@@ -77,10 +78,13 @@ final class RecordWriter {
     }
   }
 
-  private static void writeViaAvro(
+  private static void print(
       CodeBuilder code, ClassMaker maker, RecordComponent component, Shape held) {
-    maker.push(code, new ViaAvro(held, Coders.of(component, held), 1), ViaAvro.class);
+    maker.push(
+        code,
+        Printers.of(component.getGenericType(), held, Schemas.where(component)),
+        Printer.class);
     maker.getBoxed(code, component, Appender.RECORD);
-    call(code.aload(Appender.OUT).aload(SCRATCH), ViaAvro.class, "write");
+    call(code.aload(Appender.OUT).aload(SCRATCH), Printer.class, "print");
   }
 }

@@ -93,10 +93,16 @@ public final class Samples {
     return new Everything(
         simple(),
         bytes,
-        pick(Instant.MIN, Instant.MAX, Instant.ofEpochSecond(random.nextInt(), random.nextInt())),
+        pick(
+            pick(Instant.MIN, Instant.MAX),
+            Instant.ofEpochSecond(random.nextInt(), random.nextInt()),
+            Instant.ofEpochMilli(random.nextLong(-(1L << 48), 1L << 48)),
+            Instant.ofEpochSecond(random.nextInt(), 1000L * random.nextInt(3))),
         Duration.ofSeconds(number() / 2, random.nextInt(1_000_000_000)),
         new UUID(random.nextLong(), random.nextLong()),
-        new BigDecimal(BigInteger.valueOf(number()).pow(3), random.nextInt(-30, 30)),
+        new BigDecimal(
+            BigInteger.valueOf(pick(number(), (long) random.nextInt(-300, 300))).pow(pick(1, 3)),
+            pick(random.nextInt(8), random.nextInt(-30, 70))),
         pick(null, text()),
         Optional.ofNullable(pick(null, leaf())),
         tree(),
