@@ -35,7 +35,7 @@ final class LogMarker {
     this.shipper = shipper;
 
     this.received = new long[channels];
-    task.outbox().trace().takeNotes(notes);
+
     mark();
     beginSegment();
   }
@@ -58,6 +58,7 @@ final class LogMarker {
     boolean anchored = ++segments % SegmentNotes.ANCHOR_PERIOD == 0;
     if (notes != null) {
       notes.begin(anchored ? segments : 0);
+      task.outbox().trace().takeNotes(notes);
     }
     segmentStart = log.length();
   }

@@ -29,6 +29,7 @@ import java.util.stream.LongStream;
 public final class SegmentFilter {
   public static final int GROUP = 16;
 
+  private static final int STRIDE = 32;
   private static final int PAGES = 255;
   private static final int PAGE_WORDS = 8;
   private static final int WORDS = PAGES * PAGE_WORDS;
@@ -85,8 +86,29 @@ public final class SegmentFilter {
     return newBits;
   }
 
+  /**
+   * Lines are long, and two that collide only cost a read, so this spends as little on each word as
+   * will do. The last 32 bytes overlap those before.
+   */
   static int hashLine(byte[] array, int from, int to) {
-    return (int) (StateHash.ofValue(array, from, to) >>> 16);
+    if ((from | (to - from - STRIDE) | (array.length - to)) < 0) {
+      return (int) (StateHash.ofValue(array, from, to) >>> 16);
+    }
+    long sum = to - from;
+    long end = from + ((to - from - 1L) & -STRIDE);
+    for (long at = from; at != end; at += STRIDE) {
+      sum = stride(sum, array, at);
+    }
+    sum = stride(sum, array, to - (long) STRIDE);
+    return (int) (((sum ^ (sum >>> 32)) * 0x9E3779B97F4A7C15L) >>> 32);
+  }
+
+  private static long stride(long sum, byte[] array, long at) {
+    long first = (sum ^ Unchecked.getLong(array, at)) * 0x9E3779B97F4A7C15L;
+    long second = Unchecked.getLong(array, at + 8) * 0xE7037ED1A0B428DBL;
+    long third = Unchecked.getLong(array, at + 16) * 0xA0761D6478BD642FL;
+    long fourth = Unchecked.getLong(array, at + 24) * 0x8EBC6AF09C88C6E3L;
+    return Long.rotateLeft(first + second, 29) + third + Long.rotateLeft(fourth, 15);
   }
 
   /** About how often a filter with so many bits set says "maybe" of a hash that it lacks. */

@@ -125,11 +125,16 @@ public final class SegmentNotes {
     }
   }
 
-  /** Whether the state before this event of a key should be anchored. Ask at every event. */
+  /** Whether the segment has anchors, and room for more. */
+  boolean anchoring() {
+    return considered.length > 0;
+  }
+
+  /**
+   * Whether the state before this event of a key should be anchored. Ask while {@link #anchoring}.
+   */
   boolean wantsAnchor(long hash) {
-    if (considered.length == 0) {
-      return false;
-    }
+
     int bit = (int) ((hash * salt) >>> (Long.SIZE - CONSIDERED_BITS));
     boolean first = (considered[bit / Long.SIZE] & (1L << bit)) == 0;
     considered[bit / Long.SIZE] |= 1L << bit;

@@ -3,7 +3,9 @@ package dev.reprise.capture.log;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.bytes.Unchecked;
 import dev.reprise.data.record.Records;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +17,6 @@ public final class TraceWriter {
   @SuppressWarnings("UnusedVariable")
   private static final Class<?> LOADED = SegmentNotes.class;
 
-  private final ByteWriter symbols = new ByteWriter();
   private final ByteWriter fired = new ByteWriter();
   private final boolean oldFormat;
 
@@ -24,6 +25,12 @@ public final class TraceWriter {
 
   private @Nullable SegmentNotes notes;
   private boolean on = true;
+  private boolean anchoring;
+
+  // Not a ByteWriter, which would be one more object to reach at each event.
+  private byte[] symbols = new byte[256];
+  private int size;
+
   private long digest;
 
   /** Starts as a replay needs it. */
@@ -39,7 +46,7 @@ public final class TraceWriter {
   public void beginEpoch(boolean recorded) {
     on = recorded;
     wholeHashes = null;
-    notes = null;
+    takeNotes(null);
     digest = 0;
   }
 
@@ -61,12 +68,25 @@ public final class TraceWriter {
 
   /** Notes that the current event sent a record to another task. */
   public void output(int route) {
-    symbols.writeLowBytes(route, Trace.SYMBOL_BYTES);
+    add(route);
+  }
+
+  private void add(int symbol) {
+    int at = size;
+    if (at > symbols.length - Integer.BYTES) {
+      grow();
+    }
+    Unchecked.putInt(symbols, at, symbol);
+    size = at + Trace.SYMBOL_BYTES;
+  }
+
+  private void grow() {
+    symbols = Arrays.copyOf(symbols, Math.multiplyExact(symbols.length, 2));
   }
 
   /** Notes that the current event wrote a line, which now ends the sink's buffer at {@code end}. */
   public void line(int route, int end) {
-    output(route);
+    add(route);
     if (notes != null) {
       notes.endOfLine(route, end);
     }
@@ -81,13 +101,14 @@ public final class TraceWriter {
 
   /** Whether {@link #anchor} should have the state before this event. Ask at each keyed event. */
   public boolean wantsAnchor(long keyHash) {
-    return notes != null && notes.wantsAnchor(keyHash);
+    return anchoring && notes != null && notes.wantsAnchor(keyHash);
   }
 
   /** Keeps the state that a key had before an event. */
   public void anchor(long event, long wake, @Nullable ByteReader value) {
     if (notes != null) {
       notes.anchor(event, wake, value);
+      anchoring = notes.anchoring();
     }
   }
 
@@ -105,7 +126,7 @@ public final class TraceWriter {
 
   /** Ends an event of a keyed operator. */
   public void endEvent(long stateHash) {
-    symbols.writeLowBytes(Trace.END | stateHash >>> 56, Trace.SYMBOL_BYTES);
+    add(Trace.END | (int) (stateHash >>> 56));
     if (wholeHashes == null) {
       digest = StateHash.digest(digest, stateHash);
     } else {
@@ -117,24 +138,26 @@ public final class TraceWriter {
 
   /** Ends an event of a source. */
   public void endLine() {
-    symbols.writeLowBytes(Trace.END, Trace.SYMBOL_BYTES);
+    add(Trace.END);
   }
 
-  /** Has keys, lines and anchors noted here, or with null nowhere, until the epoch ends. */
+  /** Has a segment's keys, lines and anchors noted here, or with null nowhere. */
   public void takeNotes(@Nullable SegmentNotes into) {
     notes = into;
+    anchoring = into != null && into.anchoring();
   }
 
   /** Whether anything has been traced since {@link #clear}. */
   public boolean isEmpty() {
-    return symbols.size() == 0;
+    return size == 0;
   }
 
   /** The events since {@link #clear}, until the next is traced. */
   public Trace trace() {
+    var written = new Bytes(symbols, 0, size);
     return wholeHashes == null || wholeHashes.size() == 0
-        ? new Trace(Bytes.of(symbols), 0, Bytes.EMPTY)
-        : new Trace(Bytes.of(symbols), Long.BYTES, Bytes.of(wholeHashes));
+        ? new Trace(written, 0, Bytes.EMPTY)
+        : new Trace(written, Long.BYTES, Bytes.of(wholeHashes));
   }
 
   /** The timers since {@link #clear}, as records without values. */
@@ -149,7 +172,7 @@ public final class TraceWriter {
 
   /** Forgets a cause that has been logged or compared. */
   public void clear() {
-    symbols.clear();
+    size = 0;
     fired.clear();
     if (wholeHashes != null) {
       wholeHashes.clear();

@@ -33,64 +33,69 @@ final class VaryingBits {
   /** Packs bytes, of which there is at least one, as words of {@code width} bytes each. */
   void write(byte[] array, int from, int to, int width, ByteWriter out) {
     Objects.checkFromToIndex(from, to, array.length);
-    // The last words are read with care, and what the very last lacks is taken from the first.
-    int words = Math.ceilDiv(to - from, width);
-    int quick = Math.max(0, Math.floorDiv(to - from - Long.BYTES, width) + 1);
     long first = LittleEndian.getPartialLong(array, from, Math.min(width, to - from));
-    long end = from + (long) quick * width;
-    long varying = 0;
-    for (long at = from; at != end; at += width) {
-      varying |= Unchecked.getLong(array, at) ^ first;
+    int start = out.size();
+    // Most columns fit, so each is packed in that hope, while its varying bits are found.
+    out.writeByte(0);
+    long varying = LittleEndian.lowBytes(pack(array, from, to, width, first, out), width);
+    long own = usable(varying);
+    long widened = usable(mask | varying | (first ^ base));
+    long waste =
+        (Long.bitCount(widened) - Long.bitCount(own)) * Math.ceilDiv(to - (long) from, width);
+    if (widened != mask || waste > WASTE_BITS) {
+      mask = mask == 0 || waste > WASTE_BITS ? own : widened;
+      base = first & ~mask;
+      out.size(start);
+      out.writeByte(1);
+      out.writeVarint(mask);
+      out.writeVarint(base);
+      pack(array, from, to, width, first, out);
     }
-    for (int at = (int) end; at < to; at += width) {
-      varying |= padded(array, at, to, first) ^ first;
-    }
-    fit(first, LittleEndian.lowBytes(varying, width), words, out);
-
-    long kept = mask;
-    int bits = Long.bitCount(kept);
-    byte[] packed = out.reserve(Math.toIntExact((long) words * bits / 8 + 16));
-    long next = out.size();
-    long pending = 0;
-    long used = 0;
-    for (long at = from; at != end; at += width) {
-      pending |= Long.compress(Unchecked.getLong(array, at), kept) << used;
-      Unchecked.putLong(packed, next, pending);
-      used += bits;
-      next += used >>> 3;
-      pending = bits == Long.SIZE ? 0 : pending >>> (used & MOST_BITS);
-      used &= 7;
-    }
-    for (int at = (int) end; at < to; at += width) {
-      pending |= Long.compress(padded(array, at, to, first), kept) << used;
-      Unchecked.putLong(packed, next, pending);
-      used += bits;
-      next += used >>> 3;
-      pending = bits == Long.SIZE ? 0 : pending >>> (used & MOST_BITS);
-      used &= 7;
-    }
-    Unchecked.putLong(packed, next, pending);
-    out.size((int) (next + (used + 7) / 8));
   }
 
+  /** Returns the bits in which some word differs from the first. */
+  private long pack(byte[] array, int from, int to, int width, long first, ByteWriter out) {
+    long kept = mask;
+    int bits = Long.bitCount(kept);
+    byte[] packed = out.reserve(Math.toIntExact((to - from + 8L) / width * bits / 8 + 24));
+    long next = out.size();
+    long varying = 0;
+    long pending = 0;
+    long used = 0;
+    long at = from;
+    if (bits <= MOST_BITS / 2) {
+      for (long last = to - Long.BYTES - (long) width; at <= last; at += 2L * width) {
+        long one = Unchecked.getLong(array, at);
+        long other = Unchecked.getLong(array, at + width);
+        varying |= (one ^ first) | (other ^ first);
+        pending |= (Long.compress(one, kept) | Long.compress(other, kept) << bits) << used;
+        Unchecked.putLong(packed, next, pending);
+        used += 2L * bits;
+        next += used >>> 3;
+        pending >>>= used & MOST_BITS;
+        used &= 7;
+      }
+    }
+    for (; at < to; at += width) {
+      long word =
+          at + Long.BYTES <= to ? Unchecked.getLong(array, at) : padded(array, (int) at, to, first);
+      varying |= word ^ first;
+      pending |= Long.compress(word, kept) << used;
+      Unchecked.putLong(packed, next, pending);
+      used += bits;
+      next += used >>> 3;
+      pending = bits == Long.SIZE ? 0 : pending >>> (used & MOST_BITS);
+      used &= 7;
+    }
+    out.size((int) (next + (used + 7) / 8));
+    Unchecked.putLong(packed, next, pending);
+    return varying;
+  }
+
+  /** What the last word lacks is taken from the first, so that it does not seem to vary. */
   private static long padded(byte[] array, int at, int to, long first) {
     return LittleEndian.getPartialLong(array, at, to - at)
         | (first ^ LittleEndian.lowBytes(first, to - at));
-  }
-
-  private void fit(long first, long varying, int words, ByteWriter out) {
-    long own = usable(varying);
-    long widened = usable(mask | varying | (first ^ base));
-    long waste = (long) (Long.bitCount(widened) - Long.bitCount(own)) * words;
-    if (widened == mask && waste <= WASTE_BITS) {
-      out.writeByte(0);
-      return;
-    }
-    mask = mask == 0 || waste > WASTE_BITS ? own : widened;
-    base = first & ~mask;
-    out.writeByte(1);
-    out.writeVarint(mask);
-    out.writeVarint(base);
   }
 
   private static long usable(long bits) {

@@ -65,7 +65,7 @@ class SegmentFilterTest {
   void aLineOrKeyStandsWhereStoredFiltersHaveIt() {
     assertThat(List.of(probe(7), SegmentFilter.Probe.ofKey(Bytes.of(line(7)), false)))
         .hasToString(
-            "[Probe[word=1610, bits=4611686602543988992], Probe[word=464,"
+            "[Probe[word=504, bits=4503943225018368], Probe[word=464,"
                 + " bits=144115206329467009]]");
   }
 
