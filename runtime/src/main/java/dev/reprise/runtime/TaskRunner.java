@@ -13,6 +13,7 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.engine.task.EventFailed;
 import dev.reprise.engine.task.KeyedTask;
+import dev.reprise.engine.task.SourceTask;
 import dev.reprise.engine.task.Task;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.state.Cell;
@@ -241,6 +242,12 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     if (captured.contains(operator.name())) {
       log = recording.open(operator.name(), self.index());
       log.append(new LogEntry.Header(header));
+    }
+    if (task instanceof SourceTask source) {
+      source.packer().turn(log != null);
+      if (log != null) {
+        log.packLinesWith(source.packer());
+      }
     }
     eventsBefore = events;
     task.outbox().beginEpoch(log != null);

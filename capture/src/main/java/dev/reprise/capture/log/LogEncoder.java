@@ -3,7 +3,10 @@ package dev.reprise.capture.log;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Utf8;
+import dev.reprise.data.skeleton.LinePacker;
+import dev.reprise.data.skeleton.LineUnpacker;
 import dev.reprise.store.Json;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes log entries. An entry's payload goes to the sink as it is, with no copy here.
@@ -16,6 +19,7 @@ import dev.reprise.store.Json;
  * Restart
  * Lines     partition, offset, first line, how it then stands,  lines
  *           name's length, name, context (the rest)
+ * Packed    a head (see {@link LineUnpacker}), then as Lines     rows
  * Input     channel, watermark: t, channel's watermark: t       records
  * Fired     the first timer's time: t                           see {@link TimerColumns}
  * Timers    time: i64, key (the rest)                           fired timers
@@ -61,6 +65,7 @@ public final class LogEncoder {
   static final int INPUT = 12;
   static final int EFFECTS = 13;
   static final int FIRED = 14;
+  static final int PACKED_LINES = 18;
 
   private final ByteWriter fields = new ByteWriter();
   private final ByteWriter head = new ByteWriter();
@@ -68,6 +73,7 @@ public final class LogEncoder {
   private final ByteWriter scratch = new ByteWriter();
   private final Sink sink;
   private boolean afterTimers;
+  private @Nullable LinePacker packer;
 
   // What entries may depend on, until the next restart.
   private long watermark;
@@ -78,11 +84,20 @@ public final class LogEncoder {
     this.sink = sink;
   }
 
+  /** Has lines written as their task's parser packed them, where it did. */
+  public void packLinesWith(LinePacker ofTask) {
+    packer = ofTask;
+    ofTask.restart();
+  }
+
   /**
    * Makes the entries from here on independent of those before, so that a reader can start here.
    */
   public void restart() {
     write(RESTART, Bytes.EMPTY);
+    if (packer != null) {
+      packer.restart();
+    }
     watermark = 0;
     traces = new TraceCodec();
     timerColumns = new TimerColumns();
@@ -129,6 +144,7 @@ public final class LogEncoder {
         write(INPUT, input.records());
       }
       case LogEntry.Lines lines -> {
+        Bytes rows = packer == null ? null : packer.finish(lines.lines(), fields);
         fields.writeVarint(lines.partition());
         fields.writeVarint(lines.offset());
         fields.writeVarint(lines.firstLine());
@@ -136,7 +152,7 @@ public final class LogEncoder {
         fields.writeVarint(Utf8.length(lines.name()));
         Utf8.encode(lines.name(), fields);
         fields.write(lines.context().array(), lines.context().from(), lines.context().length());
-        write(LINES, lines.lines());
+        write(rows == null ? LINES : PACKED_LINES, rows == null ? lines.lines() : rows);
       }
       case LogEntry.Timers timers -> timers(timers);
       case LogEntry.Alarms alarms -> write(ALARMS, alarms.keys());

@@ -5,6 +5,7 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.bytes.Utf8;
+import dev.reprise.data.skeleton.LineUnpacker;
 import dev.reprise.store.Json;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,6 +20,7 @@ public final class LogReader {
 
   // What entries may depend on, until the next restart.
   private long watermark;
+  private LineUnpacker unpacker = new LineUnpacker();
   private TraceCodec traces = new TraceCodec();
   private TimerColumns timerColumns = new TimerColumns();
 
@@ -47,6 +49,7 @@ public final class LogReader {
       case LogEncoder.HEADER -> header(fields.readVarint(), payload);
       case LogEncoder.LINES -> lines(fields, payload);
       case LogEncoder.INPUT -> input(fields, Rows.canonical(payload));
+      case LogEncoder.PACKED_LINES -> lines(fields, unpacker.unpack(fields, payload));
       case LogEncoder.FIRED -> timerColumns.read(watermark + fields.readZigzag(), payload);
       case LogEncoder.EFFECTS ->
           new LogEntry.Effects(watermark(fields), traces.read(payload), rest(fields));
@@ -73,6 +76,7 @@ public final class LogReader {
       throw new Malformed("a log has a restart that is not empty");
     }
     watermark = 0;
+    unpacker = new LineUnpacker();
     traces = new TraceCodec();
     timerColumns = new TimerColumns();
   }

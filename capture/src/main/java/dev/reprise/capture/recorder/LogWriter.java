@@ -8,6 +8,7 @@ import dev.reprise.capture.log.Mark;
 import dev.reprise.capture.log.SegmentFilter;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.skeleton.LinePacker;
 import dev.reprise.store.Checked;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -57,6 +58,11 @@ public final class LogWriter {
     if (!abandoned) {
       encoder.append(cause, effects);
     }
+  }
+
+  /** See {@link LogEncoder#packLinesWith}. */
+  public void packLinesWith(LinePacker packer) {
+    encoder.packLinesWith(packer);
   }
 
   /** The bytes of the entries so far. */

@@ -32,7 +32,8 @@ public final class Varints {
     return bits | (HIGH_BITS & (-1L >>> Long.numberOfLeadingZeros(bits | 1)));
   }
 
-  private static int putWord(long value, byte[] to, int at) {
+  /** Puts an unsigned number, with no branch on its size. */
+  public static int putWord(long value, byte[] to, int at) {
     long bits = Long.expand(value, ~HIGH_BITS);
     if (value >>> 56 != 0) {
       return putNineOrTen(bits, (int) (value >>> 56), to, at);

@@ -6,10 +6,12 @@ import dev.reprise.api.Format;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.json.JsonLines;
+import dev.reprise.data.json.LineReader;
 import dev.reprise.data.json.LineWriter;
 import dev.reprise.data.record.Records;
 import dev.reprise.store.manifest.Encoding;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the code for each {@link Format}. A type that a format can't hold is refused at once. */
@@ -22,14 +24,24 @@ public final class Formats {
 
   /** With {@code oldRules}, it reads as release 0.2.0 did, so that its captures replay. */
   public static <T> Decoder<T> decoder(Format<? super T> format, Class<T> type, boolean oldRules) {
+    return decoder(format, type, oldRules, json -> JsonLines.reader(json, oldRules));
+  }
+
+  /** {@code json} gives the reader for the type, if there is one, that the format has as JSON. */
+  @SuppressWarnings("unchecked")
+  static <T> Decoder<T> decoder(
+      Format<? super T> format,
+      Class<T> type,
+      boolean oldRules,
+      Function<Class<?>, LineReader<?>> json) {
     return switch ((Format<?>) format) {
-      case Format.Json _ -> new JsonDecoder<>(JsonLines.reader(type, oldRules));
+      case Format.Json _ -> new JsonDecoder<>((LineReader<T>) json.apply(type));
       case Format.Text _ -> bytes -> type.cast(Texts.line(bytes));
       case Format.Csv csv -> new CsvDecoder<>(csv, Codecs.of(type), oldRules);
       case Format.Avro _ -> new AvroDecoder<>(Codecs.of(type), false, oldRules);
       case Format.RegistryAvro _ -> new AvroDecoder<>(Codecs.of(type), true, oldRules);
       case Format.Custom<?> custom -> new CustomFormat<>(custom, type);
-      case Format.Messages<?, ?> messages -> new MessageDecoder<>(messages, type, oldRules);
+      case Format.Messages<?, ?> messages -> new MessageDecoder<>(messages, type, oldRules, json);
       case Format.Enveloped<?> _ ->
           throw new IllegalArgumentException("an input takes Format.messages, not Format.envelope");
     };

@@ -3,6 +3,8 @@ package dev.reprise.data.format;
 import dev.reprise.api.Format;
 import dev.reprise.api.Message;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.json.LineReader;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the pipeline's code each whole message with its decoded value, to make a record of. */
@@ -11,9 +13,13 @@ final class MessageDecoder<V, T> implements Decoder<T> {
   private final Decoder<V> values;
   private final Class<T> type;
 
-  MessageDecoder(Format.Messages<V, ?> format, Class<T> type, boolean oldRules) {
+  MessageDecoder(
+      Format.Messages<V, ?> format,
+      Class<T> type,
+      boolean oldRules,
+      Function<Class<?>, LineReader<?>> json) {
     this.format = format;
-    this.values = Formats.decoder(format.value(), format.valueType(), oldRules);
+    this.values = Formats.decoder(format.value(), format.valueType(), oldRules, json);
     this.type = type;
   }
 
@@ -24,12 +30,13 @@ final class MessageDecoder<V, T> implements Decoder<T> {
 
   @Override
   public @Nullable T decode(Bytes bytes) {
-    return decode(Message.of(bytes.toArray()));
+    return decode(Message.of(bytes.toArray()), bytes);
   }
 
-  @Nullable T decode(Message message) {
-    V value = message.value() == null ? null : values.decode(Bytes.of(message.value()));
-    if (value == null && message.value() != null) {
+  /** {@code bytes} is the message's value where it lies in its line, or null for a tombstone. */
+  @Nullable T decode(Message message, @Nullable Bytes bytes) {
+    V value = bytes == null ? null : values.decode(bytes);
+    if (value == null && bytes != null) {
       return null; // A blank line or a file's header is no tombstone.
     }
     return type.cast(format.toRecord().apply(message, value));

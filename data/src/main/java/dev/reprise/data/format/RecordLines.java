@@ -36,7 +36,7 @@ public final class RecordLines<T> implements LineReader<T> {
       throw new BadLine(Unreadable.TOO_LONG);
     }
     if (decoder instanceof MessageDecoder<?, T> whole) {
-      return whole.decode(message.message());
+      return whole.decode(message.message(), value);
     }
     return value == null ? null : decoder.decode(value);
   }

@@ -15,9 +15,6 @@ import java.util.Base64;
 
 /** Prints encoded values as JSON. This and {@link JsonToAvro} define the mapping. */
 final class AvroToJson {
-  /** The field that names the case of a sealed type. */
-  static final String CASE_FIELD = "@type";
-
   private AvroToJson() {}
 
   /** Whether a map is an object. Otherwise it is an array of objects with a key and a value. */
@@ -77,7 +74,7 @@ final class AvroToJson {
   }
 
   private static void printCase(Shape.Member option, ByteReader in, ByteWriter out, int depth) {
-    writeAscii("{\"" + CASE_FIELD + "\":", out);
+    writeAscii("{\"" + JsonLines.CASE_FIELD + "\":", out);
     writeString(option.jsonName(), out);
     if (option.shape().kind() == Kind.RECORD) {
       printFields(option.shape(), ',', in, out, depth);

@@ -351,7 +351,8 @@ final class JsonInput {
     skipValue(0);
   }
 
-  private void skipValue(int nesting) {
+  /** As {@link #skipValue()}, for a value that is inside so many others. */
+  void skipValue(int nesting) {
     int next = peek();
     if (next == '"') {
       JsonStrings.skip(this, "a string");

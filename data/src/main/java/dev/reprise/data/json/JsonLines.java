@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives JSON Lines readers and writers for any type that has a codec. */
 public final class JsonLines {
+  /** The field that names the case of a sealed type. */
+  public static final String CASE_FIELD = "@type";
+
   static final ClassValue<RecordReader.Parser> PARSERS =
       new ClassValue<>() {
         @Override

@@ -1,12 +1,11 @@
 package dev.reprise.data.json;
 
-import static dev.reprise.data.bytes.LittleEndian.HIGH_BITS;
-import static dev.reprise.data.bytes.LittleEndian.ONES;
 import static dev.reprise.data.bytes.Unchecked.getLong;
 import static dev.reprise.data.json.JsonInput.abbreviated;
 
 import com.fasterxml.jackson.core.io.NumberInput;
 import dev.reprise.data.bytes.Ascii;
+import dev.reprise.data.bytes.Digits;
 import dev.reprise.data.bytes.Unchecked;
 import java.math.BigDecimal;
 
@@ -42,18 +41,18 @@ final class JsonNumbers {
     byte[] array = in.array();
     int at = in.position();
     long word = getLong(array, at);
-    long notDigits = notDigits(word);
+    long notDigits = Digits.others(word);
     if ((word & 0xF0FF) == 0x3030 || (byte) notDigits != 0) { // A leading zero, or no digit.
       return -1;
     }
     if (notDigits != 0) {
       int count = Long.numberOfTrailingZeros(notDigits) >>> 3;
-      return endsAt(in, array, at + count) ? eightDigits(word << (-8 * count)) : -1;
+      return endsAt(in, array, at + count) ? Digits.valueOf(word << (-8 * count)) : -1;
     }
     long rest = getLong(array, at + 8L);
-    int count = Long.numberOfTrailingZeros(notDigits(rest)) >>> 3;
+    int count = Long.numberOfTrailingZeros(Digits.others(rest)) >>> 3;
     return count < 8 && endsAt(in, array, at + 8 + count)
-        ? eightDigits(word) * POWERS[count] + eightDigits(rest << 8 << (56 - 8 * count))
+        ? Digits.valueOf(word) * POWERS[count] + Digits.valueOf(rest << 8 << (56 - 8 * count))
         : -1;
   }
 
@@ -65,17 +64,6 @@ final class JsonNumbers {
     }
     in.position(end);
     return true;
-  }
-
-  private static long notDigits(long word) {
-    return ((word + 0x46 * ONES) | (word - '0' * ONES)) & HIGH_BITS;
-  }
-
-  /** Joins neighbouring digits into pairs, then fours, then all eight. */
-  private static long eightDigits(long word) {
-    long value = (((word & 0x0F * ONES) * (10 << 8 | 1)) >>> 8) & 0x00FF00FF00FF00FFL;
-    value = ((value * (100 << 16 | 1)) >>> 16) & 0x0000FFFF0000FFFFL;
-    return (value * (10_000L << 32 | 1)) >>> 32;
   }
 
   private static long readOther(JsonInput in) {
@@ -182,10 +170,10 @@ final class JsonNumbers {
 
   private static int skipDigits(JsonInput in, int from, String description) {
     int at = from;
-    long notDigits = notDigits(getLong(in.array(), at));
+    long notDigits = Digits.others(getLong(in.array(), at));
     while (notDigits == 0) {
       at += 8;
-      notDigits = notDigits(getLong(in.array(), at));
+      notDigits = Digits.others(getLong(in.array(), at));
     }
     at += Long.numberOfTrailingZeros(notDigits) >>> 3;
     if (at == from) {

@@ -25,7 +25,7 @@ final class JsonToAvro {
     void copy(JsonInput in, ByteWriter out, int depth);
   }
 
-  private static final Names CASE = new Names(List.of(AvroToJson.CASE_FIELD));
+  private static final Names CASE = new Names(List.of(JsonLines.CASE_FIELD));
 
   private final Map<Shape, Step> records = new HashMap<>();
 
@@ -232,12 +232,11 @@ final class JsonToAvro {
         }
         branch = JsonStrings.readMember(in, cases);
       } catch (BadLine e) {
-        throw e.inField(AvroToJson.CASE_FIELD);
+        throw e.inField(JsonLines.CASE_FIELD);
       }
     }
     if (branch < 0) {
-      throw new BadLine("it is missing, and must be one of " + cases)
-          .inField(AvroToJson.CASE_FIELD);
+      throw new BadLine("it is missing, and must be one of " + cases).inField(JsonLines.CASE_FIELD);
     }
     in.position(start);
     return branch;

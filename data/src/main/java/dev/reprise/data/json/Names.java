@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Map;
 
 /** Finds a shape's member by its name in JSON, without making a string of an ASCII name. */
-final class Names {
-  static final int UNKNOWN = -1;
+public final class Names {
+  public static final int UNKNOWN = -1;
 
   /** {@code head} and {@code tail} are the name's first and last eight bytes, or fewer. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -23,7 +23,7 @@ final class Names {
   private final Entry[] table;
   private final Spelling spelling;
 
-  Names(List<String> names) {
+  public Names(List<String> names) {
     this(names, Spelling.EXACT);
   }
 
@@ -32,7 +32,7 @@ final class Names {
   }
 
   /** A member answers to its JSON name and, unless that was chosen, to its Java name. */
-  Names(Shape shape) {
+  public Names(Shape shape) {
     this(
         shape.members().stream().map(Shape.Member::jsonName).toList(),
         shape.members().stream().map(m -> m.jsonNameIsChosen() ? m.jsonName() : m.name()).toList(),
@@ -67,7 +67,7 @@ final class Names {
   }
 
   /** The other names that a record's fields go by in an object that lacks their own. */
-  Spelling spelling() {
+  public Spelling spelling() {
     return spelling;
   }
 
@@ -80,12 +80,12 @@ final class Names {
     return String.join(", ", names);
   }
 
-  int find(String name) {
+  public int find(String name) {
     return members.getOrDefault(name, UNKNOWN);
   }
 
   /** Finds an ASCII name. The array must go on for eight bytes after it. */
-  int find(byte[] array, int offset, int length) {
+  public int find(byte[] array, int offset, int length) {
     long head = head(array, offset, length);
     long tail = tail(array, offset, length);
     for (int slot = slot(head, tail); table[slot] != null; slot = (slot + 1) & (table.length - 1)) {

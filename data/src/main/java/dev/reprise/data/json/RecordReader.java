@@ -68,7 +68,7 @@ final class RecordReader {
     Set<String> all = new LinkedHashSet<>();
     shape.members().forEach(member -> all.add(member.jsonName()));
     shape.members().forEach(member -> all.add(member.name()));
-    all.add(AvroToJson.CASE_FIELD);
+    all.add(JsonLines.CASE_FIELD);
     return new Names(List.copyOf(all), new Spelling(shape));
   }
 

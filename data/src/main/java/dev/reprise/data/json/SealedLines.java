@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * does not name its case, or that is wrong in any way, is left to {@link ViaAvro}.
  */
 final class SealedLines {
-  private static final String QUOTED_FIELD = '"' + AvroToJson.CASE_FIELD + '"';
+  private static final String QUOTED_FIELD = '"' + JsonLines.CASE_FIELD + '"';
   private static final long FIELD_WORD =
       LittleEndian.getLong(Arrays.copyOf(QUOTED_FIELD.getBytes(StandardCharsets.US_ASCII), 8), 0);
 
@@ -120,7 +120,7 @@ final class SealedLines {
   private static ByteWriter opening(Shape.Member option) {
     var opening = new ByteWriter();
     opening.writeByte('{');
-    JsonOutput.writeString(AvroToJson.CASE_FIELD, opening);
+    JsonOutput.writeString(JsonLines.CASE_FIELD, opening);
     opening.writeByte(':');
     JsonOutput.writeString(option.jsonName(), opening);
     return opening;

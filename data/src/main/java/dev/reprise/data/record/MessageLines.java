@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class MessageLines {
   public static final long NO_OFFSET = -1;
 
-  private static final byte MARK = 0x1E;
+  public static final byte MARK = 0x1E;
   private static final byte[] ONLY_A_VALUE = {MARK, '\t', '\t', '\t'};
 
   private MessageLines() {}
@@ -66,7 +66,8 @@ public final class MessageLines {
     }
   }
 
-  private static void writeNumber(long number, ByteWriter out) {
+  /** Writes an offset or a timestamp, and its tab. */
+  public static void writeNumber(long number, ByteWriter out) {
     if (number >= 0) {
       Decimal.write(number, out);
     }
@@ -115,7 +116,7 @@ public final class MessageLines {
   }
 
   /** Where the next control character is, or the limit. Only those end fields and lines. */
-  private static int nextControl(byte[] array, int from, int to) {
+  public static int nextControl(byte[] array, int from, int to) {
     int at = from;
     for (; at <= to - 8; at += 8) {
       long word = getLong(array, at);

@@ -2,17 +2,16 @@ package dev.reprise.engine.task;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.reprise.api.Format;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogEntry.Lines.Then;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
-import dev.reprise.data.format.Formats;
-import dev.reprise.data.format.RecordLines;
 import dev.reprise.data.format.SetAside;
-import dev.reprise.data.json.JsonLines;
+import dev.reprise.data.format.SourceDecoder;
+import dev.reprise.data.skeleton.Learner;
+import dev.reprise.data.skeleton.LinePacker;
 import dev.reprise.engine.effects.Pending;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Logic;
@@ -43,7 +42,7 @@ public final class SourceTask implements Task {
               .thenComparingLong(Position::lines)
               .thenComparingInt(Position::partition));
   private final Outbox outbox;
-  private final RecordLines<?> decoder;
+  private final SourceDecoder<?> decoder;
   private final LineHandler handler;
   private final @Nullable DeadLetters deadLetters;
   private final ByteReader in = new ByteReader();
@@ -61,7 +60,7 @@ public final class SourceTask implements Task {
     }
     this.operator = plan.operator(start.operator());
     this.outbox = chain.outbox;
-    this.decoder = decoder(source, start.hasOldRules());
+    this.decoder = decoder(source, dataflow, start);
     var eventTime = source.eventTime();
     this.watermarkDelay =
         eventTime == null
@@ -74,10 +73,8 @@ public final class SourceTask implements Task {
     this.handler =
         chain.specialized.create(
             LineLogic.class,
-            source.format() instanceof Format.Json
-                ? JsonLines.reader(source.inputType(), start.hasOldRules())
-                : decoder,
-            decoder,
+            decoder.plain(),
+            decoder.any(),
             eventTime,
             watermarkDelay,
             outbox,
@@ -92,8 +89,18 @@ public final class SourceTask implements Task {
     raiseWatermark();
   }
 
-  private static <T> RecordLines<T> decoder(Logic.Source<T> source, boolean oldRules) {
-    return new RecordLines<>(Formats.decoder(source.format(), source.inputType(), oldRules));
+  private static <T> SourceDecoder<T> decoder(
+      Logic.Source<T> source, Dataflow dataflow, LogHeader start) {
+    return new SourceDecoder<>(
+        source.format(),
+        source.inputType(),
+        start.hasOldRules(),
+        type -> Learner.of(dataflow.definedBy(), start.pipeline(), start.operator(), type));
+  }
+
+  /** What packs its lines for a log, as it decodes them. */
+  public LinePacker packer() {
+    return decoder.packer();
   }
 
   /** Has event times checked against the real clock, as production does and a replay must not. */
@@ -114,13 +121,14 @@ public final class SourceTask implements Task {
     String name = before == null ? chunk.name() : before.nameIn(operator);
     long reached = before == null ? Long.MIN_VALUE : before.watermark();
     outbox.enter();
-    decoder.context(chunk.context());
     Bytes bytes = chunk.lines();
+    decoder.begin(chunk.context(), bytes);
     in.reset(bytes.array(), bytes.from(), bytes.to());
     long eventsBefore = outbox.events();
     readingAlone = watermarkDelay > 0 && isAlone(chunk.partition());
     reached = handleLines(name, chunk, reached);
     readingAlone = false;
+    decoder.end();
     long line = chunk.firstLine() + outbox.events() - eventsBefore;
     moveTo(
         new Position(

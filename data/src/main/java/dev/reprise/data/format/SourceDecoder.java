@@ -1,0 +1,79 @@
+package dev.reprise.data.format;
+
+import dev.reprise.api.Format;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.json.JsonLines;
+import dev.reprise.data.json.LineReader;
+import dev.reprise.data.skeleton.Learner;
+import dev.reprise.data.skeleton.LinePacker;
+import dev.reprise.data.skeleton.SkeletonReader;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes one task's lines, a read at a time, and packs them for its log on the way. */
+public final class SourceDecoder<T> {
+  private final LinePacker packer = new LinePacker();
+  private final RecordLines<T> any;
+  private final LineReader<T> plain;
+  private @Nullable SkeletonReader<?> json;
+
+  /**
+   * Refuses a type that the format can't hold.
+   *
+   * @param oldRules whether to read as release 0.2.0 did
+   * @param learner gives the source's learner, for the type that it has as JSON
+   */
+  @SuppressWarnings("unchecked")
+  public SourceDecoder(
+      Format<? super T> format,
+      Class<T> type,
+      boolean oldRules,
+      Function<Class<?>, Learner> learner) {
+    any =
+        new RecordLines<>(
+            oldRules
+                ? Formats.decoder(format, type, true)
+                : Formats.decoder(
+                    format,
+                    type,
+                    false,
+                    it ->
+                        json =
+                            new SkeletonReader<>(JsonLines.reader(it), learner.apply(it), packer)));
+    if (format instanceof Format.Json) {
+      plain = json == null ? JsonLines.reader(type, true) : (LineReader<T>) json;
+    } else {
+      plain = any;
+    }
+  }
+
+  /** Reads any line. */
+  public LineReader<T> any() {
+    return any;
+  }
+
+  /** Reads a line for which {@link RecordLines#mayBeWrapped} is false, and may be quicker. */
+  public LineReader<T> plain() {
+    return plain;
+  }
+
+  public LinePacker packer() {
+    return packer;
+  }
+
+  /** Precedes the lines of each read, with what the format needs to decode them. */
+  public void begin(Bytes context, Bytes lines) {
+    any.context(context);
+    packer.begin(lines);
+    if (json != null) {
+      json.begin(lines);
+    }
+  }
+
+  /** Follows the lines of each read. */
+  public void end() {
+    if (json != null) {
+      json.end();
+    }
+  }
+}

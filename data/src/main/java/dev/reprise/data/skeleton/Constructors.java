@@ -1,0 +1,67 @@
+package dev.reprise.data.skeleton;
+
+import dev.reprise.data.codec.Kind;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.util.regex.Pattern;
+
+/**
+ * Says whether a generated parser may make a type's values. A line that fits no skeleton is parsed
+ * again, and whether it fits differs between production and a replay. So nobody must be able to
+ * tell how often, or in what order, its records were constructed.
+ */
+final class Constructors {
+  private static final Pattern HARMLESS =
+      Pattern.compile(
+          "java/lang/(Record|String|CharSequence|Enum|\\w+Exception)\\..*"
+              + "|java/lang/(Boolean|Integer|Long|Double|Float)\\.(?!get).*"
+              + "|java/lang/Math\\.(min|max|abs|clamp)"
+              + "|java/math/Big(Decimal|Integer)\\..*"
+              + "|java/util/(Objects|Optional|List|Set|Map)\\..*");
+
+  private Constructors() {}
+
+  /** A recursive type is not, since the general parser counts how deep its values are. */
+  static boolean areRepeatable(Target target) {
+    return !(target.kind() == Kind.RECORD
+            && (target.shape().isRecursive() || !onlyComputes(target.raw())))
+        && target.parts().stream().allMatch(Constructors::areRepeatable);
+  }
+
+  private static boolean onlyComputes(Class<?> record) {
+    String file = "/" + record.getName().replace('.', '/') + ".class";
+    try (InputStream in = record.getResourceAsStream(file)) {
+      return in != null
+          && ClassFile.of().parse(in.readAllBytes()).methods().stream()
+              .filter(method -> method.methodName().equalsString("<init>"))
+              .filter(method -> isCanonical(record, method.methodTypeSymbol().parameterCount()))
+              .flatMap(method -> method.code().orElseThrow().elementStream())
+              .allMatch(Constructors::isHarmless);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static boolean isCanonical(Class<?> record, int parameters) {
+    return parameters == record.getRecordComponents().length;
+  }
+
+  private static boolean isHarmless(CodeElement element) {
+    return switch (element) {
+      case InvokeInstruction call ->
+          HARMLESS.matcher(call.owner().asInternalName() + "." + call.name()).matches();
+      case InvokeDynamicInstruction call -> call.name().equalsString("makeConcatWithConstants");
+      case FieldInstruction field when field.opcode() == Opcode.GETSTATIC ->
+          field.typeSymbol().equals(field.owner().asSymbol()); // Such as an enum's constant.
+      case FieldInstruction field -> field.opcode() != Opcode.PUTSTATIC;
+      default -> true;
+    };
+  }
+}

@@ -1,0 +1,244 @@
+package dev.reprise.data.skeleton;
+
+import static dev.reprise.data.codec.ClassMaker.call;
+import static java.lang.constant.ConstantDescs.CD_int;
+
+import dev.reprise.data.codec.ClassMaker;
+import dev.reprise.data.codec.Kind;
+import dev.reprise.data.json.Names;
+import dev.reprise.data.skeleton.Form.Item;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Label;
+import java.lang.classfile.TypeKind;
+import java.lang.constant.ClassDesc;
+import java.lang.invoke.MethodHandles;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Generates a class for a form, which tries each of its series of members in turn.
+ *
+ * <pre>
+ * if (series 0) ... else if (series 1) ... else return null;     those that open
+ * do {
+ *   before = at;
+ *   if (series 2) ...                                            optional, or out of order
+ *   if (series 3) { require(seen); return new R(a, b); }         one that closes
+ * } while (at != before);
+ * return null;
+ * </pre>
+ */
+final class FormCode {
+  // The parameters of Skeleton.Code.parse.
+  static final int CURSOR = 1;
+  static final int LINE = 2;
+  static final int START = 3;
+
+  static final ClassDesc CURSOR_CLASS = ClassMaker.describe(LineCursor.class);
+
+  final ClassMaker maker;
+  final Skeleton.Compiled all;
+  final Label miss;
+
+  /** The locals with the place in the line and in the rows, as of the last series that fitted. */
+  final int at;
+
+  final int size;
+
+  private final Form form;
+  private final CodeBuilder code;
+  private final List<Target> fields;
+  private final int[] values;
+
+  /** A bit for each field that has come; or the list so far. */
+  private final int gathered;
+
+  private FormCode(Form form, ClassMaker maker, Skeleton.Compiled all, CodeBuilder code) {
+    this.form = form;
+    this.maker = maker;
+    this.all = all;
+    this.code = code;
+    miss = code.newLabel();
+    at = code.allocateLocal(TypeKind.INT);
+    size = code.allocateLocal(TypeKind.INT);
+    gathered = code.allocateLocal(TypeKind.LONG);
+    Target made = form.made();
+    fields = made != null && made.kind() == Kind.RECORD ? made.parts() : List.of();
+    values =
+        IntStream.range(0, fields.size())
+            .map(field -> code.allocateLocal(carrier(field)))
+            .toArray();
+  }
+
+  /** Code for a place where any of these forms may be. */
+  static Skeleton.Code generate(List<Form> forms, Skeleton.Compiled all) {
+    List<Skeleton.Code> codes = forms.stream().map(form -> generate(form, all)).toList();
+    if (codes.size() == 1) {
+      return codes.getFirst();
+    }
+    var maker = new ClassMaker(MethodHandles.lookup(), Object.class);
+    maker.implement(Skeleton.Code.class, "parse", code -> choose(forms, codes, maker, code));
+    return (Skeleton.Code) maker.make(Skeleton.Code.class);
+  }
+
+  /** Goes by a form's opening, and by the name of its case if another's could be taken for that. */
+  private static void choose(
+      List<Form> forms, List<Skeleton.Code> codes, ClassMaker maker, CodeBuilder code) {
+    int caseName = code.allocateLocal(TypeKind.INT);
+    List<Form> plainFirst =
+        forms.stream()
+            .sorted(
+                Comparator.<Form, Boolean>comparing(form -> isAmbiguous(form, forms))
+                    .thenComparingInt(form -> -form.opening().length()))
+            .toList();
+    boolean searched = false;
+    for (Form form : plainFirst) {
+      Label other = code.newLabel();
+      if (isAmbiguous(form, forms)) {
+        if (!searched) {
+          call(code.aload(CURSOR).aload(LINE).iload(START), LineCursor.class, "matchCaseField");
+          code.istore(caseName);
+          searched = true;
+        }
+        SeriesCode.compare(code, new Template(form.caseName()), caseName, 0, other);
+      }
+      SeriesCode.compare(code, new Template(form.opening()), START, 0, other);
+      maker.push(code, codes.get(forms.indexOf(form)), Skeleton.Code.class);
+      call(code.aload(CURSOR).aload(LINE).iload(START), Skeleton.Code.class, "parse");
+      code.areturn().labelBinding(other);
+    }
+    code.aconst_null().areturn();
+  }
+
+  private static boolean isAmbiguous(Form form, List<Form> forms) {
+    return forms.stream()
+        .anyMatch(other ->
+            !other.caseName().equals(form.caseName())
+                && (other.opening().startsWith(form.opening())
+                    || form.opening().startsWith(other.opening())));
+  }
+
+  private static Skeleton.Code generate(Form form, Skeleton.Compiled all) {
+    Target made = form.made();
+    var maker = new ClassMaker(MethodHandles.lookup(), made == null ? Object.class : made.raw());
+    maker.implement(
+        Skeleton.Code.class, "parse", code -> new FormCode(form, maker, all, code).parse());
+    return (Skeleton.Code) maker.make(Skeleton.Code.class);
+  }
+
+  private void parse() {
+    begin();
+    Label opened = code.newLabel();
+    boolean goesOn = false;
+    for (List<Item> series : form.series()) {
+      if (series.getFirst().opens()) {
+        Label other = series(series);
+        if (!series.getLast().closes()) {
+          code.goto_(opened);
+          goesOn = true;
+        }
+        code.labelBinding(other);
+      }
+    }
+    if (goesOn) {
+      int before = code.allocateLocal(TypeKind.INT);
+      code.goto_(miss).labelBinding(opened).iload(at).istore(before);
+      for (List<Item> series : form.series()) {
+        if (!series.getFirst().opens()) {
+          code.labelBinding(series(series));
+        }
+      }
+      code.iload(at).iload(before).if_icmpne(opened);
+    }
+    code.labelBinding(miss).aconst_null().areturn();
+  }
+
+  private void begin() {
+    code.iload(START).istore(at).aload(CURSOR).getfield(CURSOR_CLASS, "size", CD_int).istore(size);
+    if (isList()) {
+      call(code, Making.class, "newList");
+      code.astore(gathered);
+    } else {
+      code.lconst_0().lstore(gathered);
+    }
+    for (int i = 0; i < values.length; i++) {
+      switch (carrier(i).asLoadable()) {
+        case INT -> code.iconst_0();
+        case LONG -> code.lconst_0();
+        case FLOAT -> code.fconst_0();
+        case DOUBLE -> code.dconst_0();
+        default -> pushAbsent(code, fields.get(i));
+      }
+      code.storeLocal(carrier(i), values[i]);
+    }
+  }
+
+  void pushAbsent(CodeBuilder to, Target target) {
+    if (target.isOptional()) {
+      maker.push(to, Optional.empty(), Object.class);
+    } else {
+      to.aconst_null();
+    }
+  }
+
+  /** Returns the label to which the code goes if the series does not start here. */
+  private Label series(List<Item> series) {
+    Label other = code.newLabel();
+    code.block(block -> new SeriesCode(this, block, other).generate(series));
+    if (series.getLast().closes()) {
+      end();
+    }
+    return other;
+  }
+
+  private void end() {
+    code.aload(CURSOR).iload(at).putfield(CURSOR_CLASS, "end", CD_int);
+    if (all.packs) {
+      code.aload(CURSOR).iload(size).putfield(CURSOR_CLASS, "size", CD_int);
+    }
+    Target made = form.made();
+    if (made == null) {
+      maker.push(code, Skeleton.FITS, Object.class);
+    } else if (isList()) {
+      call(code.aload(gathered), Making.class, "ofList");
+    } else {
+      long required = form.caseName().isEmpty() ? 0 : 1L << Form.CASE_BIT;
+      for (int i = 0; i < values.length; i++) {
+        required |= fields.get(i).isNullable() ? 0 : 1L << i;
+      }
+      code.aload(CURSOR).aload(LINE).iload(START).lload(gathered).loadConstant(required);
+      maker.push(code, new Names(made.shape()), Names.class);
+      call(code, Making.class, "require");
+      maker.construct(code, made.shape(), i -> code.loadLocal(carrier(i), values[i]));
+    }
+    code.areturn();
+  }
+
+  private boolean isList() {
+    return form.made() != null && form.made().kind() == Kind.LIST;
+  }
+
+  /** How a member's value is kept until the end: as a primitive, or as an object. */
+  TypeKind carrier(int field) {
+    Target made = form.made();
+    return made == null || field < 0
+        ? TypeKind.REFERENCE
+        : TypeKind.from(
+            ClassMaker.carrier(made.raw().getRecordComponents()[field], fields.get(field).shape()));
+  }
+
+  /** Notes that a member has come, and keeps its value, which is on the stack if it has one. */
+  void keep(CodeBuilder to, Item item) {
+    if (item.target() != null && isList()) {
+      call(to.aload(gathered), Making.class, "add");
+    } else if (item.field() >= 0) {
+      if (item.target() != null) {
+        to.storeLocal(carrier(item.field()), values[item.field()]);
+      }
+      call(to.lload(gathered).loadConstant(1L << item.field()), Making.class, "once");
+      to.lstore(gathered);
+    }
+  }
+}

@@ -1,0 +1,229 @@
+package dev.reprise.data.skeleton;
+
+import static dev.reprise.data.bytes.Digits.NIBBLES;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.bytes.Digits;
+import dev.reprise.data.bytes.LittleEndian;
+import dev.reprise.data.bytes.Malformed;
+import dev.reprise.data.json.Decimal;
+import dev.reprise.data.record.MessageLines;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Gives back the exact bytes of {@link PackedLines}. It keeps definitions from entry to entry. */
+public final class LineUnpacker {
+  private static final int MAX_SCALE = 18;
+  private static final int MAX_PIECE_BYTES = 1 << 16;
+  private static final int TRUSTED_BYTES = 1 << 20;
+  private static final long FIRST_DAY = LocalDate.of(0, 1, 1).toEpochDay();
+  private static final long LAST_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
+  private static final Template BLANK = new Template("");
+
+  private record Blank(int kind, int slot, Template template) {}
+
+  private Blank[] @Nullable [] pieces = {};
+  private byte[] @Nullable [] words = {};
+  private final long[] slots = new long[PackedLines.SLOTS];
+  private final long[] message = new long[2];
+  private final ByteReader in = new ByteReader();
+  private ByteWriter out = new ByteWriter(0);
+
+  /**
+   * Returns the lines in an array of their own, and leaves {@code head} after what it read.
+   *
+   * @throws Malformed if they are not lines of the stated length
+   */
+  public Bytes unpack(ByteReader head, Bytes rows) {
+    int length = below(head.readVarint(), PackedLines.MAX_BYTES + 1);
+    for (long number = head.readVarint(); number != 0; number = head.readVarint()) {
+      define(below(number, PackedLines.MAX_DEFINITIONS), head);
+    }
+    Arrays.fill(slots, 0);
+    Arrays.fill(message, 0);
+    in.reset(Arrays.copyOfRange(rows.array(), rows.from(), rows.to() + 8), 0, rows.length());
+    out = new ByteWriter(Math.min(length, TRUSTED_BYTES) + 2 * LineCursor.PADDING);
+    while (in.remaining() > 0) {
+      int code = below(in.readVarint(), PackedLines.MAX_DEFINITIONS);
+      switch (code) {
+        case PackedLines.VERBATIM -> copy(in.readVarint());
+        case PackedLines.FORGET -> Arrays.fill(slots, 0);
+        case PackedLines.MESSAGE -> message();
+        default -> {
+          for (Blank blank : defined(pieces, code - PackedLines.FIRST_PIECE)) {
+            fill(blank);
+            check(out.size() <= length);
+          }
+        }
+      }
+    }
+    check(out.size() == length);
+    return Bytes.of(out);
+  }
+
+  private void define(int number, ByteReader head) {
+    int from = head.skip(head.readVarint());
+    int index = (number - 1) / 2;
+    if (number == Packing.numberOfPiece(index)) {
+      check(head.position() - from <= MAX_PIECE_BYTES);
+      pieces = index < pieces.length ? pieces : Arrays.copyOf(pieces, 2 * index + 1);
+      pieces[index] = blanks(new ByteReader().reset(head.array(), from, head.position()));
+    } else {
+      words = index < words.length ? words : Arrays.copyOf(words, 2 * index + 1);
+      words[index] = Arrays.copyOfRange(head.array(), from, head.position());
+    }
+  }
+
+  private static Blank[] blanks(ByteReader holes) {
+    List<Blank> blanks = new ArrayList<>();
+    while (holes.remaining() > 0) {
+      int kind = below(holes.readByte(), PackedLines.TIME + 1);
+      boolean hasSlot = kind == PackedLines.DELTA || kind == PackedLines.TIME;
+      int slot = hasSlot ? below(holes.readByte(), PackedLines.SLOTS) : 0;
+      Template template = BLANK;
+      if (kind == PackedLines.TEMPLATE) {
+        int from = holes.skip(holes.readVarint());
+        template =
+            new Template(new String(holes.array(), from, holes.position() - from, ISO_8859_1));
+        check(template.length > 0);
+      }
+      blanks.add(new Blank(kind, slot, template));
+    }
+    return blanks.toArray(Blank[]::new);
+  }
+
+  private void fill(Blank blank) {
+    switch (blank.kind) {
+      case PackedLines.TEMPLATE -> template(blank.template);
+      case PackedLines.UNSIGNED -> Decimal.write(in.readVarint(), out);
+      case PackedLines.SIGNED -> Decimal.write(in.readZigzag(), out);
+      case PackedLines.DELTA -> Decimal.write(next(slots, blank.slot), out);
+      case PackedLines.DECIMAL -> decimal();
+      case PackedLines.FLAG -> {
+        boolean flag = below(in.readByte(), 2) == 1;
+        out.writeLowBytes(flag ? Matching.TRUE : Matching.FALSE, flag ? 4 : 5);
+      }
+      case PackedLines.TEXT -> {
+        long head = in.readVarint();
+        if ((head & 1) == 0) {
+          out.write(defined(words, below(head >>> 1, PackedLines.MAX_DEFINITIONS)));
+        } else {
+          copy(head >>> 1);
+        }
+      }
+      default -> time(blank.slot);
+    }
+  }
+
+  private long next(long[] last, int slot) {
+    last[slot] += in.readZigzag();
+    return last[slot];
+  }
+
+  private void copy(long length) {
+    out.writeFew(in.array(), in.skip(length), (int) length);
+  }
+
+  private void template(Template template) {
+    long bit = 8L * in.skip(template.packedBytes);
+    byte[] to = out.reserve(template.length + 8);
+    for (int i = 0; i < template.fixed.length; i++) {
+      long word = template.fixed[i];
+      long marks = template.marks[i];
+      if (marks != 0) {
+        long nibbles = LittleEndian.getLong(in.array(), (int) (bit >>> 3)) >>> (bit & 7);
+        word |= Digits.hex(Long.expand(nibbles, marks & NIBBLES), template.letters) & marks;
+        bit += Long.bitCount(marks) >>> 1;
+      }
+      LittleEndian.putLong(to, out.size() + 8 * i, word);
+    }
+    out.size(out.size() + template.length);
+  }
+
+  private void decimal() {
+    int head = below(in.readByte(), 2 * MAX_SCALE + 2);
+    long digits = in.readVarint();
+    check(digits >= 0);
+    if ((head & 1) != 0) {
+      out.writeByte('-');
+    }
+    Decimal.write(digits, head >>> 1, out);
+  }
+
+  private void time(int slot) {
+    int head = below(in.readByte(), 2 * PackedLines.SPACED);
+    long seconds = next(slots, slot);
+    long day = Math.floorDiv(seconds, 86_400);
+    int digits = below(head & PackedLines.FRACTION_DIGITS, 10);
+    check(day >= FIRST_DAY && day <= LAST_DAY);
+    Decimal.writeDateAndTime(seconds, (head & PackedLines.SPACED) == 0 ? 'T' : ' ', out);
+    if (digits > 0) {
+      out.writeByte('.');
+      Decimal.writePadded(below(in.readVarint(), (int) Matching.POWERS[digits]), digits, out);
+    }
+    int zone = head & PackedLines.ZONE;
+    if (zone == PackedLines.UTC) {
+      out.writeByte('Z');
+    } else if (zone != 0) {
+      int minutes = below(in.readVarint(), 24 * 60);
+      out.writeByte(zone == PackedLines.EAST ? '+' : '-');
+      Decimal.writePadded(minutes / 60, 2, out);
+      out.writeByte(':');
+      Decimal.writePadded(minutes % 60, 2, out);
+    }
+  }
+
+  private void message() {
+    out.writeByte(MessageLines.MARK);
+    for (int i = 0; i < message.length; i++) {
+      MessageLines.writeNumber(next(message, i), out);
+    }
+    while (true) {
+      long head = in.readVarint();
+      int kind = (int) head & 3;
+      if (kind != PackedLines.NULL_FIELD) {
+        out.writeByte(kind == PackedLines.BINARY_FIELD ? '#' : '=');
+      }
+      if (kind == PackedLines.OPEN_FIELD) {
+        return;
+      }
+      if (kind == PackedLines.BINARY_FIELD) {
+        int from = in.skip(head >>> 3);
+        out.write(Base64.getEncoder().encode(Arrays.copyOfRange(in.array(), from, in.position())));
+      } else {
+        copy(head >>> 3);
+      }
+      boolean last = (head & PackedLines.LAST_FIELD) != 0;
+      out.writeByte(last ? '\n' : '\t');
+      if (last) {
+        return;
+      }
+    }
+  }
+
+  private static <T> T defined(@Nullable T[] all, int index) {
+    T found = index < all.length ? all[index] : null;
+    if (found == null) {
+      throw new Malformed("a log's packed lines use what it has not defined");
+    }
+    return found;
+  }
+
+  private static int below(long number, int bound) {
+    check(number >= 0 && number < bound);
+    return (int) number;
+  }
+
+  private static void check(boolean sound) {
+    if (!sound) {
+      throw new Malformed("a log's packed lines are damaged");
+    }
+  }
+}

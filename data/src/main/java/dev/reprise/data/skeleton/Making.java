@@ -1,0 +1,128 @@
+package dev.reprise.data.skeleton;
+
+import static dev.reprise.data.bytes.Unchecked.getLong;
+
+import dev.reprise.data.bytes.Ascii;
+import dev.reprise.data.bytes.Digits;
+import dev.reprise.data.json.BadLine;
+import dev.reprise.data.json.JsonValues;
+import dev.reprise.data.json.Names;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes Java's values of what has just been matched. Generated code calls these by name. One that
+ * throws sends the line to the general parser, which says what is wrong.
+ */
+final class Making {
+  private static final double[] POWERS = DoubleStream.iterate(1, x -> x * 10).limit(19).toArray();
+
+  private Making() {}
+
+  static long ofLong(LineCursor cursor) {
+    return cursor.number;
+  }
+
+  static int ofInt(LineCursor cursor) {
+    return Math.toIntExact(cursor.number);
+  }
+
+  static boolean ofBoolean(LineCursor cursor) {
+    return cursor.number != 0;
+  }
+
+  /** A quotient of two doubles that are exact is rounded as the decimal would be. */
+  static double ofDouble(LineCursor cursor, byte[] line, int at, JsonValues.OfType type) {
+    if (cursor.number >= 1L << 53) {
+      return (Double) Objects.requireNonNull(cursor.general.read(line, at, type));
+    }
+    double size = cursor.number / POWERS[cursor.head >>> 1];
+    return (cursor.head & 1) == 0 ? size : -size;
+  }
+
+  static Object ofDecimal(LineCursor cursor) {
+    long digits = (cursor.head & 1) == 0 ? cursor.number : -cursor.number;
+    return BigDecimal.valueOf(digits, cursor.head >>> 1);
+  }
+
+  static Object ofInstant(LineCursor cursor) {
+    int zone = cursor.head & PackedLines.ZONE;
+    if (zone == 0) {
+      throw new BadLine("the time has no zone");
+    }
+    long east = 60L * (zone == PackedLines.WEST ? -cursor.offsetMinutes : cursor.offsetMinutes);
+    long nanos = cursor.more * Matching.POWERS[9 - (cursor.head & PackedLines.FRACTION_DIGITS)];
+    return Instant.ofEpochSecond(cursor.number - east, nanos);
+  }
+
+  static Object ofUuid(LineCursor cursor) {
+    return new UUID(Digits.reverseNibbles(cursor.number), Digits.reverseNibbles(cursor.more));
+  }
+
+  static Object ofConstant(LineCursor cursor, Object[] constants) {
+    return constants[(int) cursor.number];
+  }
+
+  /**
+   * A string of plain ASCII, from the place of its opening quote and that after its closing one.
+   */
+  static String ofPlain(byte[] line, int from, int to) {
+    int length = to - from - 2;
+    if (length < 8) {
+      return Ascii.ofWord(getLong(line, from + 1L), length);
+    }
+    return length <= 16
+        ? Ascii.ofTwoWords(line, from + 1, length)
+        : Ascii.string(line, from + 1, length);
+  }
+
+  static String ofWide(LineCursor cursor, byte[] line, int from) {
+    return cursor.general.string(line, from);
+  }
+
+  static @Nullable Object ofAny(LineCursor cursor, byte[] line, int at, JsonValues.OfType type) {
+    return cursor.general.read(line, at, type);
+  }
+
+  static Object optional(@Nullable Object value) {
+    return Optional.ofNullable(value);
+  }
+
+  static List<@Nullable Object> newList() {
+    return new ArrayList<>();
+  }
+
+  static void add(@Nullable Object element, List<@Nullable Object> list) {
+    list.add(element);
+  }
+
+  static Object ofList(List<@Nullable Object> list) {
+    return Collections.unmodifiableList(list);
+  }
+
+  static long once(long seen, long field) {
+    if ((seen & field) != 0) {
+      throw new BadLine("a field appears twice");
+    }
+    return seen | field;
+  }
+
+  /** The lowest 63 bits stand for fields, and the highest for the name of a case. */
+  static void require(
+      LineCursor cursor, byte[] line, int from, long seen, long required, Names fields) {
+    if ((required & ~seen) != 0) {
+      throw BadLine.missing();
+    }
+    if (seen << 1 == 0) {
+      cursor.general.refuseWrapper(line, from, cursor.end, fields);
+    }
+  }
+}

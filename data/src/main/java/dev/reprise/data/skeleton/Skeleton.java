@@ -1,0 +1,92 @@
+package dev.reprise.data.skeleton;
+
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a sample of lines has in common, and the parsers that are generated from that. */
+final class Skeleton {
+  /** Parses an object or an array, and leaves {@code cursor.end} after it. */
+  interface Code {
+    /** Returns null, or throws, if the text does not fit. */
+    @Nullable Object parse(LineCursor cursor, byte[] line, int at);
+  }
+
+  /** What code returns for text that fits, if it makes no value. */
+  static final Object FITS = new Object();
+
+  /** A skeleton's code for all its forms, which packs as it goes or else does not. */
+  static final class Compiled {
+    final Vocabulary words;
+    final boolean packs;
+
+    /** Each piece's holes, as they are stored. */
+    final List<byte[]> pieces = new ArrayList<>();
+
+    final Code line;
+    private final IdentityHashMap<List<Form>, Code> places = new IdentityHashMap<>();
+
+    private Compiled(Skeleton skeleton, boolean packs) {
+      this.words = skeleton.words;
+      this.packs = packs;
+      this.line = codeFor(skeleton.forms);
+    }
+
+    Code codeFor(List<Form> forms) {
+      Code code = places.get(forms);
+      if (code == null) {
+        code = FormCode.generate(forms, this);
+        places.put(forms, code);
+      }
+      return code;
+    }
+  }
+
+  private final List<Form> forms;
+  private final Vocabulary words;
+  private final @Nullable Compiled[] compiled = new Compiled[2];
+
+  private Skeleton(List<Form> forms, Vocabulary words) {
+    this.forms = forms;
+    this.words = words;
+  }
+
+  /**
+   * Returns null if the lines have nothing in common.
+   *
+   * @param wanted the type to make of each line, or null to make nothing
+   */
+  static @Nullable Skeleton learn(List<byte[]> lines, @Nullable Target wanted) {
+    var cursor = new LineCursor();
+    List<Token> sample = new ArrayList<>();
+    for (byte[] line : lines) {
+      Token token = Token.of(line, cursor);
+      if (token != null) {
+        sample.add(token);
+      }
+    }
+    for (int leastCount = 1; leastCount <= sample.size(); leastCount *= 4) {
+      var learner = new FormLearner(leastCount);
+      List<Form> forms = learner.learn(sample, wanted);
+      if (!learner.isOverweight()) {
+        return forms.isEmpty() ? null : new Skeleton(forms, learner.values.vocabulary());
+      }
+    }
+    return null;
+  }
+
+  /** Whether its code gives records, rather than {@link #FITS}. */
+  boolean makesRecords() {
+    return forms.getFirst().made() != null;
+  }
+
+  synchronized Compiled compiled(boolean packs) {
+    Compiled code = compiled[packs ? 1 : 0];
+    if (code == null) {
+      code = new Compiled(this, packs);
+      compiled[packs ? 1 : 0] = code;
+    }
+    return code;
+  }
+}

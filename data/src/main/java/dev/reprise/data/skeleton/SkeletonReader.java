@@ -1,0 +1,137 @@
+package dev.reprise.data.skeleton;
+
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.json.LineReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads JSON by its source's skeleton, and by the general parser where that does not fit. Either
+ * way a line gives the same record or the same error. One task owns each instance.
+ */
+public final class SkeletonReader<T> implements LineReader<T> {
+  /** The most lines that one read adds to the sample, so that it comes from many partitions. */
+  private static final int SAMPLED_LINES = 100;
+
+  private final LineReader<T> general;
+  private final Learner learner;
+  private final LinePacker packer;
+  private final LineCursor cursor;
+  private final List<byte[]> sample = new ArrayList<>();
+  private Skeleton.@Nullable Code code;
+  private boolean makesRecords;
+  private boolean packs;
+  private byte[] array = {};
+
+  /** Lines that start before this have their line feed, and padding after it, in the array. */
+  private int padded;
+
+  private byte[] copy = {};
+  private int count;
+  private int missed;
+
+  public SkeletonReader(LineReader<T> general, Learner learner, LinePacker packer) {
+    this.general = general;
+    this.learner = learner;
+    this.packer = packer;
+    this.cursor = packer.cursor;
+  }
+
+  /** Precedes the lines of each read, and follows {@link LinePacker#begin}. */
+  public void begin(Bytes lines) {
+    array = lines.array();
+    padded = Math.min(lines.to(), array.length - LineCursor.PADDING);
+    while (padded > lines.from() && array[padded - 1] != '\n') {
+      padded--;
+    }
+    Skeleton skeleton = learner.skeleton();
+    packs = packer.isPacking();
+    makesRecords = skeleton != null && skeleton.makesRecords();
+    code = null;
+    if (skeleton != null && (packs || makesRecords)) {
+      Skeleton.Compiled compiled = skeleton.compiled(packs);
+      code = compiled.line;
+      if (packs) {
+        packer.use(compiled);
+      }
+    }
+  }
+
+  /** Follows the lines of each read. */
+  public void end() {
+    if (count > 0 && (code != null || learner.skeleton() == null)) {
+      learner.report(count, missed, sample);
+    }
+    sample.clear();
+    count = 0;
+    missed = 0;
+  }
+
+  /** The line is one of those given to {@link #begin}, or a message's value. */
+  @Override
+  @SuppressWarnings({"unchecked", "ReferenceEquality"})
+  public @Nullable T read(ByteReader in) {
+    count++;
+    int start = in.position();
+    Skeleton.Code fast = code;
+    if (fast == null || in.array() != array) {
+      return misfit(in);
+    }
+    if (packs) {
+      packer.beginLine(start);
+    }
+    Object made;
+    try {
+      made = start < padded ? fast.parse(cursor, array, start) : parseCopy(fast, start, in.limit());
+    } catch (RuntimeException _) {
+      made = null; // The general parser says what is wrong, if anything is.
+    }
+    if (packs) {
+      packer.endLine(made != null);
+    }
+    if (made == null) {
+      return misfit(in);
+    }
+    if (!makesRecords) {
+      return general.read(in);
+    }
+    in.position(cursor.end);
+    return (T) made;
+  }
+
+  private @Nullable Object parseCopy(Skeleton.Code fast, int start, int limit) {
+    int length = lineEnd(array, start, limit) + 1 - start;
+    if (start + length > limit || length > Learner.MAX_LINE_BYTES) {
+      return null;
+    }
+    if (copy.length < length + LineCursor.PADDING) {
+      copy = new byte[length + LineCursor.PADDING];
+    }
+    System.arraycopy(array, start, copy, 0, length);
+    Object made = fast.parse(cursor, copy, 0);
+    cursor.end = start + length;
+    return made;
+  }
+
+  private @Nullable T misfit(ByteReader in) {
+    missed++;
+    if (sample.size() < SAMPLED_LINES && learner.wantsLines()) {
+      int end = lineEnd(in.array(), in.position(), in.limit());
+      if (end - in.position() <= Learner.MAX_LINE_BYTES) {
+        sample.add(Arrays.copyOfRange(in.array(), in.position(), end));
+      }
+    }
+    return general.read(in);
+  }
+
+  private static int lineEnd(byte[] array, int from, int limit) {
+    int end = from;
+    while (end < limit && array[end] != '\n') {
+      end++;
+    }
+    return end;
+  }
+}
