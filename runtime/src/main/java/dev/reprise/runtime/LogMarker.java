@@ -7,17 +7,27 @@ import dev.reprise.capture.log.SegmentNotes;
 import dev.reprise.capture.recorder.LogWriter;
 import dev.reprise.engine.task.Task;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Divides one log into segments of about a block each, or less where its filter fills first. */
 final class LogMarker {
+  /**
+   * A busy key is fetched from an anchor on, with about so many bytes of logs and output at most.
+   */
+  private static final long BYTES_BETWEEN_ANCHORS = 4 << 20;
+
+  /** A guess at what reading one record from its consumer's log takes. */
+  private static final long BYTES_A_RECORD = 32;
+
   private final LogWriter log;
   private final Task task;
   private final Shipper shipper;
 
   private final long[] received;
   private final @Nullable SegmentNotes notes;
-  private long segments;
+  private long bytesToRead;
+  private long nextAnchorsAt;
   private long filters;
   private long events;
   private long segmentStart;
@@ -31,7 +41,7 @@ final class LogMarker {
     this.task = task;
     // Some task of a wide operator anchors from the start. Otherwise the JIT would first meet
     // anchors after it had compiled every handler without them.
-    this.segments = index;
+    this.nextAnchorsAt = (index % 4) * BYTES_BETWEEN_ANCHORS / 4;
     this.shipper = shipper;
 
     this.received = new long[channels];
@@ -55,9 +65,10 @@ final class LogMarker {
 
   private void beginSegment() {
 
-    boolean anchored = ++segments % SegmentNotes.ANCHOR_PERIOD == 0;
+    boolean anchored = filters > 0 && bytesToRead >= nextAnchorsAt;
+    nextAnchorsAt = anchored ? bytesToRead + BYTES_BETWEEN_ANCHORS : nextAnchorsAt;
     if (notes != null) {
-      notes.begin(anchored ? segments : 0);
+      notes.begin(anchored ? filters : 0);
       task.outbox().trace().takeNotes(notes);
     }
     segmentStart = log.length();
@@ -75,6 +86,11 @@ final class LogMarker {
   }
 
   private void mark() {
+    List<Mark.Sent> sent = shipper.sent();
+    bytesToRead = log.length();
+    for (Mark.Sent route : sent) {
+      bytesToRead += route.bytes() > 0 ? route.bytes() : route.records() * BYTES_A_RECORD;
+    }
     log.mark(
         new Mark(
             log.length(),
@@ -83,6 +99,6 @@ final class LogMarker {
             task.watermark(),
             task.emittedWatermark(),
             Arrays.stream(received).boxed().toList(),
-            shipper.sent()));
+            sent));
   }
 }

@@ -86,6 +86,10 @@ public final class SegmentFilter {
     return newBits;
   }
 
+  boolean mayHave(int hash) {
+    return (~words[wordOf(hash)] & bitsOf(hash)) == 0;
+  }
+
   /**
    * Lines are long, and two that collide only cost a read, so this spends as little on each word as
    * will do. The last 32 bytes overlap those before.

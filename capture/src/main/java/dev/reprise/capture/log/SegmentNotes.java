@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * reads: a filter, which spares a rare key the segments that it isn't in, and anchors, which spare
  * a busy key those that are long before the event that matters.
  *
- * <p>An <em>anchor</em> is a key's state before its first event in a segment. Every sixteenth
- * segment has them, for as many of its keys as fit; the busiest come first.
+ * <p>An <em>anchor</em> is a key's state before its first event in a segment. Some segments have
+ * them, for as many as fit of the keys that the segment before had too; the busiest come first.
  *
  * <pre>
  * anchor = event's number, less the anchor's before: varint | wake: i64
@@ -21,10 +21,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class SegmentNotes {
-  public static final int ANCHOR_PERIOD = 16;
 
   private static final int MAX_VALUE_BYTES = 1 << 10;
-  private static final int MAX_ANCHORS_BYTES = 64 << 10;
+  private static final int MAX_ANCHORS_BYTES = 32 << 10;
   private static final int CONSIDERED_BITS = 16;
 
   /** What a look-up may read in vain, on average, for each segment that lacks what it seeks. */
@@ -47,6 +46,7 @@ public final class SegmentNotes {
 
   private final int[] lineCounts;
   private SegmentFilter filter = new SegmentFilter();
+  private SegmentFilter previous = filter;
 
   /** A bit for each key that has had its chance of an anchor; none if no more are wanted. */
   private long[] considered = NO_BITS;
@@ -135,6 +135,9 @@ public final class SegmentNotes {
    */
   boolean wantsAnchor(long hash) {
 
+    if (!previous.mayHave((int) hash)) {
+      return false;
+    }
     int bit = (int) ((hash * salt) >>> (Long.SIZE - CONSIDERED_BITS));
     boolean first = (considered[bit / Long.SIZE] & (1L << bit)) == 0;
     considered[bit / Long.SIZE] |= 1L << bit;
@@ -170,13 +173,13 @@ public final class SegmentNotes {
 
   /** Takes the filter of the segment that has ended. */
   public SegmentFilter takeFilter() {
-    SegmentFilter ended = filter;
-    ended.add(hashes, gathered);
+    previous = filter;
+    previous.add(hashes, gathered);
     filter = new SegmentFilter();
     gathered = 0;
     bitsSet = 0;
     lineBytes = 0;
-    return ended;
+    return previous;
   }
 
   /** The state that {@code key} had before an event of its own, if a segment's anchors have it. */

@@ -1,6 +1,5 @@
 package dev.reprise.replay.fetch;
 
-import dev.reprise.capture.log.SegmentNotes;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.replay.CannotVerify;
@@ -41,8 +40,11 @@ public final class SliceFetch {
   /** A key in more segments than this is read from an anchor on, instead of whole. */
   private static final int SEGMENTS_OF_A_RARE_KEY = 24;
 
+  /** Even a busy key is read whole if it is in no more segments than this. */
+  private static final int SEGMENTS_READ_WHOLE = 4;
+
   private static final int SEGMENTS_AT_ONCE = 12;
-  private static final int SEGMENTS_HELD = 8 * SegmentNotes.ANCHOR_PERIOD;
+  private static final int SEGMENTS_HELD = 128;
   private static final long SEGMENT_BYTES = 256 << 10;
 
   private final String pipeline;
@@ -152,7 +154,7 @@ public final class SliceFetch {
       throws IOException, CannotVerify {
     byte[] key = segment.events().getLast().key().toArray();
     List<Integer> segments = reader.candidates(key);
-    if (segments.size() > SEGMENTS_OF_A_RARE_KEY) {
+    if (isBusy(reader.ofKey(segment.number(), key), segments.size())) {
       var upToIt = segments.stream().filter(number -> number <= segment.number()).toList();
       Path recent = recent(reader, upToIt, key, focus, scratch.file(".bundle"));
       Contents shrunk = recent == null ? null : shrink(recent, production, scratch, file);
@@ -165,6 +167,13 @@ public final class SliceFetch {
     Contents shrunk =
         contents.events() > EVENTS_BEFORE_AN_OUTPUT ? shrink(all, production, scratch, file) : null;
     return shrunk != null ? shrunk : copy(all, file);
+  }
+
+  /** Whether a key with these events in one of its segments is worth reading from an anchor on. */
+  private static boolean isBusy(Segment one, int segments) {
+    return segments > SEGMENTS_OF_A_RARE_KEY
+        || (segments > SEGMENTS_READ_WHOLE
+            && (long) segments * one.events().size() > EVENTS_BEFORE_AN_OUTPUT);
   }
 
   private Contents copy(Path from, Path file) throws IOException {
