@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.reprise.store.Checked;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.net.InetAddress;
 import java.net.SocketTimeoutException;
 import java.net.URI;
@@ -69,7 +70,8 @@ final class PlainHttp {
             request(SdkHttpMethod.PUT, key)
                 .putHeader("Content-Length", length)
                 .putHeader("x-amz-checksum-crc32c", crc32c));
-    try (var socket = new SplicingSocket()) {
+    try (var arena = Arena.ofConfined();
+        var socket = new SplicingSocket(arena)) {
       connect(socket);
       try {
         socket.send(head);
@@ -97,7 +99,8 @@ final class PlainHttp {
   int get(String key, ByteBuffer into) {
     String range = "bytes=0-" + (into.remaining() - 1);
     ByteBuffer head = head(request(SdkHttpMethod.GET, key).putHeader("Range", range));
-    try (var socket = new SplicingSocket()) {
+    try (var arena = Arena.ofConfined();
+        var socket = new SplicingSocket(arena)) {
       connect(socket);
       socket.send(head);
       String reply = receiveUntil(socket, text -> text.indexOf(END_OF_HEAD) >= 0);

@@ -135,12 +135,14 @@ final class S3Store implements Deferring {
   }
 
   private static SdkHttpClient pool(Duration patience) {
-    return Apache5HttpClient.builder()
-        .maxConnections(4096)
-        .connectionTimeout(patience.dividedBy(4))
-        .socketTimeout(patience)
-        .expectContinueEnabled(false)
-        .build();
+    return TlsUploads.over(
+        Apache5HttpClient.builder()
+            .maxConnections(4096)
+            .connectionTimeout(patience.dividedBy(4))
+            .socketTimeout(patience)
+            .expectContinueEnabled(false)
+            .build(),
+        patience);
   }
 
   @Override
@@ -168,7 +170,7 @@ final class S3Store implements Deferring {
   }
 
   /** Native calls would hold a virtual thread's carrier. */
-  private static boolean worthAConnection(long bytes) {
+  static boolean worthAConnection(long bytes) {
     return bytes >= ZERO_COPY_BYTES && !Thread.currentThread().isVirtual();
   }
 

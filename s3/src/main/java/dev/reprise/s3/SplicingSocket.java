@@ -20,7 +20,8 @@ import java.util.List;
 /**
  * A blocking TCP connection that sends native buffers without copying them: {@code vmsplice} lends
  * their pages to a pipe, and {@code splice} passes those on to the socket. The kernel may read the
- * pages until the peer has taken them, which can be after {@link #close}. One thread uses it.
+ * pages until the peer has taken them, which can be after {@link #close}. One thread at a time uses
+ * it.
  */
 final class SplicingSocket implements AutoCloseable {
   private static final Libc SOCKET = new Libc("socket");
@@ -52,12 +53,18 @@ final class SplicingSocket implements AutoCloseable {
   private static final int HEAD_BYTES = 2 << 10;
   private static final int SCRATCH_BYTES = 64 << 10;
 
-  private final Arena arena = Arena.ofConfined();
-  private final MemorySegment scratch = arena.allocate(SCRATCH_BYTES, Long.BYTES);
+  private final Arena arena;
+  private final MemorySegment scratch;
   private final List<Integer> descriptors = new ArrayList<>();
   private int socket;
   private int pipeOut;
   private int pipeIn = -1;
+
+  /** {@code arena} must outlive it. */
+  SplicingSocket(Arena arena) {
+    this.arena = arena;
+    scratch = arena.allocate(SCRATCH_BYTES, Long.BYTES);
+  }
 
   /** Connects. From here on, any call fails once it has made no progress for {@code patience}. */
   void connect(InetAddress host, int port, Duration patience) throws IOException {
@@ -104,6 +111,18 @@ final class SplicingSocket implements AutoCloseable {
     }
   }
 
+  /** Sends a copy of a native buffer's remaining bytes, so that it can be reused at once. */
+  void write(ByteBuffer buffer) throws IOException {
+    MemorySegment bytes = MemorySegment.ofBuffer(buffer);
+    try {
+      for (long sent = 0; sent < bytes.byteSize(); ) {
+        sent += WRITE.call(socket, bytes.address() + sent, bytes.byteSize() - sent);
+      }
+    } finally {
+      Reference.reachabilityFence(buffer);
+    }
+  }
+
   /** The next bytes from the peer, or none at the end. */
   byte[] receive() throws IOException {
     int count = READ.call(socket, scratch.address(), HEAD_BYTES);
@@ -128,7 +147,6 @@ final class SplicingSocket implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    arena.close();
     for (int descriptor : descriptors) {
       CLOSE.call(descriptor);
     }
