@@ -10,8 +10,8 @@ import java.util.Objects;
 
 /**
  * Packs one edge's batches for a channel, and so for the consumer's log. Each column takes as many
- * whole bytes a row as this batch needs. A batch unpacks alone, so an outlier widens no other, and
- * a reader may start at any.
+ * nibbles a row as this batch needs. A batch unpacks alone, so an outlier widens no other, and a
+ * reader may start at any.
  *
  * <pre>
  * batch   = 0x80 0x00 | rows: varint | columns: u8 | each {@link Column}'s ordinal: u8 | column...
@@ -24,7 +24,8 @@ import java.util.Objects;
  * PATTERN     their lengths: numbers | words in the longest: u8 | for each word: bits | each piece's that vary
  * DICTIONARY  distinct pieces: varint | their form: u8 | what that says | each row's index: numbers
  *
- * numbers = width: u8 | least: zigzag | each number less the least, in width bytes
+ * numbers = nibbles: u8 | least: zigzag | each number less the least, in so many nibbles, and one
+ *           more number if they are odd in count and have at most 8 nibbles
  * bits    = the bits that vary: i64 | the others: i64; those that vary take whole bytes
  * </pre>
  *
@@ -37,6 +38,7 @@ public final class RowPacker {
   static final int DICTIONARY = 3;
   static final int INLINE = 4;
   static final int MAX_PATTERN_WORDS = 8;
+  static final int MAX_PAIRED_NIBBLES = 8;
 
   /** Whoever packs rows does so before they are this many. */
   static final int MAX_ROWS = 1 << 14;
@@ -124,7 +126,10 @@ public final class RowPacker {
     return true;
   }
 
-  /** Writes nothing and returns false unless there are enough pieces, and all are inline. */
+  /**
+   * Writes nothing and returns false unless there are enough pieces, all are inline, and fewer than
+   * 64 of their bits vary.
+   */
   private boolean inline(Stripe words) {
     byte[] from = words.array();
     long stride = words.stride();
@@ -141,16 +146,22 @@ public final class RowPacker {
     if ((second | inSecond) < 0 || count < FEW) {
       return false;
     }
+    int shift = Long.bitCount(inFirst);
+    int bits = shift + Long.bitCount(inSecond);
+    if (bits >= Long.SIZE) {
+      return false;
+    }
     out.writeByte(INLINE);
-    int firstWidth = bits(inFirst, first);
-    int width = firstWidth + bits(inSecond, second);
+    bits(inFirst, first);
+    bits(inSecond, second);
+    int width = Math.ceilDiv(bits, 8);
     byte[] to = out.reserve(count * width + Long.BYTES);
     long next = out.size();
     at = words.first();
     for (int i = 0; i < count; i++, at += stride, next += width) {
-      Unchecked.putLong(to, next, Long.compress(Unchecked.getLong(from, at), inFirst));
-      Unchecked.putLong(
-          to, next + firstWidth, Long.compress(Unchecked.getLong(from, at + 8), inSecond));
+      long low = Long.compress(Unchecked.getLong(from, at), inFirst);
+      long high = Long.compress(Unchecked.getLong(from, at + 8), inSecond);
+      Unchecked.putLong(to, next, low | high << shift);
     }
     out.size((int) next);
     return true;
@@ -193,16 +204,47 @@ public final class RowPacker {
     }
     least = low;
     greatest = high;
-    int width = Long.BYTES - Long.numberOfLeadingZeros(high - low) / 8;
-    out.writeByte(width);
+    int nibbles = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(high - low), 4);
+    nibbles += nibbles > MAX_PAIRED_NIBBLES ? nibbles % 2 : 0;
+    out.writeByte(nibbles);
     out.writeZigzag(low);
+    if (nibbles > MAX_PAIRED_NIBBLES) {
+      singles(words, nibbles / 2);
+    } else if (nibbles > 0) {
+      pairs(words, nibbles);
+    }
+  }
+
+  private void singles(Stripe words, int width) {
+    byte[] from = words.array();
     byte[] to = out.reserve(words.count() * width + Long.BYTES);
+    long low = least;
+    long stride = words.stride();
     long next = out.size();
-    at = words.first();
-    for (int i = width == 0 ? 0 : count; i > 0; i--, at += stride, next += width) {
+    long at = words.first();
+    for (int i = words.count(); i > 0; i--, at += stride, next += width) {
       Unchecked.putLong(to, next, Unchecked.getLong(from, at) - low);
     }
     out.size((int) next);
+  }
+
+  /** Two numbers take as many bytes as each takes nibbles, and one store. */
+  private void pairs(Stripe words, int nibbles) {
+    byte[] from = words.array();
+    byte[] to = out.reserve(words.count() * nibbles + Long.BYTES);
+    long low = least;
+    long stride = words.stride();
+    long next = out.size();
+    long at = words.first();
+    int shift = 4 * nibbles;
+    for (int i = words.count() / 2; i > 0; i--, at += 2 * stride, next += nibbles) {
+      long first = (Unchecked.getLong(from, at) - low) & 0xFFFFFFFFL;
+      Unchecked.putLong(to, next, first | (Unchecked.getLong(from, at + stride) - low) << shift);
+    }
+    out.size((int) next);
+    if (words.count() % 2 == 1) {
+      out.writeLowBytes((Unchecked.getLong(from, at) - low) & 0xFFFFFFFFL, nibbles);
+    }
   }
 
   /**

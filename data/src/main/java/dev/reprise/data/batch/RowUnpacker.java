@@ -115,26 +115,32 @@ final class RowUnpacker {
     long inSecond = in.readFixedLong();
     long second = in.readFixedLong();
     check((inSecond | second) >>> 60 == 0, "a length");
-    int firstWidth = Math.ceilDiv(Long.bitCount(inFirst), 8);
-    int width = firstWidth + Math.ceilDiv(Long.bitCount(inSecond), 8);
+    int shift = Long.bitCount(inFirst);
+    int width = Math.ceilDiv(shift + Long.bitCount(inSecond), 8);
     byte[] from = in.array();
     byte[] words = to.array();
     long stride = to.stride();
     long next = in.skip((long) to.count() * width);
     long at = to.first();
     for (int i = to.count(); i > 0; i--, at += stride, next += width) {
-      Unchecked.putLong(words, at, first | Long.expand(Unchecked.getLong(from, next), inFirst));
-      Unchecked.putLong(
-          words,
-          at + 8,
-          second | Long.expand(Unchecked.getLong(from, next + firstWidth), inSecond));
+      long bits = Unchecked.getLong(from, next);
+      Unchecked.putLong(words, at, first | Long.expand(bits, inFirst));
+      Unchecked.putLong(words, at + 8, second | Long.expand(bits >>> shift, inSecond));
     }
   }
 
   private void numbers(Stripe to) {
-    int width = in.readByte();
-    check(width <= Long.BYTES, "a width");
+    int nibbles = in.readByte();
+    check(nibbles <= 2 * Long.BYTES, "a width");
     long least = in.readZigzag();
+    if (nibbles > RowPacker.MAX_PAIRED_NIBBLES) {
+      singles(to, least, nibbles / 2);
+    } else {
+      pairs(to, least, nibbles);
+    }
+  }
+
+  private void singles(Stripe to, long least, int width) {
     long mask = LittleEndian.lowBytes(-1, width);
     byte[] from = in.array();
     byte[] words = to.array();
@@ -142,6 +148,24 @@ final class RowUnpacker {
     long next = in.skip((long) to.count() * width);
     long at = to.first();
     for (int i = to.count(); i > 0; i--, at += stride, next += width) {
+      Unchecked.putLong(words, at, least + (Unchecked.getLong(from, next) & mask));
+    }
+  }
+
+  private void pairs(Stripe to, long least, int nibbles) {
+    int shift = 4 * nibbles;
+    long mask = (1L << shift) - 1;
+    byte[] from = in.array();
+    byte[] words = to.array();
+    long stride = to.stride();
+    long next = in.skip((long) Math.ceilDiv(to.count(), 2) * nibbles);
+    long at = to.first();
+    for (int i = to.count() / 2; i > 0; i--, at += 2 * stride, next += nibbles) {
+      long pair = Unchecked.getLong(from, next);
+      Unchecked.putLong(words, at, least + (pair & mask));
+      Unchecked.putLong(words, at + stride, least + ((pair >>> shift) & mask));
+    }
+    if (to.count() % 2 == 1) {
       Unchecked.putLong(words, at, least + (Unchecked.getLong(from, next) & mask));
     }
   }

@@ -36,7 +36,9 @@ record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points) imp
 
   @Override
   public <S extends T> Flow<S> only(Class<S> subtype) {
-    return then(subtype, next -> new Step.Filtered<T>(subtype::isInstance, next));
+    // Unless the JIT knows the class, comparing it is far quicker than asking it.
+    Predicate<T> keep = subtype.isRecord() ? it -> it.getClass() == subtype : subtype::isInstance;
+    return then(subtype, next -> new Step.Filtered<T>(keep, next));
   }
 
   @Override
