@@ -1,6 +1,7 @@
 package dev.reprise.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,7 +21,7 @@ class CompilerCommandsTest {
     assertThat(named).isNotEmpty();
     for (String[] command : named) {
       if (command[1].endsWith("$")) { // It stands for the classes that this one generates.
-        assertThat(Class.forName(command[1].replace("$", ""))).isNotNull();
+        assertThatCode(() -> Class.forName(command[1].replace("$", ""))).doesNotThrowAnyException();
         continue;
       }
       assertThat(Class.forName(command[1]).getDeclaredMethods())

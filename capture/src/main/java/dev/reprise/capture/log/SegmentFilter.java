@@ -98,7 +98,7 @@ public final class SegmentFilter {
     if ((from | (to - from - STRIDE) | (array.length - to)) < 0) {
       return (int) (StateHash.ofValue(array, from, to) >>> 16);
     }
-    long sum = to - from;
+    long sum = (long) to - from;
     long end = from + ((to - from - 1L) & -STRIDE);
     for (long at = from; at != end; at += STRIDE) {
       sum = stride(sum, array, at);
