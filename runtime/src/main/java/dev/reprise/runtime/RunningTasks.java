@@ -6,7 +6,7 @@ import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Peer;
-import dev.reprise.runtime.sink.Stager;
+import dev.reprise.runtime.sink.TaskOutput;
 import dev.reprise.state.upload.UploadQueue;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
@@ -28,7 +28,7 @@ final class RunningTasks implements Deployment, Recording.Load {
   final Assignment assignment;
   final Supplier<PipelineDefinition> code;
   final UploadQueue.Session uploads;
-  final Stager.Shared staging;
+  final TaskOutput.Shared staging;
   final EpochReports epochs;
 
   /** The pipeline's classes, once a task has loaded them. */
@@ -62,7 +62,13 @@ final class RunningTasks implements Deployment, Recording.Load {
     List<Plan.Task> all = assignment.plan().tasks();
     List<Plan.Task> here = assignment.tasks().stream().sorted().map(all::get).toList();
     this.uploads = worker.uploads.open(assignment.submission().name());
-    this.staging = new Stager.Shared(worker.output, uploads);
+    this.staging =
+        new TaskOutput.Shared(
+            worker.output,
+            uploads,
+            worker.outputs(),
+            assignment.submission(),
+            assignment.attempt());
     this.byId = new TaskRunner[all.size()];
     this.epochs = new EpochReports(this, here, reports);
     for (Plan.Task task : here) {

@@ -11,6 +11,7 @@ import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Outlet;
 import dev.reprise.runtime.sink.Courier;
 import dev.reprise.runtime.sink.Stager;
+import dev.reprise.runtime.sink.TaskOutput;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.StagedPart;
@@ -40,6 +41,7 @@ final class Shipper {
   private final Task task;
   private final Outbox outbox;
   private final List<Edge> edges = new ArrayList<>();
+  private final TaskOutput output;
   private final List<Sink> sinks = new ArrayList<>();
   private final List<Exit> exits = new ArrayList<>();
   private final AtomicLong consumersWatermark = new AtomicLong(Long.MIN_VALUE);
@@ -62,19 +64,19 @@ final class Shipper {
     if (!describe(outbox.routes()).equals(describe(plan.routes(runner.self)))) {
       throw new IllegalStateException("define built another dataflow than when it was submitted");
     }
+    output =
+        new TaskOutput(
+            runner.owner.staging,
+            runner.self,
+            runner.owner.assignment.firstEpoch(),
+            () -> runner.objectName(Layout.Kind.OUTPUT));
     Map<String, Integer> channels = new HashMap<>();
     for (Plan.Route route : plan.routes(runner.self)) {
       Plan.Task consumer = route.consumer();
       int number = exits.size();
       if (consumer == null) {
-        var stager =
-            new Stager(
-                runner.owner.staging,
-                route.target(),
-                number,
-                () -> runner.objectName(Layout.Kind.OUTPUT));
-        sinks.add(
-            new Sink(number, stager, courier(runner.self.operator().ports().get(route.port()))));
+        Plan.Port port = runner.self.operator().ports().get(route.port());
+        sinks.add(new Sink(number, output.stager(number, port), courier(port)));
         exits.add(sinks.getLast());
       } else {
         int count = channels.computeIfAbsent(route.target(), _ -> plan.channels(consumer).size());
@@ -219,20 +221,18 @@ final class Shipper {
   /** Sends the barrier on every channel, and returns the epoch's output once it is durable. */
   CompletableFuture<List<StagedPart>> endEpoch(Barrier barrier) {
     edges.forEach(edge -> send(edge, barrier));
-    List<CompletableFuture<StagedPart>> parts = new ArrayList<>();
     for (Sink sink : sinks) {
       stage(sink);
       if (sink.courier != null) {
         sink.courier.endEpoch();
       }
       try {
-        parts.addAll(sink.stager.endEpoch(outbox.outputs(sink.route)));
+        sink.stager.endEpoch(outbox.outputs(sink.route));
       } catch (InterruptedException e) {
         throw new Stopped();
       }
     }
-    return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> parts.stream().map(CompletableFuture::join).toList());
+    return output.endEpoch();
   }
 
   /** The latest news of the lowest watermark among this operator's tasks. */
@@ -259,6 +259,7 @@ final class Shipper {
   }
 
   void discard() {
+    output.discard();
     for (Sink sink : sinks) {
       sink.stager.discard();
       if (sink.courier != null) {

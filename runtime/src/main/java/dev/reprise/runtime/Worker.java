@@ -4,10 +4,12 @@ import dev.reprise.api.PipelineDefinition;
 import dev.reprise.capture.recorder.LogDisk;
 import dev.reprise.capture.recorder.Recorder;
 import dev.reprise.runtime.exchange.Peer;
+import dev.reprise.runtime.sink.NodeOutputs;
 import dev.reprise.runtime.sink.OutputMemory;
 import dev.reprise.state.StateEngine;
 import dev.reprise.state.upload.UploadQueue;
 import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,6 +29,7 @@ public final class Worker implements AutoCloseable {
   final UploadQueue uploads;
 
   final OutputMemory output;
+  private final NodeOutputs outputs;
 
   final Set<RunningTasks> running = ConcurrentHashMap.newKeySet();
 
@@ -41,6 +44,7 @@ public final class Worker implements AutoCloseable {
     this.recorder = new Recorder(limits.recorderBytes, logDisk);
     this.output = new OutputMemory(limits.outputBytes);
     this.uploads = new UploadQueue(store, recorder::urgent);
+    this.outputs = new NodeOutputs(store, Stores::open, () -> System.nanoTime() / 1_000_000);
   }
 
   /**
@@ -69,6 +73,10 @@ public final class Worker implements AutoCloseable {
     return recorder.roomUsed();
   }
 
+  public NodeOutputs outputs() {
+    return outputs;
+  }
+
   /** Closes every deployment, and waits for its tasks to stop. */
   @Override
   public void close() {
@@ -77,6 +85,7 @@ public final class Worker implements AutoCloseable {
     stopping.forEach(tasks -> tasks.stopped().join());
     recorder.close();
     state.close();
+    outputs.close();
     uploads.close();
   }
 }

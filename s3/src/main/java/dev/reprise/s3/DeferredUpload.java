@@ -7,13 +7,13 @@ import dev.reprise.store.StoredObject;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
-import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
@@ -49,26 +49,33 @@ final class DeferredUpload implements Content.Target {
   }
 
   @Override
-  public void put(ByteBuffer bytes) {
+  public void put(int crc32c, ByteBuffer... bytes) {
+    long length = Checked.length(bytes);
+    PlainHttp direct = store.plainHttpFor(length);
     String id = begin(ChecksumAlgorithm.CRC32_C);
-    String crc = S3Store.base64(Checked.crc32c(bytes));
-    var part =
-        client.uploadPart(
-            request ->
-                request
-                    .bucket(url.bucket())
-                    .key(key)
-                    .uploadId(id)
-                    .partNumber(1)
-                    .checksumCRC32C(crc)
-                    .overrideConfiguration(store.timeToSend(bytes.remaining()).build()),
-            S3Store.body(bytes));
-    ticket = id + " " + part.eTag() + " " + crc;
+    String crc = S3Store.base64(crc32c);
+    String tag =
+        direct != null
+            ? direct.put(
+                key, Map.of("partNumber", List.of("1"), "uploadId", List.of(id)), crc, bytes)
+            : client
+                .uploadPart(
+                    request ->
+                        request
+                            .bucket(url.bucket())
+                            .key(key)
+                            .uploadId(id)
+                            .partNumber(1)
+                            .checksumCRC32C(crc)
+                            .overrideConfiguration(store.timeToSend(length).build()),
+                    S3Store.body(bytes))
+                .eTag();
+    ticket = id + " " + S3Store.confirmed(tag) + " " + crc;
   }
 
   @Override
   public void copy(Store source, StoredObject original) throws IOException {
-    if (source instanceof S3Store other && store.sharesServerWith(other)) {
+    if (source.holder(original.name()) instanceof S3Store other && store.sharesServerWith(other)) {
       other.check(original);
       String id = begin(null);
       var part =
@@ -86,7 +93,7 @@ final class DeferredUpload implements Content.Target {
     int bytes = Math.clamp(original.length(), 0, MAX_BYTES_IN_MEMORY);
     IN_MEMORY.acquireUninterruptibly(bytes);
     try {
-      put(ByteBuffer.wrap(Checked.read(source, original)));
+      put(original.crc32c(), ByteBuffer.wrap(Checked.read(source, original)));
     } finally {
       IN_MEMORY.release(bytes);
     }
@@ -131,26 +138,47 @@ final class DeferredUpload implements Content.Target {
     }
   }
 
-  /** Aborts every upload to the key, and returns how many there were. */
-  int abortAll() {
-    List<MultipartUpload> uploads =
-        client
-            .listMultipartUploads(request -> request.bucket(url.bucket()).prefix(key))
-            .uploads()
-            .stream()
-            .filter(upload -> upload.key().equals(key))
-            .toList();
-    for (MultipartUpload upload : uploads) {
-      try {
-        client.abortMultipartUpload(
-            request -> request.bucket(url.bucket()).key(key).uploadId(upload.uploadId()));
-      } catch (S3Exception e) {
-        if (!isGone(e)) {
-          throw e;
-        }
+  /** Whether the upload and its part are there. */
+  boolean isOpen(String given) {
+    try {
+      return !client
+          .listParts(request -> request.bucket(url.bucket()).key(key).uploadId(id(given)))
+          .parts()
+          .isEmpty();
+    } catch (S3Exception e) {
+      if (isGone(e)) {
+        return false;
       }
+      throw e;
     }
-    return uploads.size();
+  }
+
+  /** Aborts every upload to the key, and returns how many there were. */
+  long abortAll() {
+    return client
+        .listMultipartUploads(request -> request.bucket(url.bucket()).prefix(key))
+        .uploads()
+        .stream()
+        .filter(upload -> upload.key().equals(key) && abort(upload.uploadId()))
+        .count();
+  }
+
+  /** Returns false if the upload was gone. */
+  boolean abort(String given) {
+    try {
+      client.abortMultipartUpload(
+          request -> request.bucket(url.bucket()).key(key).uploadId(id(given)));
+      return true;
+    } catch (S3Exception e) {
+      if (isGone(e)) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  private static String id(String ticket) {
+    return ticket.split(" ", 2)[0];
   }
 
   private static boolean isGone(S3Exception e) {

@@ -10,9 +10,12 @@ import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.core.exception.SdkClientException;
@@ -39,6 +42,7 @@ final class PlainHttp {
   private static final Pattern LENGTH = Pattern.compile("(?i)\ncontent-length: (\\d{1,18})\r");
   private static final Pattern RANGE =
       Pattern.compile("(?i)\ncontent-range: bytes 0-\\d+/(\\d{1,18})\r");
+  private static final Pattern ETAG = Pattern.compile("(?i)\netag: (\\S+)\r");
   private static final String END_OF_HEAD = "\r\n\r\n";
   private static final int PARTIAL_CONTENT = 206;
   private static final int MOST_REPLY_BYTES = 16 << 10;
@@ -62,12 +66,14 @@ final class PlainHttp {
     this.patience = patience;
   }
 
-  /** {@code crc32c} is in Base64. */
-  void put(String key, String crc32c, ByteBuffer... content) {
+  /** {@code crc32c} is in Base64. Returns the ETag, if the reply has one. */
+  @Nullable String put(
+      String key, Map<String, List<String>> query, String crc32c, ByteBuffer... content) {
     String length = Long.toString(Checked.length(content));
     ByteBuffer head =
         head(
             request(SdkHttpMethod.PUT, key)
+                .rawQueryParameters(query)
                 .putHeader("Content-Length", length)
                 .putHeader("x-amz-checksum-crc32c", crc32c));
     try (var arena = Arena.ofConfined();
@@ -85,7 +91,10 @@ final class PlainHttp {
         refuseUnlessOk(reply(socket));
         throw e;
       }
-      refuseUnlessOk(reply(socket));
+      String reply = reply(socket);
+      refuseUnlessOk(reply);
+      Matcher tag = ETAG.matcher(reply);
+      return tag.find() ? tag.group(1) : null;
     } catch (IOException e) {
       throw SdkClientException.create(e.getMessage(), e);
     }
@@ -144,7 +153,13 @@ final class PlainHttp {
 
   private ByteBuffer head(SdkHttpRequest.Builder unsigned) {
     SdkHttpRequest request = sign(unsigned.build());
-    var head = new StringBuilder(request.method() + " " + request.encodedPath() + " HTTP/1.1\r\n");
+    var head =
+        new StringBuilder(
+            request.method()
+                + " "
+                + request.encodedPath()
+                + request.encodedQueryParameters().map(query -> "?" + query).orElse("")
+                + " HTTP/1.1\r\n");
     request.forEachHeader((name, values) -> head.append(name + ": " + values.getFirst() + "\r\n"));
     return ISO_8859_1.encode(head + "Connection: close" + END_OF_HEAD);
   }
@@ -164,7 +179,11 @@ final class PlainHttp {
 
   /** Reads until the reply shows success or a whole error, or ends. */
   private static String reply(SplicingSocket socket) throws IOException {
-    return receiveUntil(socket, text -> status(text) == 200 || text.indexOf("</Error>") >= 0);
+    return receiveUntil(
+        socket,
+        text ->
+            (status(text) == 200 && text.indexOf(END_OF_HEAD) >= 0)
+                || text.indexOf("</Error>") >= 0);
   }
 
   private static String receiveUntil(SplicingSocket socket, Predicate<StringBuilder> enough)

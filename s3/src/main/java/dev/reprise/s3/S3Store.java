@@ -93,6 +93,7 @@ final class S3Store implements Deferring {
   private final S3Url url;
   private final Duration patience;
   private final S3Client client;
+  private final String server;
   private final DefaultCredentialsProvider credentials =
       DefaultCredentialsProvider.builder().build();
   private final @Nullable PlainHttp plainHttp;
@@ -132,6 +133,8 @@ final class S3Store implements Deferring {
           "can't open %s; set AWS_REGION or add ?region=NAME (%s)".formatted(url, e.getMessage()),
           e);
     }
+    server =
+        String.valueOf(endpoint != null ? endpoint : client.serviceClientConfiguration().region());
   }
 
   private static SdkHttpClient pool(Duration patience) {
@@ -158,8 +161,9 @@ final class S3Store implements Deferring {
   @Override
   public void put(StoredObject object, ByteBuffer... content) throws IOException {
     try {
-      if (plainHttp != null && worthAConnection(object.length()) && checksBodies()) {
-        plainHttp.put(key(object.name()), base64(object.crc32c()), content);
+      PlainHttp direct = plainHttpFor(object.length());
+      if (direct != null) {
+        direct.put(key(object.name()), Map.of(), base64(object.crc32c()), content);
         reachedDirectly = true;
       } else {
         send(putRequest(object), content);
@@ -167,6 +171,11 @@ final class S3Store implements Deferring {
     } catch (SdkException e) {
       throw failure(object.name(), e);
     }
+  }
+
+  /** The way to send a body without copying it, if that is safe and worth it. */
+  @Nullable PlainHttp plainHttpFor(long bytes) {
+    return plainHttp != null && worthAConnection(bytes) && checksBodies() ? plainHttp : null;
   }
 
   /** Native calls would hold a virtual thread's carrier. */
@@ -287,7 +296,7 @@ final class S3Store implements Deferring {
 
   @Override
   public void copy(Store source, StoredObject original, String name) throws IOException {
-    if (source instanceof S3Store other && sharesServerWith(other)) {
+    if (source.holder(original.name()) instanceof S3Store other && sharesServerWith(other)) {
       other.check(original);
       call(
           name,
@@ -327,12 +336,24 @@ final class S3Store implements Deferring {
     call(name, () -> upload(name).abortAll());
   }
 
+  @Override
+  public void discard(String name, String ticket) throws IOException {
+    call(name, () -> upload(name).abort(ticket));
+  }
+
+  @Override
+  public boolean holds(String name, String ticket) throws IOException {
+    return call(name, () -> upload(name).isOpen(ticket));
+  }
+
   private DeferredUpload upload(String name) {
     return new DeferredUpload(this, client, url, key(name));
   }
 
-  boolean sharesServerWith(S3Store other) {
-    return Objects.equals(other.url.endpoint(), url.endpoint());
+  /** Amazon's private endpoints refuse a copy from another region. */
+  @Override
+  public String server() {
+    return server;
   }
 
   String bucket() {

@@ -22,8 +22,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -114,6 +117,24 @@ class PublishingTest {
         takeFiles(folder);
       }
       assertThat(taken).hasSize(20).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void aLargeCopyInPiecesIsHeldUntilItIsShownOrDiscarded() throws IOException {
+    var random = new byte[300_000];
+    new Random(1).nextBytes(random);
+    ByteBuffer piece = ByteBuffer.allocateDirect(random.length).put(random).flip();
+    Content twice = target -> target.put(Checked.crc32c(piece, piece), piece, piece);
+    try (var folder = (Deferring) newFolder()) {
+      String dropped = folder.defer("p é+1", twice);
+      String kept = folder.defer("p é+1", twice);
+      folder.discard("p é+1", dropped);
+      assertThat(folder.holds("p é+1", dropped)).isFalse();
+      assertThat(folder.holds("p é+1", kept)).isTrue();
+      assertThat(folder.redeem("p é+1", kept)).isTrue();
+      assertThat(folder.holds("p é+1", kept)).isFalse();
+      assertThat(folder.read("p é+1")).hasSize(600_000).startsWith(random).endsWith(random);
     }
   }
 
@@ -212,7 +233,34 @@ class PublishingTest {
             copied, target -> target.copy(staging, Checked.describe(staged, bytes(copied))),
             put, target -> target.put(bytes(put)));
     OutputFolder.claim(store, "p", "out", folder)
-        .publish(epoch, Instant.ofEpochMilli(epoch), files, (_, _) -> {}, Runnable::run);
+        .publish(
+            epoch,
+            Instant.ofEpochMilli(epoch),
+            files,
+            (_, _) -> {},
+            helper(folder, epoch, files),
+            Runnable::run);
+  }
+
+  /** Another node hides and shows the first file, and leaves the rest to the leader. */
+  private OutputFolder.Helpers helper(Store folder, int epoch, Map<String, Content> files) {
+    String first = Collections.min(files.keySet());
+    return new OutputFolder.Helpers() {
+      @Override
+      public Map<String, String> hide() throws IOException {
+        return Map.of(first, joined().hide(epoch, first, files.get(first)));
+      }
+
+      @Override
+      public Set<String> show(long madeMillis, Map<String, String> tickets) throws IOException {
+        joined().show(epoch, madeMillis, Map.of(first, tickets.get(first)), Runnable::run);
+        return Set.of(first);
+      }
+
+      private OutputFolder joined() throws IOException {
+        return OutputFolder.join(store, "p", "out", folder);
+      }
+    };
   }
 
   private void takeFiles(Store folder) throws IOException {

@@ -8,7 +8,12 @@ import java.nio.ByteBuffer;
 public interface Content {
   /** Takes one object's content, in one of two ways. */
   interface Target {
-    void put(ByteBuffer bytes) throws IOException;
+    /** The buffers' positions stay. */
+    void put(int crc32c, ByteBuffer... bytes) throws IOException;
+
+    default void put(ByteBuffer bytes) throws IOException {
+      put(Checked.crc32c(bytes), bytes);
+    }
 
     /** As {@link Store#copy}. */
     void copy(Store source, StoredObject original) throws IOException;
@@ -20,8 +25,8 @@ public interface Content {
     writeTo(
         new Target() {
           @Override
-          public void put(ByteBuffer bytes) throws IOException {
-            store.put(name, bytes);
+          public void put(int crc32c, ByteBuffer... bytes) throws IOException {
+            store.put(new StoredObject(name, Checked.length(bytes), crc32c), bytes);
           }
 
           @Override

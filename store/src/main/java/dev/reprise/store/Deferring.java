@@ -16,4 +16,10 @@ public interface Deferring extends Store {
 
   /** Discards every ticket for this name. */
   void discard(String name) throws IOException;
+
+  /** Discards one ticket, unless it is gone. */
+  void discard(String name, String ticket) throws IOException;
+
+  /** Whether the ticket has been neither used nor discarded. */
+  boolean holds(String name, String ticket) throws IOException;
 }

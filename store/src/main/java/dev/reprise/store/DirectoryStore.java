@@ -74,6 +74,7 @@ public final class DirectoryStore implements Renaming {
   private final Path root;
   private final DirectorySync sync;
   private volatile boolean rootIsDurable;
+  private volatile @Nullable String device;
   private volatile Instant nextSweep = Instant.MIN;
 
   public DirectoryStore(Path root) {
@@ -202,6 +203,16 @@ public final class DirectoryStore implements Renaming {
     if (!(source instanceof DirectoryStore other && link(other, original, path(name)))) {
       Checked.copy(source, original, this, name);
     }
+  }
+
+  @Override
+  public @Nullable String server() {
+    try {
+      device = device != null ? device : "device " + Files.getAttribute(root, "unix:dev");
+    } catch (IOException _) {
+      // It has yet to be made.
+    }
+    return device;
   }
 
   @Override

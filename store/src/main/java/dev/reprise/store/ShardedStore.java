@@ -13,9 +13,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One store over several independent servers. An object's name fixes its server, so
@@ -149,6 +151,25 @@ public final class ShardedStore implements Deferring {
     deferring(name).discard(name);
   }
 
+  @Override
+  public boolean holds(String name, String ticket) throws IOException {
+    return deferring(name).holds(name, ticket);
+  }
+
+  @Override
+  public void discard(String name, String ticket) throws IOException {
+    deferring(name).discard(name, ticket);
+  }
+
+  /** The first of these names that would be on that server, or the very first if none can be. */
+  public String nameOn(Store server, Supplier<String> names) {
+    boolean possible = IntStream.range(0, count).anyMatch(i -> shard(i).sharesServerWith(server));
+    return Stream.generate(names)
+        .filter(name -> !possible || holder(name).sharesServerWith(server))
+        .findFirst()
+        .orElseThrow();
+  }
+
   private Deferring deferring(String name) throws IOException {
     if (writer(name) instanceof Deferring shard) {
       return shard;
@@ -175,7 +196,8 @@ public final class ShardedStore implements Deferring {
         : IntStream.range(0, count).boxed().toList();
   }
 
-  private Store holder(String name) {
+  @Override
+  public Store holder(String name) {
     return shard(place(name));
   }
 

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Named objects that appear whole or not at all, and are durable once a write returns.
@@ -83,6 +84,24 @@ public interface Store extends AutoCloseable {
 
   /** Removes the object if it exists. A power cut may bring it back. */
   void delete(String name) throws IOException;
+
+  /** Of a store on several servers, the one that has that name or would; otherwise itself. */
+  default Store holder(String name) {
+    return this;
+  }
+
+  /**
+   * Names the server or file system, if it has one. Between two stores on the same, {@link #copy}
+   * passes no bytes through this process.
+   */
+  default @Nullable String server() {
+    return null;
+  }
+
+  default boolean sharesServerWith(Store other) {
+    String server = server();
+    return server != null && server.equals(other.server());
+  }
 
   /** Makes {@code name} a copy of an immutable object of {@code source}. It may be repeated. */
   void copy(Store source, StoredObject original, String name) throws IOException;

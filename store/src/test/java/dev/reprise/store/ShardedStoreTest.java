@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.fail;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ShardedStoreTest {
   private final List<MemoryStore> servers = Stream.generate(MemoryStore::new).limit(5).toList();
@@ -81,6 +84,18 @@ class ShardedStoreTest {
           .map(Store.Listed::name)
           .allMatch(it -> it.matches("(\\.|p-e).*"));
     }
+  }
+
+  @Test
+  void aNameCanBeChosenOnAGivenServer(@TempDir Path dir) {
+    var names = new AtomicInteger();
+    Store disk = new DirectoryStore(dir);
+    var mixed = new ShardedStore("four", 4, i -> i == 2 ? disk : servers.get(i));
+    for (int i = 0; i < 20; i++) {
+      assertThat(mixed.holder(mixed.nameOn(disk, () -> "data/" + names.incrementAndGet())))
+          .isSameAs(disk);
+    }
+    assertThat(mixed.nameOn(servers.getLast(), () -> "first")).isEqualTo("first");
   }
 
   @Test

@@ -5,6 +5,7 @@ import dev.reprise.api.connect.Sink;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.format.Compression;
 import dev.reprise.data.format.Formats;
 import dev.reprise.data.format.Framing;
 import dev.reprise.data.format.Outgoing;
@@ -111,7 +112,7 @@ public final class FormatBench implements Callable<Integer> {
   }
 
   private static byte[] publish(ByteWriter staged, Encoding encoding) throws IOException {
-    var file = new OutputFile(encoding, "part");
+    var file = new OutputFile(encoding, "part", Compression.NONE);
     Sink.Receiver receiver = Outgoing.before(file, encoding);
     var line = new MessageLines.Reader();
     for (var in = new ByteReader().reset(staged.array(), 0, staged.size()); in.remaining() > 0; ) {

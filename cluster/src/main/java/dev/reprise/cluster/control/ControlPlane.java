@@ -34,6 +34,7 @@ public final class ControlPlane {
   private final Election election;
   private final HeldLogs heldLogs;
   private final Workers workers;
+  private final ErrandRunner errands;
   private final Drain drain;
 
   /** A leader that has stopped stays here, so that its fence is never used twice. */
@@ -56,6 +57,7 @@ public final class ControlPlane {
     election = new Election(context, this::termChanged);
     heldLogs = new HeldLogs(context, () -> lastController);
     workers = new Workers(context, heldLogs);
+    errands = new ErrandRunner(context);
     drain = new Drain(context, this::work);
   }
 
@@ -91,6 +93,8 @@ public final class ControlPlane {
       }
       case Message.LogsHeld offer -> pass(from, offer);
       case Message.LogsWanted(var pipeline, var wanted) -> heldLogs.wanted(from, pipeline, wanted);
+      case Message.DoErrand order -> errands.receive(from, order);
+      case Message.ErrandNews news -> context.errands.receive(from, news);
       case Message.Answer _ -> {}
     }
   }
@@ -114,6 +118,7 @@ public final class ControlPlane {
     }
     leaders.values().forEach(leader -> leader.disconnected(peer));
     workers.disconnected(peer);
+    context.errands.disconnected(peer);
     election.disconnected(peer);
     if (controller != null) {
       controller.disconnected(peer);
@@ -173,6 +178,8 @@ public final class ControlPlane {
     leaders.values().forEach(Leader::tick);
     workers.tick();
     heldLogs.tick();
+    errands.tick();
+    context.errands.tick();
     dispatch();
   }
 

@@ -95,6 +95,10 @@ final class Controller {
   private final Balancer balancer = new Balancer();
   private long joinedAt;
   private long balancedAt;
+
+  /** A node that was given up and is back may finish old writes, which a leader must then sweep. */
+  private long returnedWritesLandBy = Long.MAX_VALUE;
+
   private boolean rosterStale = true;
   private long rosterAt;
   private long sequence;
@@ -216,8 +220,11 @@ final class Controller {
   private void wakeThoseDue() {
     long now = context.env.wallMillis();
     boolean full = context.now() < storeFullUntil;
+    boolean someoneReturned = context.now() >= returnedWritesLandBy;
+    returnedWritesLandBy = someoneReturned ? Long.MAX_VALUE : returnedWritesLandBy;
     for (Rest rest : List.copyOf(resting.values())) {
-      if (now >= rest.untilMillis() || (full && rest.status().captureBytes() > 0)) {
+      if (now + (someoneReturned ? Rest.LATE_WRITE_MILLIS : 0) >= rest.untilMillis()
+          || (full && rest.status().captureBytes() > 0)) {
         appoint(rest.status().name(), null, rest.fence());
       }
     }
@@ -253,6 +260,9 @@ final class Controller {
       LOG.info("{} joined", member);
       rosterStale = true;
       joinedAt = context.now();
+      if (ready() && beat.roster() != 0) {
+        returnedWritesLandBy = joinedAt + SILENCE_MILLIS;
+      }
     }
     Node node = nodes.computeIfAbsent(member, _ -> new Node(member, beat, context.now()));
     doubt.heard(member, node.quiet(context.now()), context.now());

@@ -162,7 +162,7 @@ public final class Leader {
     if (context.now() - verifiedAt > Context.SILENCE_MILLIS) {
       refresh(now); // A leader that was replaced must not speak for the pipeline.
     } else {
-      long until = acted ? Math.min(due, wall + Rests.LATE_WRITE_MILLIS) : due;
+      long until = acted ? Math.min(due, wall + Rest.LATE_WRITE_MILLIS) : due;
       rest = new Rest(fence, until, status(now));
       stop();
     }

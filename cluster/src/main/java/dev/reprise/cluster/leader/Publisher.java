@@ -8,7 +8,11 @@ import dev.reprise.cluster.protocol.Environment;
 import dev.reprise.cluster.protocol.Job;
 import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.runtime.connect.OutputUrl;
+import dev.reprise.runtime.sink.Crew;
+import dev.reprise.runtime.sink.Destination;
 import dev.reprise.runtime.sink.FolderSink;
+import dev.reprise.runtime.sink.OutgoingPart;
+import dev.reprise.runtime.sink.PartSink;
 import dev.reprise.runtime.sink.StagedOutput;
 import dev.reprise.store.Identity;
 import dev.reprise.store.Parallel;
@@ -32,7 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives committed epochs' staged output to its sinks, an epoch at a time and in order. Any leader
- * may try an epoch any number of times: see {@link Sink#publish}.
+ * may try an epoch any number of times: see {@link Sink#publish}. It leaves the bytes to the nodes
+ * that made them, as far as the sink allows.
  */
 final class Publisher {
   /** With this many epochs unpublished, no further one ends. */
@@ -49,7 +54,7 @@ final class Publisher {
   private final Job job;
 
   /** Only the job's work touches these. */
-  private final Map<Target, Sink> sinks = new ConcurrentHashMap<>();
+  private final Map<Target, PartSink> sinks = new ConcurrentHashMap<>();
 
   private @Nullable String identity;
 
@@ -90,6 +95,12 @@ final class Publisher {
       movedAt = context.now();
       if (history.ended()) {
         close();
+      } else if (!opened
+          && job.idle()
+          && history.state() == History.State.ACTIVE
+          && !history.stopped()) {
+        opened = true;
+        job.run(() -> prepareFolders(history.version().submission()), _ -> {});
       }
     } else if (job.idle()) {
       Epoch epoch = history.epoch(published + 1).orElseThrow();
@@ -125,6 +136,23 @@ final class Publisher {
     }
   }
 
+  /** Claims them while the first epoch runs, so that nodes can write there from its start. */
+  private boolean prepareFolders(Submission submission) {
+    for (var output : new TreeMap<>(submission.outputs()).entrySet()) {
+      var target = new Target(output.getKey(), output.getValue(), submission.code());
+      try {
+        if (Connectors.isFolder(target.url)) {
+          PartSink sink = open(submission, target);
+          sinks.put(target, sink);
+          sink.prepare();
+        }
+      } catch (IOException | IllegalArgumentException _) {
+        // It is tried again, and reported, if it ever has output.
+      }
+    }
+    return true;
+  }
+
   private long publish(History history, Epoch epoch) throws IOException {
     Submission submission = history.version(epoch.attempt()).submission();
     Store store = context.env.store();
@@ -132,9 +160,8 @@ final class Publisher {
       identity = submission.id() != null ? submission.id() : Identity.shortOf(store);
     }
     String publisher = submission.name() + "-" + identity;
-    Map<String, List<Sink.Part>> parts =
-        StagedOutput.of(
-            store,
+    Map<String, List<OutgoingPart>> parts =
+        OutgoingPart.of(
             submission.name(),
             history.version(epoch.attempt()).plan(),
             epoch,
@@ -151,24 +178,27 @@ final class Publisher {
       if (OutputUrl.parse(output.getValue()).atOnce()) {
         parts.remove(name);
       } else if (parts.containsKey(name) && to.firstAttempt() > epoch.attempt()) {
-        parts.put(name, StagedOutput.registeredAsIn(to.plan(), name, parts.get(name)));
+        parts.put(name, OutgoingPart.registeredAsIn(to.plan(), name, parts.get(name)));
       }
     }
     closeAllBut(targets);
     targets.removeIf(target -> !parts.containsKey(target.output));
+    Crew crew = context.errands.crew(history.nodes());
     Parallel.forEach(
         context.env.threads(),
         targets,
-        target ->
-            publish(
-                history.destination(epoch, target.output).submission(),
-                target,
-                new Sink.Output(
-                    publisher,
-                    epoch.number(),
-                    Instant.ofEpochMilli(epoch.commitMillis()),
-                    requireNonNull(parts.get(target.output)),
-                    (number, committed) -> checkOwn(history, target.output, number, committed))));
+        target -> {
+          List<OutgoingPart> own = requireNonNull(parts.get(target.output));
+          var output =
+              new Sink.Output(
+                  publisher,
+                  epoch.number(),
+                  Instant.ofEpochMilli(epoch.commitMillis()),
+                  StagedOutput.of(store, own),
+                  (number, committed) -> checkOwn(history, target.output, number, committed));
+          publish(
+              history.destination(epoch, target.output).submission(), target, output, own, crew);
+        });
     return epoch.number();
   }
 
@@ -189,12 +219,13 @@ final class Publisher {
   }
 
   /** A sink that fails is opened again, with its secrets as they then are. */
-  private void publish(Submission submission, Target target, Sink.Output output)
+  private void publish(
+      Submission submission, Target target, Sink.Output output, List<OutgoingPart> parts, Crew crew)
       throws IOException {
-    Sink kept = sinks.remove(target);
-    Sink sink = kept != null ? kept : open(submission, target);
+    PartSink kept = sinks.remove(target);
+    PartSink sink = kept != null ? kept : open(submission, target);
     try {
-      sink.publish(output);
+      sink.publish(output, parts, crew);
     } catch (IOException | RuntimeException e) {
       try (sink) {
         throw e;
@@ -203,12 +234,15 @@ final class Publisher {
     sinks.put(target, sink);
   }
 
-  private Sink open(Submission submission, Target target) throws IOException {
+  private PartSink open(Submission submission, Target target) throws IOException {
     Environment env = context.env;
     if (!Connectors.isFolder(target.url)) {
-      return env.sink(submission, target.output, target.url);
+      return PartSink.of(env.sink(submission, target.output, target.url));
     }
     return new FolderSink(
-        env.store(), env.open(target.url), submission.name(), target.output, env.threads());
+        env.store(),
+        env.open(OutputUrl.parse(target.url).url()),
+        new Destination(submission.name(), target.output, target.url),
+        env.threads());
   }
 }

@@ -14,9 +14,6 @@ final class Rests {
   /** A shorter rest is not worth the next leader's start. */
   static final long SHORTEST_MILLIS = 120_000;
 
-  /** A write that timed out may land this long after, and must then be swept. */
-  static final long LATE_WRITE_MILLIS = 3_600_000;
-
   private Rests() {}
 
   /** When something of an ended pipeline is next to be expired or collected, which may be now. */

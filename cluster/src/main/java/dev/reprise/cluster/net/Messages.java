@@ -7,6 +7,7 @@ import dev.reprise.cluster.protocol.Message;
 import dev.reprise.cluster.protocol.Reply;
 import dev.reprise.cluster.protocol.Request;
 import dev.reprise.runtime.Report;
+import dev.reprise.runtime.sink.Errand;
 import dev.reprise.store.Json;
 import java.io.IOException;
 import java.util.List;
@@ -19,7 +20,8 @@ public final class Messages {
   private static final ObjectMapper MAPPER = Json.MAPPER.copy();
 
   static {
-    for (Class<?> sealed : List.of(Message.class, Request.class, Reply.class, Report.class)) {
+    for (Class<?> sealed :
+        List.of(Message.class, Request.class, Reply.class, Report.class, Errand.class)) {
       MAPPER.addMixIn(sealed, Named.class);
       registerVariants(sealed);
     }

@@ -16,10 +16,12 @@ import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.Worker;
+import dev.reprise.runtime.sink.NodeOutputs;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -28,6 +30,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -195,6 +198,23 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
         control.execute(() -> failed.accept(new ExecutionException(e)));
       }
     });
+  }
+
+  @Override
+  public <T> T await(Consumer<Consumer<T>> start) throws IOException {
+    var result = new LinkedBlockingQueue<T>();
+    control.execute(() -> start.accept(result::add));
+    try {
+      return result.take();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  @Override
+  public NodeOutputs outputs() {
+    return worker.outputs();
   }
 
   @Override

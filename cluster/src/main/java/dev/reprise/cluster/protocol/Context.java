@@ -19,6 +19,8 @@ public final class Context {
   /** Tells the controller at once that a leader here has given its pipeline up. */
   public final Runnable resigned;
 
+  public final SentErrands errands = new SentErrands(this);
+
   private Roster roster = Roster.NONE;
   private boolean storeFullElsewhere;
   private long tickedAt;

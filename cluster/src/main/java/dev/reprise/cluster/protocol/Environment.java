@@ -4,6 +4,7 @@ import dev.reprise.api.connect.Sink;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.Report;
+import dev.reprise.runtime.sink.NodeOutputs;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
@@ -29,6 +30,7 @@ public interface Environment {
   /** Time from any fixed origin, which never falls. */
   long monotonicMillis();
 
+  /** Any thread may call this. */
   void schedule(long delayMillis, Runnable action);
 
   /**
@@ -50,6 +52,15 @@ public interface Environment {
 
   /** Runs {@code work} on a thread of its own, then one of the callbacks. */
   <T> void io(Work<T> work, Consumer<T> done, Consumer<Exception> failed);
+
+  /**
+   * For {@link Work} that needs the control thread: runs {@code start} there, and blocks until what
+   * it is given has been called.
+   */
+  <T> T await(Consumer<Consumer<T>> start) throws IOException;
+
+  /** This node's share of publishing. */
+  NodeOutputs outputs();
 
   /** Threads for blocking calls that {@link Work} wants to overlap. */
   Executor threads();

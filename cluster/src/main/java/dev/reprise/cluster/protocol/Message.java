@@ -4,6 +4,7 @@ import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.Gauge;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.sink.Errand;
 import dev.reprise.store.manifest.Fence;
 import java.util.List;
 import java.util.Map;
@@ -93,6 +94,20 @@ public sealed interface Message {
 
   /** Between the nodes of one attempt, to show that the link works. */
   record Ping() implements Message {}
+
+  /** From a leader to any node, again and again until an {@link ErrandNews} says it has ended. */
+  record DoErrand(long id, Errand errand) implements Message {}
+
+  /**
+   * How an errand stands.
+   *
+   * @param steps rises while it gets on
+   * @param tickets not null once it is done
+   * @param failure not null once it has failed
+   */
+  record ErrandNews(
+      long id, long steps, @Nullable Map<String, String> tickets, @Nullable String failure)
+      implements Message {}
 
   /** From a leader to a node of its attempt. */
   sealed interface ToWorker extends Message {

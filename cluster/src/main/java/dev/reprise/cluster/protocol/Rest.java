@@ -8,4 +8,7 @@ import dev.reprise.store.manifest.Fence;
  *
  * @param untilMillis the time of day at which it needs a leader again
  */
-public record Rest(Fence fence, long untilMillis, PipelineStatus status) {}
+public record Rest(Fence fence, long untilMillis, PipelineStatus status) {
+  /** A write that timed out may land this long after, and must then be swept. */
+  public static final long LATE_WRITE_MILLIS = 3_600_000;
+}

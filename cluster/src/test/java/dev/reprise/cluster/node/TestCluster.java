@@ -1,5 +1,6 @@
 package dev.reprise.cluster.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.fail;
 
 import dev.reprise.api.PipelineDefinition;
@@ -11,6 +12,7 @@ import dev.reprise.fixtures.PipelineJar;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 
 /** Nodes in this JVM, with real sockets and a directory store. */
 final class TestCluster implements AutoCloseable {
@@ -99,7 +102,10 @@ final class TestCluster implements AutoCloseable {
     List<String> lines = new ArrayList<>();
     for (Path file : filesUnder(dir.resolve("out-" + name))) {
       if (!file.getFileName().toString().startsWith(".")) {
-        lines.addAll(Files.readAllLines(file));
+        try (InputStream in = Files.newInputStream(file)) {
+          InputStream plain = file.toString().endsWith(".gz") ? new GZIPInputStream(in) : in;
+          lines.addAll(new String(plain.readAllBytes(), UTF_8).lines().toList());
+        }
       }
     }
     return lines.stream().sorted().toList();

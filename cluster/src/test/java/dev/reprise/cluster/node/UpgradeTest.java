@@ -70,6 +70,31 @@ class UpgradeTest {
         .allSatisfy(it -> assertThat(it).hasContent(Signing.Mended.class.getName()));
   }
 
+  @Test
+  void aFoldersFilesAreCompressedFromTheUpgradeOn() throws Exception {
+    cluster.addNode();
+    Job job = cluster.job("words", cluster.jar(Counting.class), 2, 2_000, 1_000);
+    client.submit(job);
+    eventually(() -> client.status("words").sourceRecords() > 0);
+    client.stop("words");
+    String folder = job.outputs().get("counts");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() ->
+            client.upgrade(
+                "words", Upgrade.of(null, Map.of(), Map.of("counts", folder + "?compression=xz"))))
+        .withMessageContaining("none, zstd or gzip");
+
+    client.upgrade(
+        "words", Upgrade.of(null, Map.of(), Map.of("counts", folder + "?compression=gzip")));
+    client.resume("words");
+    client.await("words");
+
+    assertThat(cluster.output("words")).isEqualTo(TestCluster.counts(2_000));
+    assertThat(TestCluster.filesUnder(Path.of(folder)))
+        .anyMatch(file -> file.toString().endsWith(".jsonl"))
+        .anyMatch(file -> file.toString().endsWith(".jsonl.gz"));
+  }
+
   private static long epoch(Path signed) {
     return Long.parseLong(signed.getFileName().toString());
   }

@@ -44,10 +44,14 @@ class FleetTest {
     }
     rig.time.run(35_000);
     long quiet = world.storeCalls;
+    long quietFolder = world.folderCalls;
     rig.time.run(30_000);
     assertThat(world.storeCalls - quiet)
         .as("calls in an epoch")
-        .isLessThan(11L * NODES + 16L * names.size());
+        .isLessThan(11L * NODES + 8L * names.size());
+    assertThat(world.folderCalls - quietFolder)
+        .as("calls to output folders, for four files a pipeline")
+        .isLessThan(20L * names.size());
     List<SimulatedNode> victims =
         world.nodes.stream()
             .filter(node -> node.equals(rig.controller()) || rig.time.chance(0.1))
@@ -59,7 +63,8 @@ class FleetTest {
                     .anyMatch(node ->
                         world.ledger(name).history().nodes().contains(node.member.address())))
             .toList();
-    long calls = world.storeCalls;
+    long calls = world.storeCalls + world.folderCalls;
+
     long rosters = world.network.rosters;
     long named = world.network.rosterNames;
     long struck = rig.time.now();
@@ -76,6 +81,6 @@ class FleetTest {
     assertThat(world.term().number()).isEqualTo(2);
     assertThat(world.network.rosters - rosters).isLessThan(3L * NODES);
     assertThat(world.network.rosterNames - named).isLessThan(2L * NODES * victims.size());
-    assertThat(world.storeCalls - calls).isLessThan(20L * NODES);
+    assertThat(world.storeCalls + world.folderCalls - calls).isLessThan(20L * NODES);
   }
 }

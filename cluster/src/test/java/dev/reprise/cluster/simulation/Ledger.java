@@ -178,7 +178,7 @@ final class Ledger {
     Integer number = epochOfFile.get(file);
     check(number != null, "only committed output is published", file);
     check(publishedUpTo(number - 1), "output is published in epoch order", file);
-    epoch(number).unpublished.remove(file);
+    check(epoch(number).unpublished.remove(file), "a file comes into view once", file);
   }
 
   void deploying(Member leader, Assignment assignment) {

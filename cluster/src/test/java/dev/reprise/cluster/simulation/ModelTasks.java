@@ -10,6 +10,9 @@ import dev.reprise.runtime.Gauge;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.sink.Destination;
+import dev.reprise.runtime.sink.EarlyCopy;
+import dev.reprise.runtime.sink.OutgoingPart;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Extent;
 import dev.reprise.store.StoreFull;
@@ -228,7 +231,9 @@ final class ModelTasks implements Deployment {
         read.add(new Position(p, to, to, 0));
         if (to > from) {
           byte[] range = (p + " " + from + " " + to).getBytes(US_ASCII);
-          staged.add(new StagedPart("out", 0, upload(Kind.OUTPUT, range, checkpoint), to - from));
+          var part = new StagedPart("out", 0, upload(Kind.OUTPUT, range, checkpoint), to - from);
+          copyEarly(task, staged, part, range);
+          staged.add(part);
         }
       }
     } else if (time.chance(0.7)) {
@@ -237,6 +242,28 @@ final class ModelTasks implements Deployment {
     boolean drained = read.stream().allMatch(position -> position.lines() == lines);
     return new TaskSnapshot(
         task.operator().name(), task.index(), 0, read, List.copyOf(own), staged, 1, 0, drained);
+  }
+
+  private void copyEarly(Plan.Task task, List<StagedPart> before, StagedPart part, byte[] bytes) {
+    String pipeline = assignment.submission().name();
+    String operator = task.operator().name();
+    long attempt = assignment.attempt();
+    var outgoing =
+        new OutgoingPart(
+            part.object(),
+            Layout.published(pipeline, attempt, epoch, operator, task.index(), before.size())
+                + ".jsonl",
+            task.index(),
+            part.lines(),
+            Layout.outputIds(operator, task.index(), attempt, epoch, 0),
+            before.stream().mapToLong(StagedPart::lines).sum(),
+            null);
+    var to = new Destination(pipeline, "out", assignment.submission().outputs().get("out"));
+    EarlyCopy copy = node.outputs().expect(to, epoch, outgoing);
+    copy.epochEnded();
+    node.after(
+        time.between(0, 40),
+        () -> Fiber.start(() -> copy.make(_ -> new ByteBuffer[] {ByteBuffer.wrap(bytes)})));
   }
 
   private void compact(List<Run> own) {

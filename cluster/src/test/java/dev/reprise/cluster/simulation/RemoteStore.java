@@ -10,13 +10,13 @@ import java.util.Arrays;
 import java.util.List;
 
 /** One process's way to a {@link Bucket}. Each call takes time, in which anything may happen. */
-final class RemoteStore implements Store {
-  private interface Effect<T> {
+class RemoteStore implements Store {
+  interface Effect<T> {
     T apply() throws IOException;
   }
 
   private final Host host;
-  private final Bucket bucket;
+  final Bucket bucket;
   boolean cutOff;
 
   RemoteStore(Host host, Bucket bucket) {
@@ -59,6 +59,11 @@ final class RemoteStore implements Store {
           }
           return bucket.get(name);
         });
+  }
+
+  @Override
+  public String version(String name) throws IOException {
+    return Arrays.toString(read(name));
   }
 
   @Override
@@ -107,9 +112,9 @@ final class RemoteStore implements Store {
         });
   }
 
-  private <T> T call(String name, Effect<T> effect) throws IOException {
+  <T> T call(String name, Effect<T> effect) throws IOException {
     Timeline time = host.time;
-    host.world.calling(host, name);
+    host.world.calling(host, bucket, name);
     travel();
     if (bucket.down || host.store.cutOff) {
       throw new IOException("the store can't be reached");

@@ -8,17 +8,20 @@ import dev.reprise.cluster.protocol.Message;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.Report;
+import dev.reprise.runtime.sink.NodeOutputs;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
 /** The real control plane, in a simulated process. */
 final class SimulatedNode extends Host implements Environment {
   private final ControlPlane plane;
+  private final NodeOutputs outputs = new NodeOutputs(store, this::open, this::monotonicMillis);
   private final long clockErrorMillis;
   private long fullUntil;
   final ModelRoom room = new ModelRoom(this);
@@ -88,7 +91,26 @@ final class SimulatedNode extends Host implements Environment {
 
   @Override
   public Store open(String url) {
-    return new RemoteStore(this, world.output);
+    return RemoteFolder.open(this);
+  }
+
+  @Override
+  public NodeOutputs outputs() {
+    return outputs;
+  }
+
+  @Override
+  public <T> T await(Consumer<Consumer<T>> start) {
+    var result = new AtomicReference<T>();
+    Fiber.suspend(resume ->
+        after(
+            0,
+            () ->
+                start.accept(value -> {
+                  result.set(value);
+                  after(0, resume);
+                })));
+    return result.get();
   }
 
   @Override

@@ -31,6 +31,9 @@ final class World {
   final List<SimulatedNode> nodes = new ArrayList<>();
   final long clockErrorMillis;
 
+  /** Whether the output folder is a directory rather than S3. */
+  final boolean outputRenames;
+
   /** The chance that a deployment's code throws. */
   double crashChance;
 
@@ -50,6 +53,7 @@ final class World {
   double logDamageChance;
   boolean everFull;
   long storeCalls;
+  long folderCalls;
 
   /** Sees each call to a store, by its caller and object's name, until it returns true. */
   BiPredicate<Host, String> ambush;
@@ -60,6 +64,7 @@ final class World {
 
   World(long seed, int size, long clockErrorMillis) {
     this.clockErrorMillis = clockErrorMillis;
+    outputRenames = seed % 2 == 0;
     time = new Timeline(seed);
     network = new Network(time);
     shared.written =
@@ -181,8 +186,12 @@ final class World {
     return deleted.contains(name);
   }
 
-  void calling(Host host, String name) {
-    storeCalls++;
+  void calling(Host host, Bucket bucket, String name) {
+    if (bucket.equals(shared)) {
+      storeCalls++;
+    } else {
+      folderCalls++;
+    }
     if (ambush != null && ambush.test(host, name)) {
       ambush = null;
     }

@@ -18,11 +18,13 @@ import org.jspecify.annotations.Nullable;
 /** Lays published values out as a file, whose bytes follow from them and its name alone. */
 public final class OutputFile implements Sink.Receiver {
   private final Encoding encoding;
+  private final Compression compression;
   private final ByteWriter out = new ByteWriter();
   private final @Nullable DataFileWriter<?> container;
 
-  public OutputFile(Encoding encoding, String name) throws IOException {
+  public OutputFile(Encoding encoding, String name, Compression compression) throws IOException {
     this.encoding = encoding;
+    this.compression = compression;
     if (encoding instanceof Encoding.Csv csv && csv.header() != null) {
       out.write((csv.header() + "\n").getBytes(UTF_8));
     }
@@ -53,7 +55,8 @@ public final class OutputFile implements Sink.Receiver {
           }
         };
     byte[] marker = Hashing.murmur3_128().hashCharsTo128Bits(name).toByteArray();
-    return new DataFileWriter<>(new GenericDatumWriter<>())
+    var writer = new DataFileWriter<>(new GenericDatumWriter<>());
+    return (compression == Compression.NONE ? writer : writer.setCodec(compression.avroCodec()))
         .create(new Schema.Parser().parse(schema), stream, marker);
   }
 
@@ -79,6 +82,7 @@ public final class OutputFile implements Sink.Receiver {
     if (container != null) {
       container.close();
     }
-    return ByteBuffer.wrap(out.array(), 0, out.size());
+    var bytes = ByteBuffer.wrap(out.array(), 0, out.size());
+    return container != null ? bytes : compression.apply(bytes);
   }
 }

@@ -11,6 +11,8 @@ enum Step {
   UPLOAD_LOG("LOG-", ""),
   START_ATTEMPT("", "AttemptStarted"),
   COMMIT("", "EpochCommitted"),
+  HIDE_OUTPUT("", ""),
+  MARK_FOLDER("", ""),
   PUBLISH("", ""),
   MARK_PUBLISHED("", "Published"),
   LIST_CAPTURE("", "CaptureListed"),
@@ -32,13 +34,15 @@ enum Step {
     String target = request.target();
     boolean put = request.method().equals("PUT");
     boolean data = target.contains(Layout.data(pipeline));
+    boolean folder = target.contains("/" + pipeline + "-out/");
+    boolean fileUpload =
+        folder && target.contains("/" + pipeline + "-e") && target.contains("uploadId=");
     return switch (this) {
       case UPLOAD_STATE, STAGE_OUTPUT, UPLOAD_LOG -> put && data && target.contains("/" + upload);
+      case HIDE_OUTPUT -> put && fileUpload;
+      case MARK_FOLDER -> put && folder && target.matches(".*/\\.\\d{10}");
       // Completing its upload is what brings a file into view.
-      case PUBLISH ->
-          request.method().equals("POST")
-              && target.contains("/" + pipeline + "-out/")
-              && target.contains("uploadId=");
+      case PUBLISH -> request.method().equals("POST") && fileUpload;
       case COLLECT -> data && request.method().equals("DELETE");
       default ->
           put

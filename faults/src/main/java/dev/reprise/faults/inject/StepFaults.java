@@ -135,7 +135,8 @@ final class StepFaults {
   private static void watch(Stage stage, Step step, boolean kill)
       throws IOException, InterruptedException {
     // A file does not say who wrote it: uploads are any worker's, and the other steps the leader's.
-    int victim = stage.pick(step.upload.isEmpty() ? Role.LEADER : Role.WORKER);
+    int victim =
+        stage.pick(step.upload.isEmpty() && step != Step.HIDE_OUTPUT ? Role.LEADER : Role.WORKER);
     Wait.Condition taken = sign(stage, step);
     provoke(stage, step);
     long deadline = System.nanoTime() + STEP_LIMIT.toNanos();
@@ -170,7 +171,11 @@ final class StepFaults {
       };
     }
     String epoch = Layout.number(history.lastEpoch() + 2);
+    Path notes =
+        stage.cluster.shared().resolve(pipeline + "-out/entries/.reprise/" + pipeline + "/entries");
     return switch (step) {
+      case HIDE_OUTPUT -> () -> holds(notes, "." + epoch);
+      case MARK_FOLDER -> () -> Files.exists(notes.resolve("." + epoch));
       case PUBLISH -> {
         Path entries = stage.cluster.shared().resolve(pipeline + "-out/entries");
         yield () -> holds(entries, pipeline + "-e" + epoch);

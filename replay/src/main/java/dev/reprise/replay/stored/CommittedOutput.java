@@ -6,6 +6,7 @@ import dev.reprise.capture.log.Mark;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.runtime.connect.Connectors;
+import dev.reprise.runtime.connect.OutputUrl;
 import dev.reprise.runtime.sink.StagedOutput;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
@@ -135,9 +136,14 @@ public final class CommittedOutput implements AutoCloseable {
       if (!Connectors.isFolder(url)) {
         throw e;
       }
-      String name = Layout.published(archive.pipeline(), epoch, task, place);
-      return StagedOutput.read(
-          folder(url), new StoredObject(name, object.length(), object.crc32c()), buffer);
+      OutputUrl to = OutputUrl.parse(url);
+      String name =
+          Layout.published(archive.pipeline(), epoch, task, place) + to.compression().extension();
+      return StagedOutput.readFile(
+          folder(to.url()),
+          new StoredObject(name, object.length(), object.crc32c()),
+          to.compression(),
+          buffer);
     }
   }
 

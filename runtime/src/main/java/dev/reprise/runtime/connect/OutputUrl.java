@@ -1,16 +1,29 @@
 package dev.reprise.runtime.connect;
 
+import dev.reprise.data.format.Compression;
+import java.util.Locale;
+
 /**
- * Where an output goes, and the option that holds for any kind of sink.
+ * Where an output goes, and Reprise's own options for it.
  *
- * @param url without the option
+ * @param url without the options
  * @param atOnce {@code delivery=at-least-once}: tasks send records as they make them
+ * @param compression {@code compression=zstd} or {@code gzip}, which only a folder has
  */
-public record OutputUrl(String url, boolean atOnce) {
+public record OutputUrl(String url, boolean atOnce, Compression compression) {
   public static OutputUrl parse(String url) {
     var options = new Options(url);
     String delivery =
         options.take("delivery", "exactly-once|at-least-once", "exactly-once or at-least-once");
-    return new OutputUrl(options.rest(), "at-least-once".equals(delivery));
+    String compression =
+        Connectors.isFolder(url)
+            ? options.take("compression", "none|zstd|gzip", "none, zstd or gzip")
+            : null;
+    return new OutputUrl(
+        options.rest(),
+        "at-least-once".equals(delivery),
+        compression == null
+            ? Compression.NONE
+            : Compression.valueOf(compression.toUpperCase(Locale.ROOT)));
   }
 }

@@ -49,9 +49,13 @@ public final class OutputMemory {
     return uploading.availablePermits() < Math.max(count, halfChunks / 2);
   }
 
-  void uploaded(List<ByteBuffer> part) {
+  void endUpload(int count) {
+    uploading.release(Math.min(count, halfChunks));
+  }
+
+  /** Takes back the chunks of a part whose upload has begun, once nothing reads them. */
+  void free(List<ByteBuffer> part) {
     part.forEach(chunks::give);
-    uploading.release(Math.min(part.size(), halfChunks));
   }
 
   void discard(List<ByteBuffer> part) {

@@ -3,39 +3,33 @@ package dev.reprise.runtime.sink;
 import dev.reprise.capture.buffer.ChunkPool;
 import dev.reprise.capture.log.Mark;
 import dev.reprise.data.bytes.ByteWriter;
-import dev.reprise.state.upload.Uploads;
-import dev.reprise.state.upload.Uploads.Priority;
-import dev.reprise.store.StoredObject;
-import dev.reprise.store.manifest.StagedPart;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /** Stages one route's lines in the store, as parts that each become one file of the output. */
 public final class Stager {
-  /** What the sinks of one deployment share. */
-  public record Shared(OutputMemory memory, Uploads uploads) {}
+  /**
+   * A part, whose chunks have room among the uploads until their taker gives it back.
+   *
+   * @param firstLine how many lines the route had before it, in the epoch
+   * @param awaited whether a commit or a task will soon be waiting for it
+   */
+  record Cut(List<ByteBuffer> chunks, int crc32c, long firstLine, long lines, boolean awaited) {}
 
-  private final Shared shared;
-  private final String output;
-  private final int route;
-  private final Supplier<String> names;
-  private List<CompletableFuture<StagedPart>> parts = new ArrayList<>();
+  private final OutputMemory memory;
+  private final Consumer<Cut> cuts;
   private List<ByteBuffer> chunks = new ArrayList<>();
   private final CRC32C checksum = new CRC32C();
   private long bytes;
   private long bytesStaged;
   private long linesStaged;
 
-  /** {@code names} gives a fresh object name in the task's current epoch. */
-  public Stager(Shared shared, String output, int route, Supplier<String> names) {
-    this.shared = shared;
-    this.output = output;
-    this.route = route;
-    this.names = names;
+  Stager(OutputMemory memory, Consumer<Cut> cuts) {
+    this.memory = memory;
+    this.cuts = cuts;
   }
 
   /**
@@ -46,7 +40,7 @@ public final class Stager {
   public void append(ByteWriter lines, long linesInEpoch) throws InterruptedException {
     for (int at = 0; at < lines.size(); ) {
       if (chunks.isEmpty() || !chunks.getLast().hasRemaining()) {
-        chunks.add(shared.memory.take());
+        chunks.add(memory.take());
       }
       int count = Math.min(lines.size() - at, chunks.getLast().remaining());
       ChunkPool.append(chunks.getLast(), lines.array(), at, count);
@@ -54,7 +48,7 @@ public final class Stager {
     }
     checksum.update(lines.array(), 0, lines.size());
     bytes += lines.size();
-    if (bytes >= shared.memory.partBytes()) {
+    if (bytes >= memory.partBytes()) {
       cut(linesInEpoch, false);
     }
   }
@@ -64,44 +58,32 @@ public final class Stager {
     return new Mark.Sent(linesInEpoch, bytesStaged + bytes, (int) checksum.getValue());
   }
 
-  /** Returns the epoch's parts in order, each of which completes once it is durable. */
-  public List<CompletableFuture<StagedPart>> endEpoch(long linesInEpoch)
-      throws InterruptedException {
+  /** Cuts the epoch's last part. */
+  public void endEpoch(long linesInEpoch) throws InterruptedException {
     if (bytes > 0) {
       cut(linesInEpoch, true);
     }
-    List<CompletableFuture<StagedPart>> ended = parts;
-    parts = new ArrayList<>();
     linesStaged = 0;
     bytesStaged = 0;
-    return ended;
   }
 
   private void cut(long linesInEpoch, boolean atBarrier) throws InterruptedException {
-    boolean awaited = shared.memory.beginUpload(chunks.size()) || atBarrier;
-    List<ByteBuffer> content = chunks;
-    long lines = linesInEpoch - linesStaged;
-    var part = new StoredObject(names.get(), bytes, (int) checksum.getValue());
+    boolean awaited = memory.beginUpload(chunks.size()) || atBarrier;
+    chunks.forEach(ByteBuffer::flip);
+    var cut =
+        new Cut(
+            chunks, (int) checksum.getValue(), linesStaged, linesInEpoch - linesStaged, awaited);
     checksum.reset();
     bytesStaged += bytes;
     chunks = new ArrayList<>();
     bytes = 0;
     linesStaged = linesInEpoch;
-    content.forEach(ByteBuffer::flip);
-    parts.add(
-        shared
-            .uploads
-            .put(
-                awaited ? Priority.CHECKPOINT : Priority.OUTPUT,
-                part,
-                content.toArray(ByteBuffer[]::new))
-            .whenComplete((_, _) -> shared.memory.uploaded(content))
-            .thenApply(object -> new StagedPart(output, route, object, lines)));
+    cuts.accept(cut);
   }
 
   /** Frees lines that will never be staged. */
   public void discard() {
-    shared.memory.discard(chunks);
+    memory.discard(chunks);
     chunks.clear();
   }
 }

@@ -27,7 +27,8 @@ class OutputMemoryTest {
       if ((long) part.size() * ChunkPool.CHUNK_BYTES >= memory.partBytes()) {
         largest = Math.max(largest, part.size());
         memory.beginUpload(part.size());
-        memory.uploaded(part);
+        memory.free(part);
+        memory.endUpload(part.size());
         part.clear();
       }
     }

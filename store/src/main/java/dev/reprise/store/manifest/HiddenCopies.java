@@ -3,6 +3,7 @@ package dev.reprise.store.manifest;
 import dev.reprise.store.Content;
 import dev.reprise.store.Renaming;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,6 +17,26 @@ record HiddenCopies(Renaming folder) implements OutputFolder.Hiding {
     String hidden = mark + "-" + UUID.randomUUID();
     content.writeTo(folder, hidden);
     return hidden;
+  }
+
+  @Override
+  public boolean holds(String file, String ticket) throws IOException {
+    try {
+      folder.version(ticket);
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  @Override
+  public boolean isAPath() {
+    return true;
+  }
+
+  @Override
+  public void discard(String file, String ticket) throws IOException {
+    folder.delete(ticket);
   }
 
   @Override

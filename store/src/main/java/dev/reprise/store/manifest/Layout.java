@@ -77,15 +77,22 @@ public final class Layout {
 
   public static String published(
       String pipeline, Epoch epoch, TaskSnapshot snapshot, int part, String extension) {
-    return String.join(
-            "-",
-            pipeline,
-            "e" + number(epoch.number()),
-            "a" + epoch.attempt(),
-            snapshot.operator(),
-            "t" + snapshot.index(),
-            "p" + number(part).substring(DIGITS - 6))
+    return published(
+            pipeline, epoch.attempt(), epoch.number(), snapshot.operator(), snapshot.index(), part)
         + extension;
+  }
+
+  /** The same, less its extension. */
+  public static String published(
+      String pipeline, long attempt, long epoch, String operator, int task, int part) {
+    return String.join(
+        "-",
+        pipeline,
+        "e" + number(epoch),
+        "a" + attempt,
+        operator,
+        "t" + task,
+        "p" + number(part).substring(DIGITS - 6));
   }
 
   /** What the ids of a route's outputs in an epoch start with. Each ends in its count from 0. */

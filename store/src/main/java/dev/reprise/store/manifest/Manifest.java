@@ -173,7 +173,9 @@ public final class Manifest {
    */
   public void trim(long summary, History latest) throws IOException {
     store.put(marks + BOUNDARY + Layout.number(summary));
-    delete(marks().names().stream().filter(name -> numberOf(name) < summary));
+    // A later leader may have trimmed further, and for the last time.
+    Marks now = marks();
+    delete(now.names().stream().filter(name -> numberOf(name) < Math.max(summary, now.boundary())));
     List<String> unused = new ArrayList<>();
     Set<Long> used = new HashSet<>();
     for (Epoch epoch : latest.epochs()) {

@@ -11,12 +11,12 @@ import dev.reprise.store.Renaming;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -27,35 +27,31 @@ import org.jspecify.annotations.Nullable;
  * the folder itself, under hidden names in {@code .reprise/PIPELINE/}:
  *
  * <pre>
- * .owner                     which pipeline of that name may publish here
- * OUTPUT/.EPOCH              the mark: earlier epochs are out, and this one needs no more copying
- * OUTPUT/.EPOCH-ID           in a directory, a part that waits to be renamed into view
- * OUTPUT/.last               instead of those two, in a store that has no batches: the last epoch out
+ * .owner             which pipeline of that name may publish here
+ * OUTPUT/.EPOCH      the mark: earlier epochs are out, and these copies of this one's files count
+ * OUTPUT/.EPOCH-ID   in a directory, a copy that waits to be renamed into view
  * </pre>
  *
- * <p>Each try writes the parts to a hidden batch of its own, and the mark, which only one can
- * create, names the batch that counts. A part leaves that batch as it comes into view, so it
- * appears once however many leaders try. Directories and S3 have batches. In any other store the
- * mark follows the copies, so a leader that dies or stalls between the two can repeat an epoch.
+ * <p>Any node may write a hidden copy of a file at any time, even before its epoch commits, and
+ * gets a ticket that no other copy has. The mark, which only one leader can create, names a ticket
+ * for each file. Showing a copy uses its ticket up, so each file appears once however many try.
  */
 public final class OutputFolder {
   private final Store folder;
-  private final @Nullable Hiding hiding;
+  private final Hiding hiding;
   private final String marks;
-  private boolean markRead;
-  private long marked;
 
   /** Whether this instance's own mark counted last time, so that no other try is likely. */
   private boolean alone;
 
-  private OutputFolder(Store folder, String marks) {
+  private OutputFolder(String pipeline, String output, Store folder) throws IOException {
     this.folder = folder;
-    this.marks = marks;
+    marks = hidden(pipeline) + output + "/.";
     hiding =
         switch (folder) {
           case Renaming renaming -> new HiddenCopies(renaming);
           case Deferring deferring -> new Tickets(deferring);
-          default -> null;
+          default -> throw new IOException(folder.url() + " can't be an output folder");
         };
   }
 
@@ -67,8 +63,22 @@ public final class OutputFolder {
     /** Writes a new copy, and returns its ticket. */
     String hide(String mark, String file, Content content) throws IOException;
 
-    /** Shows whichever of the mark's copies are still hidden. */
+    /** Whether a copy is there, and still hidden. */
+    boolean holds(String file, String ticket) throws IOException;
+
+    /**
+     * A path may lead to another directory on each node, where a copy that is absent would pass for
+     * one that was shown. So the leader looks for each copy, and renames them all itself.
+     */
+    boolean isAPath();
+
+    void discard(String file, String ticket) throws IOException;
+
+    /** Shows whichever of these copies, all or some of the mark's, are still hidden. */
     void show(String mark, EpochMark marked, Executor threads) throws IOException;
+
+    /** Follows once all of the mark's copies have been shown. */
+    default void shown(String mark, EpochMark marked) throws IOException {}
 
     /** Once the files are out, clears away other copies that are not among the marks. */
     default void discardOthers(Collection<String> files, Executor threads) {}
@@ -78,6 +88,15 @@ public final class OutputFolder {
   public interface Commits {
     /** Throws if an epoch that the folder has is not one of them. */
     void check(long epoch, @Nullable Instant committed) throws IOException;
+  }
+
+  /** The nodes that share the work of an epoch. The leader does whatever they leave. */
+  public interface Helpers {
+    /** Returns the tickets of hidden copies of any of the files, by name. */
+    Map<String, String> hide() throws IOException;
+
+    /** Has copies {@link OutputFolder#show shown}, and returns the names of the files that were. */
+    Set<String> show(long madeMillis, Map<String, String> tickets) throws IOException;
   }
 
   /** The folder belongs to a pipeline of the same name on another store. */
@@ -94,21 +113,49 @@ public final class OutputFolder {
   /** Takes the folder for the pipeline of that name in {@code store}. It may be repeated. */
   public static OutputFolder claim(Store store, String pipeline, String output, Store folder)
       throws IOException {
-    var claimed = new OutputFolder(folder, hidden(pipeline) + output + "/.");
+    var claimed = new OutputFolder(pipeline, output, folder);
     String probe = hidden(pipeline) + ".probe-" + UUID.randomUUID();
     Stores.probeCreate(folder, probe, "publish an epoch");
-    if (claimed.hiding != null) {
-      claimed.hiding.probe(probe);
-    }
-    if (!folder.create(hidden(pipeline) + ".owner", Identity.of(store).getBytes(UTF_8))) {
+    claimed.hiding.probe(probe);
+    if (!folder.create(owner(pipeline), Identity.of(store).getBytes(UTF_8))) {
       throw new Taken(folder, pipeline);
     }
     return claimed;
   }
 
+  /** Opens, for a helper, a folder that has been claimed. */
+  public static OutputFolder join(Store store, String pipeline, String output, Store folder)
+      throws IOException {
+    if (!new String(folder.read(owner(pipeline)), UTF_8).equals(Identity.of(store))) {
+      throw new Taken(folder, pipeline);
+    }
+    return new OutputFolder(pipeline, output, folder);
+  }
+
   /** Whether anything has been published here, even if it has been moved away. */
   public boolean used() throws IOException {
-    return !notes().isEmpty();
+    return !newestMark(notes()).isEmpty();
+  }
+
+  /** Writes a hidden copy of a file, and returns its ticket. Any thread may call this. */
+  public String hide(long epoch, String file, Content content) throws IOException {
+    return hiding.hide(mark(epoch), file, content);
+  }
+
+  /** Whether a copy is still there. A mark would take one that is not for one that was shown. */
+  public boolean holds(String file, String ticket) throws IOException {
+    return hiding.holds(file, ticket);
+  }
+
+  /** Deletes a copy whose ticket no leader has been given. */
+  public void discard(String file, String ticket) throws IOException {
+    hiding.discard(file, ticket);
+  }
+
+  /** Shows some of the copies that an epoch's mark names, unless they have been shown. */
+  public void show(long epoch, long madeMillis, Map<String, String> tickets, Executor threads)
+      throws IOException {
+    hiding.show(mark(epoch), new EpochMark(0, madeMillis, tickets), threads);
   }
 
   /**
@@ -117,29 +164,29 @@ public final class OutputFolder {
    * @param files by name
    */
   public void publish(
-      long epoch, Instant committed, Map<String, Content> files, Commits commits, Executor threads)
+      long epoch,
+      Instant committed,
+      Map<String, Content> files,
+      Commits commits,
+      Helpers helpers,
+      Executor threads)
       throws IOException {
-    if (hiding == null) {
-      copyThenMark(epoch, files, threads);
-      return;
-    }
-    String mark = marks + Layout.number(epoch);
+    String mark = mark(epoch);
     List<String> notes = notes();
     String newest = newestMark(notes);
     if (!newest.isEmpty() && (!alone || newest.compareTo(mark) >= 0)) {
       commits.check(
           Long.parseLong(newest.substring(marks.length())), read(newest, Set.of()).committed());
     }
+    boolean wasAlone = alone;
+    alone = false;
+    boolean allHelped = false;
     EpochMark own = null;
     if (newest.compareTo(mark) < 0) {
       var made =
           new EpochMark(
               committed.toEpochMilli(), System.currentTimeMillis(), new ConcurrentHashMap<>());
-      Parallel.forEach(
-          threads,
-          List.copyOf(files.entrySet()),
-          file ->
-              made.tickets().put(file.getKey(), hiding.hide(mark, file.getKey(), file.getValue())));
+      allHelped = gather(made.tickets(), epoch, files, helpers, threads);
       own = folder.create(mark, Json.bytes(made)) ? made : null;
     } else if (!notes.contains(mark)) {
       return;
@@ -154,39 +201,57 @@ public final class OutputFolder {
           "a listing of " + folder.url() + " lacks " + mark + " and any later mark");
     }
     boolean counts = newest.equals(mark);
-    if (counts) {
-      hiding.show(mark, named, threads);
+    if (counts && !named.tickets().isEmpty()) {
+      Map<String, String> left = new TreeMap<>(named.tickets());
+      if (!hiding.isAPath()) {
+        left.keySet().removeAll(helpers.show(named.madeMillis(), named.tickets()));
+      }
+      show(epoch, named.madeMillis(), left, threads);
+      hiding.shown(mark, named);
     }
-    boolean wasAlone = alone;
     alone = own != null && counts;
-    if (!(wasAlone && alone)) {
+    if (!(wasAlone && alone && allHelped)) {
       hiding.discardOthers(files.keySet(), threads);
     }
+    Set<String> used = counts ? Set.copyOf(named.tickets().values()) : Set.of();
     for (String name : notes) {
-      if (name.compareTo(newest) < 0 || name.startsWith(mark + "-")) {
+      if (name.compareTo(newest) < 0 || (name.startsWith(mark + "-") && !used.contains(name))) {
         folder.delete(name);
       }
     }
   }
 
-  private EpochMark read(String mark, Set<String> files) throws IOException {
-    return EpochMark.parse(mark, folder.read(mark), files);
+  /** Gets a ticket for each file, and returns whether the helpers gave them all. */
+  private boolean gather(
+      Map<String, String> tickets,
+      long epoch,
+      Map<String, Content> files,
+      Helpers helpers,
+      Executor threads)
+      throws IOException {
+    Map<String, String> offered = helpers.hide();
+    List<Boolean> helped =
+        Parallel.map(
+            threads,
+            List.copyOf(files.entrySet()),
+            file -> {
+              String ticket = offered.get(file.getKey());
+              if (ticket != null && (!hiding.isAPath() || holds(file.getKey(), ticket))) {
+                tickets.put(file.getKey(), ticket);
+                return true;
+              }
+              tickets.put(file.getKey(), hide(epoch, file.getKey(), file.getValue()));
+              return false;
+            });
+    return !helped.contains(false);
   }
 
-  private void copyThenMark(long epoch, Map<String, Content> files, Executor threads)
-      throws IOException {
-    if (!markRead) {
-      marked = used() ? Long.parseLong(new String(folder.read(marks + "last"), UTF_8)) : 0;
-      markRead = true;
-    }
-    if (marked < epoch) {
-      Parallel.forEach(
-          threads,
-          List.copyOf(files.entrySet()),
-          file -> file.getValue().writeTo(folder, file.getKey()));
-      marked = epoch;
-    }
-    folder.put(marks + "last", ByteBuffer.wrap(Long.toString(marked).getBytes(UTF_8)));
+  private String mark(long epoch) {
+    return marks + Layout.number(epoch);
+  }
+
+  private EpochMark read(String mark, Set<String> files) throws IOException {
+    return EpochMark.parse(mark, folder.read(mark), files);
   }
 
   private String newestMark(List<String> notes) {
@@ -199,6 +264,10 @@ public final class OutputFolder {
     // MinIO refuses a prefix whose last part is a dot.
     String inside = marks.substring(0, marks.length() - 1);
     return folder.list(inside, "").stream().map(Store.Listed::name).toList();
+  }
+
+  private static String owner(String pipeline) {
+    return hidden(pipeline) + ".owner";
   }
 
   private static String hidden(String pipeline) {

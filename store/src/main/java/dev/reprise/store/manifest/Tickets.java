@@ -46,9 +46,6 @@ record Tickets(Deferring folder) implements OutputFolder.Hiding {
 
   @Override
   public void show(String mark, EpochMark marked, Executor threads) throws IOException {
-    if (marked.tickets().isEmpty()) {
-      return;
-    }
     Set<String> doubtful = new ConcurrentSkipListSet<>();
     Parallel.forEach(
         threads,
@@ -67,14 +64,33 @@ record Tickets(Deferring folder) implements OutputFolder.Hiding {
                   + " all the files of its epoch are written again")
               .formatted(String.join(", ", doubtful), folder.url(), mark));
     }
+  }
+
+  @Override
+  public boolean isAPath() {
+    return false;
+  }
+
+  @Override
+  public void shown(String mark, EpochMark marked) throws IOException {
     folder.put(mark, ByteBuffer.wrap(Json.bytes(marked.spent())));
+  }
+
+  @Override
+  public boolean holds(String file, String ticket) throws IOException {
+    return folder.holds(file, ticket);
+  }
+
+  @Override
+  public void discard(String file, String ticket) throws IOException {
+    folder.discard(file, ticket);
   }
 
   /** Nobody sees what is left, so a folder that refuses this must not stop the output. */
   @Override
   public void discardOthers(Collection<String> files, Executor threads) {
     try {
-      Parallel.forEach(threads, List.copyOf(files), folder::discard);
+      Parallel.forEach(threads, List.copyOf(files), file -> folder.discard(file));
     } catch (IOException e) {
       LOG.warn("Can't abort unfinished uploads in {}: {}", folder.url(), e.toString());
     }

@@ -19,9 +19,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,8 +40,9 @@ class OutputFolderTest {
   private OutputFolder.Commits commits = (_, _) -> {};
 
   @Test
-  void ofTwoStoresThatClaimOneNameInOneFolderOnlyTheFirstHasIt() throws IOException {
-    Store folder = new MemoryStore();
+  void ofTwoStoresThatClaimOneNameInOneFolderOnlyTheFirstHasIt(@TempDir Path dir)
+      throws IOException {
+    Store folder = new DirectoryStore(dir);
     Store rival = new MemoryStore();
     OutputFolder.claim(store, "p", "out", folder);
 
@@ -85,13 +88,26 @@ class OutputFolderTest {
   }
 
   @Test
-  void aStoreThatCannotRenameRepeatsNoEpochThatItHasMarked() throws IOException {
-    Store folder = new MemoryStore();
+  void noEpochThatWasMarkedIsRepeated(@TempDir Path dir) throws IOException {
+    Store folder = new DirectoryStore(dir);
     for (int epoch : new int[] {1, 2, 1, 2, 3}) {
       publish(folder, "out", epoch);
       takeFiles(folder);
     }
     assertThat(taken).hasSize(6).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aCopyInAnotherDirectoryThanTheLeadersDoesNotCount(@TempDir Path dir) throws IOException {
+    Store folder = new DirectoryStore(dir.resolve("leader"));
+    Store local = new DirectoryStore(dir.resolve("helper"));
+    OutputFolder.claim(store, "p", "out", local);
+    Map<String, Content> files =
+        Map.of("p-0", to -> to.put(ByteBuffer.wrap("p-0".getBytes(UTF_8))));
+    OutputFolder.claim(store, "p", "out", folder)
+        .publish(1, Instant.EPOCH, files, commits, helper(local, "out", 1, files), Runnable::run);
+    takeFiles(folder);
+    assertThat(taken).containsExactly("p-0");
   }
 
   @Test
@@ -104,15 +120,16 @@ class OutputFolderTest {
   }
 
   @Test
-  void aFolderThatIgnoresCreateIfAbsentIsRefusedAndKeepsItsOwner() throws IOException {
-    Store folder = new MemoryStore();
+  void aFolderThatIgnoresCreateIfAbsentIsRefusedAndKeepsItsOwner(@TempDir Path dir)
+      throws IOException {
+    Store folder = new DirectoryStore(dir);
     OutputFolder.claim(store, "p", "out", folder);
     byte[] owner = folder.read(".reprise/p/.owner");
     var careless =
         (Store)
             Proxy.newProxyInstance(
                 Store.class.getClassLoader(),
-                new Class<?>[] {Store.class},
+                new Class<?>[] {Renaming.class},
                 (_, method, arguments) -> {
                   if (!method.getName().equals("create")) {
                     return method.invoke(folder, arguments);
@@ -163,7 +180,35 @@ class OutputFolderTest {
       files.put(name, target -> target.copy(store, Checked.describe(name, bytes)));
     }
     OutputFolder.claim(store, "p", output, folder)
-        .publish(epoch, Instant.ofEpochMilli(epoch), files, commits, Runnable::run);
+        .publish(
+            epoch,
+            Instant.ofEpochMilli(epoch),
+            files,
+            commits,
+            helper(folder, output, epoch, files),
+            Runnable::run);
+  }
+
+  /** Another node hides and shows the first file, and leaves the rest to the leader. */
+  private OutputFolder.Helpers helper(
+      Store folder, String output, int epoch, Map<String, Content> files) {
+    String first = Collections.min(files.keySet());
+    return new OutputFolder.Helpers() {
+      @Override
+      public Map<String, String> hide() throws IOException {
+        return Map.of(first, joined().hide(epoch, first, files.get(first)));
+      }
+
+      @Override
+      public Set<String> show(long madeMillis, Map<String, String> tickets) throws IOException {
+        joined().show(epoch, madeMillis, Map.of(first, tickets.get(first)), Runnable::run);
+        return Set.of(first);
+      }
+
+      private OutputFolder joined() throws IOException {
+        return OutputFolder.join(store, "p", output, folder);
+      }
+    };
   }
 
   /** As a reader that moves files away. */

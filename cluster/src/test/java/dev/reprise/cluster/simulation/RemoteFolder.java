@@ -1,0 +1,78 @@
+package dev.reprise.cluster.simulation;
+
+import dev.reprise.store.Content;
+import dev.reprise.store.Deferring;
+import dev.reprise.store.Renaming;
+import dev.reprise.store.Store;
+import java.io.IOException;
+import java.util.Map;
+import java.util.UUID;
+
+/** The ways to an output folder, which is a directory in some worlds and S3 in the others. */
+final class RemoteFolder {
+  /** Where a bucket keeps its unfinished uploads. */
+  static final String UPLOADS = ".uploads/";
+
+  private RemoteFolder() {}
+
+  static Store open(Host host) {
+    return host.world.outputRenames ? new Directory(host) : new S3(host);
+  }
+
+  private static boolean move(Bucket bucket, String from, String to) throws IOException {
+    boolean there = bucket.has(from);
+    if (there) {
+      bucket.put(to, bucket.get(from));
+      bucket.delete(from);
+    }
+    return there;
+  }
+
+  private static final class Directory extends RemoteStore implements Renaming {
+    Directory(Host host) {
+      super(host, host.world.output);
+    }
+
+    @Override
+    public void rename(Map<String, String> names) throws IOException {
+      for (var name : names.entrySet()) {
+        call(name.getValue(), () -> move(bucket, name.getKey(), name.getValue()));
+      }
+    }
+  }
+
+  private static final class S3 extends RemoteStore implements Deferring {
+    S3(Host host) {
+      super(host, host.world.output);
+    }
+
+    @Override
+    public String defer(String name, Content content) throws IOException {
+      String ticket = UPLOADS + name + "/" + UUID.randomUUID();
+      content.writeTo(this, ticket);
+      return ticket;
+    }
+
+    @Override
+    public boolean redeem(String name, String ticket) throws IOException {
+      return call(name, () -> move(bucket, ticket, name));
+    }
+
+    @Override
+    public void discard(String name) throws IOException {
+      for (Listed upload : list(UPLOADS + name + "/", "")) {
+        delete(upload.name());
+      }
+    }
+
+    @Override
+    public void discard(String name, String ticket) throws IOException {
+      delete(ticket);
+    }
+
+    @Override
+    public boolean holds(String name, String ticket) throws IOException {
+      return has(ticket);
+    }
+  }
+}

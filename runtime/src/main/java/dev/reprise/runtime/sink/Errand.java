@@ -1,0 +1,19 @@
+package dev.reprise.runtime.sink;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A piece of publishing a committed epoch, which a leader gives to a node. Any node can do any, and
+ * doing one again, or late, does no harm.
+ */
+public sealed interface Errand {
+  Destination to();
+
+  /** Have a hidden copy of each part in the folder, and give their tickets. */
+  record Hide(Destination to, long epoch, List<OutgoingPart> parts) implements Errand {}
+
+  /** Bring these copies, which the epoch's mark names, into view. */
+  record Show(Destination to, long epoch, long madeMillis, Map<String, String> tickets)
+      implements Errand {}
+}

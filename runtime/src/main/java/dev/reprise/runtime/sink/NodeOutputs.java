@@ -1,0 +1,132 @@
+package dev.reprise.runtime.sink;
+
+import dev.reprise.store.Parallel;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.OutputFolder;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's share of publishing: the early copies of its tasks' parts, and leaders' errands.
+ *
+ * <p>A copy is either handed to one errand or discarded, whichever takes it from here first. So a
+ * ticket that a mark may name is never discarded by its node.
+ */
+public final class NodeOutputs implements AutoCloseable {
+  /** Opens a folder, which the caller closes. */
+  public interface Opener {
+    Store open(String url) throws IOException;
+  }
+
+  private record Key(Destination to, String part) {}
+
+  final Store store;
+  final OpenFolders folders;
+  private final LongSupplier millis;
+  private final Map<Key, EarlyCopy> copies = new LinkedHashMap<>();
+
+  /** {@code millis} never falls. */
+  public NodeOutputs(Store store, Opener opener, LongSupplier millis) {
+    this.store = store;
+    this.millis = millis;
+    folders = new OpenFolders(store, opener, millis);
+  }
+
+  /** Notes a copy that the caller will {@link EarlyCopy#make}. */
+  public synchronized EarlyCopy expect(Destination to, long epoch, OutgoingPart part) {
+    var copy = new EarlyCopy(to, epoch, PartFile.of(store, part, to), folders, millis);
+    copies.put(new Key(to, part.name()), copy);
+    return copy;
+  }
+
+  /**
+   * Completes when the early copies that an errand wants have been tried. It does not block.
+   *
+   * @param progress is called, on any thread, as each is made
+   */
+  public synchronized CompletableFuture<?> prepare(Errand errand, Runnable progress) {
+    List<CompletableFuture<?>> awaited = new ArrayList<>();
+    if (errand instanceof Errand.Hide(var to, var epoch, var parts)) {
+      Set<OutgoingPart> wanted = Set.copyOf(parts);
+      for (EarlyCopy copy : copies.values()) {
+        if (copy.to.equals(to) && wanted.contains(copy.file.part())) {
+          awaited.add(copy.ticket.thenAccept(made -> made.ifPresent(_ -> progress.run())));
+        } else if (copy.to.equals(to) && copy.epoch < epoch) {
+          copy.giveUp();
+        }
+      }
+    }
+    return CompletableFuture.allOf(awaited.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Does an errand, and returns its tickets, if it has any. */
+  public Map<String, String> run(Errand errand, Executor threads, Runnable progress)
+      throws IOException {
+    return folders.use(
+        errand.to(),
+        (folder, _) ->
+            switch (errand) {
+              case Errand.Hide hide -> hide(folder, hide, threads, progress);
+              case Errand.Show show -> {
+                folder.show(show.epoch(), show.madeMillis(), show.tickets(), threads);
+                yield Map.of();
+              }
+            });
+  }
+
+  private Map<String, String> hide(
+      OutputFolder folder, Errand.Hide errand, Executor threads, Runnable progress)
+      throws IOException {
+    Map<String, String> tickets = new ConcurrentSkipListMap<>();
+    Parallel.forEach(
+        threads,
+        errand.parts(),
+        part -> {
+          PartFile file = PartFile.of(store, part, errand.to());
+          String early = take(errand.to(), part);
+          boolean there = early != null && folder.holds(file.name(), early);
+          tickets.put(file.name(), there ? early : folder.hide(errand.epoch(), file.name(), file));
+          progress.run();
+        });
+    return tickets;
+  }
+
+  private synchronized @Nullable String take(Destination to, OutgoingPart part) {
+    var key = new Key(to, part.name());
+    EarlyCopy copy = copies.get(key);
+    if (copy == null || !copy.file.part().equals(part) || !copy.ticket.isDone() || copy.expired()) {
+      return null;
+    }
+    copies.remove(key);
+    return copy.ticket.join().orElse(null);
+  }
+
+  /** Returns blocking work that clears away what has expired, or null if nothing has. */
+  public synchronized @Nullable Runnable sweep() {
+    List<EarlyCopy> expired =
+        copies.values().stream().filter(copy -> copy.ticket.isDone() && copy.expired()).toList();
+    expired.forEach(copy -> copies.remove(new Key(copy.to, copy.file.part().name())));
+    List<Store> idle = folders.takeIdle(false);
+    return expired.isEmpty() && idle.isEmpty()
+        ? null
+        : () -> {
+          idle.forEach(Store::close);
+          expired.forEach(EarlyCopy::discard);
+        };
+  }
+
+  /** Leaves its copies, since a folder that does not answer must not hold up stopping. */
+  @Override
+  public void close() {
+    folders.takeIdle(true).forEach(Store::close);
+  }
+}

@@ -1,0 +1,99 @@
+package dev.reprise.runtime.sink;
+
+import dev.reprise.api.connect.Sink;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.format.Outgoing;
+import dev.reprise.data.format.OutputFile;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Encoding;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.StagedPart;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A staged part, and all that a node needs to publish it.
+ *
+ * @param name that of its file in a folder, less any extension for compression
+ * @param ids the start of each of its records' ids, which end in a count from {@code first}
+ */
+public record OutgoingPart(
+    StoredObject object,
+    String name,
+    int task,
+    long records,
+    String ids,
+    long first,
+    @Nullable Encoding encoding) {
+  /** Each output's parts, in the order of the commit. */
+  public static Map<String, List<OutgoingPart>> of(
+      String pipeline, Plan plan, Epoch epoch, List<TaskSnapshot> snapshots) {
+    Map<String, List<OutgoingPart>> outputs = new TreeMap<>();
+    for (TaskSnapshot task : snapshots) {
+      Map<Integer, Long> counts = new HashMap<>();
+      for (int i = 0; i < task.staged().size(); i++) {
+        StagedPart part = task.staged().get(i);
+        Plan.Task producer = plan.tasks(task.operator()).get(task.index());
+        Encoding encoding =
+            producer
+                .operator()
+                .ports()
+                .get(plan.routes(producer).get(part.route()).port())
+                .encoding();
+        outputs
+            .computeIfAbsent(part.output(), _ -> new ArrayList<>())
+            .add(
+                new OutgoingPart(
+                    part.object(),
+                    Layout.published(pipeline, epoch, task, i, OutputFile.extension(encoding)),
+                    task.index(),
+                    part.lines(),
+                    Layout.outputIds(
+                        task.operator(),
+                        task.index(),
+                        epoch.attempt(),
+                        epoch.number(),
+                        part.route()),
+                    counts.merge(part.route(), part.lines(), Long::sum) - part.lines(),
+                    encoding));
+      }
+    }
+    return outputs;
+  }
+
+  /** The same parts, with any registry and subject that another plan has for their output. */
+  public static List<OutgoingPart> registeredAsIn(
+      Plan plan, String output, List<OutgoingPart> parts) {
+    for (Plan.Operator operator : plan.operators()) {
+      for (Plan.Port port : operator.ports()) {
+        if (port.sink()
+            && port.target().equals(output)
+            && port.encoding() instanceof Encoding.RegistryAvro registry) {
+          return parts.stream().map(part -> part.registeredIn(registry)).toList();
+        }
+      }
+    }
+    return parts;
+  }
+
+  private OutgoingPart registeredIn(Encoding.RegistryAvro registry) {
+    if (!(encoding instanceof Encoding.RegistryAvro own)) {
+      return this;
+    }
+    var moved = new Encoding.RegistryAvro(own.schema(), registry.url(), registry.subject());
+    return new OutgoingPart(object, name, task, records, ids, first, moved);
+  }
+
+  /** Passes on the records in its staged lines. */
+  void pass(Bytes lines, Sink.Receiver receiver) throws IOException {
+    Courier.pass(lines, ids, first, Outgoing.before(receiver, encoding));
+  }
+}

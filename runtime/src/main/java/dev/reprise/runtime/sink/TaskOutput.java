@@ -1,0 +1,120 @@
+package dev.reprise.runtime.sink;
+
+import dev.reprise.data.format.OutputFile;
+import dev.reprise.runtime.connect.Connectors;
+import dev.reprise.state.upload.Uploads;
+import dev.reprise.state.upload.Uploads.Priority;
+import dev.reprise.store.Checked;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.StagedPart;
+import dev.reprise.store.manifest.Submission;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * One task's parts of the open epoch, over all its routes. They are numbered as they are cut, so
+ * that each has the name of its file from the start.
+ */
+public final class TaskOutput {
+  /** What the tasks of one deployment share. */
+  public static final class Shared {
+    final OutputMemory memory;
+    private final Uploads uploads;
+    private final String pipeline;
+    private final long attempt;
+    private final Map<String, FolderFeed> feeds = new HashMap<>();
+
+    public Shared(
+        OutputMemory memory,
+        Uploads uploads,
+        NodeOutputs node,
+        Submission submission,
+        long attempt) {
+      this.memory = memory;
+      this.uploads = uploads;
+      this.pipeline = submission.name();
+      this.attempt = attempt;
+      submission
+          .outputs()
+          .forEach((output, url) -> {
+            if (Connectors.isFolder(url)) {
+              feeds.put(output, new FolderFeed(node, new Destination(pipeline, output, url)));
+            }
+          });
+    }
+  }
+
+  private final Shared shared;
+  private final Plan.Task task;
+  private final Supplier<String> names;
+  private final List<CompletableFuture<StagedPart>> parts = new ArrayList<>();
+  private final List<EarlyCopy> copies = new ArrayList<>();
+  private long epoch;
+
+  /** {@code names} gives a fresh object name in the task's current epoch. */
+  public TaskOutput(Shared shared, Plan.Task task, long firstEpoch, Supplier<String> names) {
+    this.shared = shared;
+    this.task = task;
+    this.epoch = firstEpoch;
+    this.names = names;
+  }
+
+  public Stager stager(int route, Plan.Port port) {
+    return new Stager(shared.memory, cut -> stage(route, port, cut));
+  }
+
+  private void stage(int route, Plan.Port port, Stager.Cut cut) {
+    String operator = task.operator().name();
+    String file =
+        Layout.published(
+                shared.pipeline, shared.attempt, epoch, operator, task.index(), parts.size())
+            + OutputFile.extension(port.encoding());
+    FolderFeed feed = shared.feeds.get(port.target());
+    ByteBuffer[] content = cut.chunks().toArray(ByteBuffer[]::new);
+    var object =
+        new StoredObject(
+            feed == null ? names.get() : feed.stagedName(file, port.encoding(), names),
+            Checked.length(content),
+            cut.crc32c());
+    CompletableFuture<StoredObject> staged =
+        shared.uploads.put(cut.awaited() ? Priority.CHECKPOINT : Priority.OUTPUT, object, content);
+    CompletableFuture<?> unused = staged;
+    CompletableFuture<?> unawaited = staged;
+    if (feed != null) {
+      String ids = Layout.outputIds(operator, task.index(), shared.attempt, epoch, route);
+      var part =
+          new OutgoingPart(
+              object, file, task.index(), cut.lines(), ids, cut.firstLine(), port.encoding());
+      FolderFeed.Fed fed = feed.feed(epoch, part, content, staged);
+      copies.add(fed.copy());
+      unused = CompletableFuture.allOf(staged, fed.unused());
+      unawaited = CompletableFuture.allOf(staged, fed.unawaited());
+    }
+    var _ = unused.whenComplete((_, _) -> shared.memory.free(cut.chunks()));
+    var _ = unawaited.whenComplete((_, _) -> shared.memory.endUpload(content.length));
+    parts.add(staged.thenApply(_ -> new StagedPart(port.target(), route, object, cut.lines())));
+  }
+
+  /** Returns the epoch's parts once they are durable. Each stager must have ended the epoch. */
+  public CompletableFuture<List<StagedPart>> endEpoch() {
+    List<CompletableFuture<StagedPart>> ended = List.copyOf(parts);
+    parts.clear();
+    copies.forEach(EarlyCopy::epochEnded);
+    copies.clear();
+    epoch++;
+    return CompletableFuture.allOf(ended.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> ended.stream().map(CompletableFuture::join).toList());
+  }
+
+  /** The open epoch will never commit. */
+  public void discard() {
+    copies.forEach(EarlyCopy::giveUp);
+  }
+}
