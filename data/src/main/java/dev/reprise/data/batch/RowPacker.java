@@ -263,7 +263,7 @@ public final class RowPacker {
     for (byte form = PLAIN; form <= DICTIONARY; form++) {
       out.size(start);
       pieces(words, form);
-      int bytes = out.size() - start + (form == DICTIONARY ? 2 * words.count() : 0);
+      int bytes = out.size() - start + (form == DICTIONARY ? words.count() : 0);
       if (bytes < fewest) {
         fewest = bytes;
         best = form;
