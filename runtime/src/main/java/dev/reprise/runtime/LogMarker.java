@@ -10,7 +10,9 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Divides one log into segments of about a block each, or less where its filter fills first. */
+/**
+ * Divides one log into segments: of a block, or with a filter until that fills, up to two blocks.
+ */
 final class LogMarker {
   /**
    * A busy key is fetched from an anchor on, with about so many bytes of logs and output at most.
@@ -57,7 +59,9 @@ final class LogMarker {
     }
     events = task.outbox().events();
     long length = log.length() - segmentStart;
-    if (length >= ChunkPool.CHUNK_BYTES || (notes != null && notes.full(length))) {
+    if (notes == null
+        ? length >= ChunkPool.CHUNK_BYTES
+        : length >= 2 * ChunkPool.CHUNK_BYTES || notes.full(length)) {
       endSegment();
       beginSegment();
     }

@@ -23,11 +23,11 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentNotes {
 
   private static final int MAX_VALUE_BYTES = 1 << 10;
-  private static final int MAX_ANCHORS_BYTES = 32 << 10;
+  private static final int MAX_ANCHORS_BYTES = 24 << 10;
   private static final int CONSIDERED_BITS = 16;
 
   /** What a look-up may read in vain, on average, for each segment that lacks what it seeks. */
-  private static final int BYTES_IN_VAIN = 5 << 10;
+  private static final int BYTES_IN_VAIN = 6 << 10;
 
   /**
    * So many hashes gather before they enter the filter. Between two batches a filter drops out of
