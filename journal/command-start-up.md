@@ -20,7 +20,7 @@ times are pessimistic. The store held 150,000 scans of parcel-eta. Each is the m
 ## What was tried
 
 - **The JDK's AOT cache, trained on one `replay`.** It helped `replay` (1.7 to 1.1 s of CPU) but hardly `status` (1.11 to
-  0.96), which loads Netty. So the build runs `Rehearsal`: a node, a one-line pipeline, and each everyday command. If that
+  0.96), which loads Netty. So the build runs `StartupTraining`: a node, a one-line pipeline, and each everyday command. If that
   fails, commands run without the cache.
 - **The cache does nothing for picocli.** Its classes still load from the jar (170 of them in a `replay`). Only the named
   command is registered now, which spares reflection over the other sixteen.

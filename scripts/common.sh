@@ -109,7 +109,7 @@ cache_classes() (
   local cache=$REPRISE_JAR.$1 scratch=$build/rehearsal.$1
   rm -rf "$scratch" "$cache"
   mkdir "$scratch" && cd "$scratch" &&
-    timeout 120 "$java" "${@:2}" -XX:AOTCacheOutput=cache -cp "$REPRISE_JAR" dev.reprise.cli.Rehearsal \
+    timeout 120 "$java" "${@:2}" -XX:AOTCacheOutput=cache -cp "$REPRISE_JAR" dev.reprise.cli.StartupTraining \
       "$root/examples/parcel-eta/target/parcel-eta.jar" >>"$build/maven.log" 2>&1 &&
     mv cache "$cache" && rm -rf "$scratch" ||
     echo "reprise: programs will start slowly, as their rehearsal failed; see $build/maven.log."

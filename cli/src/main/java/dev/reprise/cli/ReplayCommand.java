@@ -7,11 +7,11 @@ import dev.reprise.cli.terminal.ProgressNotes;
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
-import dev.reprise.replay.Remedy;
+import dev.reprise.replay.NoChangeHint;
 import dev.reprise.replay.bundle.Counts;
-import dev.reprise.replay.trial.Change;
-import dev.reprise.replay.trial.Changes;
-import dev.reprise.replay.trial.Tally;
+import dev.reprise.replay.trial.ChangeTally;
+import dev.reprise.replay.trial.EventChange;
+import dev.reprise.replay.trial.EventChanges;
 import dev.reprise.replay.verify.Replay;
 import dev.reprise.replay.verify.Verdict;
 import java.io.BufferedOutputStream;
@@ -108,15 +108,15 @@ final class ReplayCommand implements Callable<Integer> {
         && (diff || !(format.json || print))) {
       listChanges(code);
     } else if (code != null && verdict.verdict() == Verdict.Outcome.IDENTICAL && !format.json) {
-      Terminal.note("This code changes nothing here. " + Remedy.of(bundle));
+      Terminal.note("This code changes nothing here. " + NoChangeHint.of(bundle));
     }
     return verdict.exitCode();
   }
 
   private void listChanges(Path jar) throws IOException {
     try {
-      Tally tally =
-          Changes.list(bundle, jar, Answers.of(answers.file), this::list, new ProgressNotes());
+      ChangeTally tally =
+          EventChanges.list(bundle, jar, Answers.of(answers.file), this::list, new ProgressNotes());
       if (!diff && changes > CHANGES_SHOWN) {
         say("...and " + Counts.of(changes - CHANGES_SHOWN, "more event") + "; --diff lists all.");
       }
@@ -126,7 +126,7 @@ final class ReplayCommand implements Callable<Integer> {
     }
   }
 
-  private void list(Change change) {
+  private void list(EventChange change) {
     if (changes++ < CHANGES_SHOWN || diff) {
       say(changes == 1 && !format.json ? "\n" + change : change);
     }

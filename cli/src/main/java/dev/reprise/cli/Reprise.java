@@ -27,7 +27,7 @@ import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.cli.terminal.Units;
 import dev.reprise.replay.CannotVerify;
-import dev.reprise.replay.Moments;
+import dev.reprise.replay.TimeParser;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -139,7 +139,7 @@ public final class Reprise {
         .registerConverter(Units.Size.class, converter(Units::size))
         .registerConverter(
             Instant.class,
-            converter(text -> Moments.parse(text, Clock.system(ZoneId.systemDefault()))))
+            converter(text -> TimeParser.parse(text, Clock.system(ZoneId.systemDefault()))))
         .setParameterExceptionHandler((e, args) -> misused(e))
         .setExecutionExceptionHandler((e, command, parsed) -> report(e));
     line.getCommandSpec()

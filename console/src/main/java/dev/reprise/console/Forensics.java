@@ -1,15 +1,15 @@
 package dev.reprise.console;
 
 import dev.reprise.replay.CannotVerify;
-import dev.reprise.replay.Moments;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Selection;
 import dev.reprise.replay.Span;
-import dev.reprise.replay.fetch.Fetcher;
+import dev.reprise.replay.TimeParser;
+import dev.reprise.replay.fetch.BundleFetcher;
 import dev.reprise.replay.search.Finder;
 import dev.reprise.replay.search.KeyHistory;
 import dev.reprise.replay.stored.Archive;
-import dev.reprise.replay.verify.Moment;
+import dev.reprise.replay.verify.NarratedEvent;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
@@ -37,7 +37,7 @@ record Forensics(Store store, Address address, Site.Reply reply) {
       List<Choice> operators, String key, String at, List<Event> events, List<String> notes) {}
 
   /** {@code bundle} links to the key's whole epoch. */
-  record Event(Moment moment, String time, String bundle) {}
+  record Event(NarratedEvent moment, String time, String bundle) {}
 
   Forensics {
     String refusal = Submission.refusalOfName(address.get("name"));
@@ -90,7 +90,7 @@ record Forensics(Store store, Address address, Site.Reply reply) {
     send("key", "A key's history", new KeyPage(operators, key, address.get("at"), events, notes));
   }
 
-  private Event event(Moment moment, String key) {
+  private Event event(NarratedEvent moment, String key) {
     return new Event(
         moment,
         moment.time() == null ? "" : Words.time(moment.time()),
@@ -108,13 +108,13 @@ record Forensics(Store store, Address address, Site.Reply reply) {
 
   private @Nullable Instant at() {
     String at = address.get("at").strip();
-    return at.isEmpty() ? null : Moments.parse(at, Clock.systemUTC());
+    return at.isEmpty() ? null : TimeParser.parse(at, Clock.systemUTC());
   }
 
   void bundle() throws IOException, CannotVerify {
     Path file = Files.createTempFile("reprise-", ".bundle");
     try {
-      Fetcher.fetch(store, pipeline(), selection(), file, Progress.NONE);
+      BundleFetcher.fetch(store, pipeline(), selection(), file, Progress.NONE);
       var head = new Site.Head(200, "application/octet-stream", pipeline() + ".bundle");
       Files.copy(file, reply.begin(head));
     } finally {

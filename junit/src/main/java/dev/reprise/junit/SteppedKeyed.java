@@ -2,8 +2,8 @@ package dev.reprise.junit;
 
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.engine.task.AlarmIndex;
+import dev.reprise.engine.task.InputPacer;
 import dev.reprise.engine.task.KeyedTask;
-import dev.reprise.engine.task.Pacer;
 import dev.reprise.engine.task.Tables;
 import dev.reprise.engine.task.Task;
 import dev.reprise.engine.task.TaskStart;
@@ -35,7 +35,7 @@ final class SteppedKeyed extends SteppedTask {
 
   private final TreeMap<Integer, Queue<Batch>> inFlight = new TreeMap<>();
   private final Inbox inbox;
-  private final Pacer pacer;
+  private final InputPacer pacer;
   private KeyedState state;
   private KeyedTask task;
   private @Nullable AlarmIndex alarms;
@@ -44,7 +44,7 @@ final class SteppedKeyed extends SteppedTask {
     super(stepper, self);
     long watermark = own(snapshots).map(TaskSnapshot::watermark).orElse(Long.MIN_VALUE);
     this.inbox = new Inbox(stepper.plan.channels(self), _ -> NOBODY, watermark);
-    this.pacer = new Pacer(stepper.define(), stepper.plan, self.operator());
+    this.pacer = new InputPacer(stepper.define(), stepper.plan, self.operator());
     var start = new TaskStart(stepper.store, written, snapshots, stepper.plan, self);
     open(start, start.tables(), watermark);
     Tables.timeless(stepper.define(), stepper.plan, self).forEach(inbox::ignoreTimeOf);

@@ -29,8 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Some topics. A cursor is the next offset, with a {@link Note}. The consumer group is told of
- * commits only so that lag can be watched: the pipeline's positions are in its manifest.
+ * Some topics. A cursor is the next offset, with a {@link CursorNote}. The consumer group is told
+ * of commits only so that lag can be watched: the pipeline's positions are in its manifest.
  */
 final class KafkaSource implements Source, PartitionReader.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
@@ -52,7 +52,7 @@ final class KafkaSource implements Source, PartitionReader.Owner {
   private final boolean skipsLosses;
   private final IsolationLevel isolation;
   private final String group;
-  private final Fetcher fetcher;
+  private final BrokerFetcher fetcher;
   private final Topics topics;
   private final Map<TopicPartition, Uuid> opened = new HashMap<>();
   private Map<TopicPartition, Topics.Place> places;
@@ -67,7 +67,7 @@ final class KafkaSource implements Source, PartitionReader.Owner {
     String level = settings.choice("isolation.level", "read_committed", "read_uncommitted");
     isolation = IsolationLevel.valueOf(level.toUpperCase(Locale.ROOT));
     group = settings.option("group", "reprise-" + address.pipeline() + "-" + address.name());
-    fetcher = new Fetcher(settings, isolation);
+    fetcher = new BrokerFetcher(settings, isolation);
     topics = new Topics(settings);
     try {
       places = topics.await(topics.partitions());
@@ -198,9 +198,9 @@ final class KafkaSource implements Source, PartitionReader.Owner {
   @Override
   public Reader open(Partition named, Cursor from) throws IOException {
     TopicPartition partition = parse(named.name());
-    Uuid id = checkSameTopic(partition, Note.of(from).topicId());
+    Uuid id = checkSameTopic(partition, CursorNote.of(from).topicId());
     long stop = bounded ? named.end() : Long.MAX_VALUE;
-    var reader = new PartitionReader(this, fetcher.shelf, partition, id, from, stop);
+    var reader = new PartitionReader(this, fetcher.fetchBuffer, partition, id, from, stop);
     fetcher.add(reader);
     opened.put(partition, id);
     return reader;

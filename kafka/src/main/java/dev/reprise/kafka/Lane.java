@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Publishes a sequence of records exactly once, whoever else tries to and whatever fails.
  *
- * <p>Before it writes any of an epoch, it commits a {@link Marker} for each partition, in a
+ * <p>Before it writes any of an epoch, it commits a {@link EpochMarker} for each partition, in a
  * transaction of their own, which a fenced producer can't. From those a successor finds how much of
  * the epoch each partition holds ({@link Takeover}), and sends the rest. An epoch is finished only
  * when each partition has been seen to commit it. An aborted transaction loses nothing: the records
@@ -50,8 +50,8 @@ final class Lane implements AutoCloseable {
   private final Options options;
   private final Topics topics;
   private final String id;
-  private final Wire wire;
-  private final List<Batch> batches = new ArrayList<>();
+  private final BrokerClient brokerClient;
+  private final List<ProducerBatch> batches = new ArrayList<>();
   private @Nullable Transactions producer;
 
   /** The last that this producer has finished. */
@@ -62,7 +62,7 @@ final class Lane implements AutoCloseable {
     this.options = options;
     this.topics = topics;
     this.id = id;
-    this.wire = new Wire(settings);
+    this.brokerClient = new BrokerClient(settings);
   }
 
   /** Takes this lane's parts of an epoch. */
@@ -70,7 +70,7 @@ final class Lane implements AutoCloseable {
     long[] held = new long[places.size()];
     if (producer == null || output.epoch() <= finished) {
       producer = null;
-      var takeover = new Takeover(wire, topics, options, id, output, places);
+      var takeover = new Takeover(brokerClient, topics, options, id, output, places);
       Takeover.Found found = takeover.run();
       held = found.held();
       if (held == null) {
@@ -93,9 +93,9 @@ final class Lane implements AutoCloseable {
   /** How many of the epoch's records go to each partition. */
   private long[] count(Sink.Output output, int partitions) throws IOException {
     long[] counts = new long[partitions];
-    var spread = new Spread(id, output.epoch(), partitions);
+    var partitioner = new LanePartitioner(id, output.epoch(), partitions);
     for (Sink.Part part : output.parts()) {
-      part.readInto((_, message) -> counts[spread.next(message)]++);
+      part.readInto((_, message) -> counts[partitioner.next(message)]++);
     }
     return counts;
   }
@@ -131,13 +131,13 @@ final class Lane implements AutoCloseable {
       }
       mark();
       while (batches.size() < held.length) {
-        batches.add(new Batch(2 * ROUND_BYTES / held.length));
+        batches.add(new ProducerBatch(2 * ROUND_BYTES / held.length));
       }
-      var spread = new Spread(id, epoch, held.length);
+      var partitioner = new LanePartitioner(id, epoch, held.length);
       long[] skip = held.clone();
       for (Sink.Part part : parts) {
         part.readInto((recordId, message) -> {
-          int partition = spread.next(message);
+          int partition = partitioner.next(message);
           if (skip[partition]-- <= 0) {
             add(batches.get(partition), recordId.getBytes(UTF_8), message);
           }
@@ -149,7 +149,7 @@ final class Lane implements AutoCloseable {
       }
     }
 
-    private void add(Batch batch, byte[] recordId, Message message) throws IOException {
+    private void add(ProducerBatch batch, byte[] recordId, Message message) throws IOException {
       if (roundBytes >= ROUND_BYTES || !tryAdd(batch, recordId, message)) {
         sendRound();
         // Short transactions can't time out, however large the epoch.
@@ -161,7 +161,7 @@ final class Lane implements AutoCloseable {
     }
 
     /** Never false if the batch is empty. */
-    private boolean tryAdd(Batch batch, byte[] recordId, Message message) {
+    private boolean tryAdd(ProducerBatch batch, byte[] recordId, Message message) {
       long timestamp = message.timestamp() < 0 ? roundMillis : message.timestamp();
       int bytes = batch.add(recordId, message, timestamp, options.batchBytes);
       roundBytes += bytes;
@@ -169,7 +169,7 @@ final class Lane implements AutoCloseable {
     }
 
     private void sendRound() throws IOException {
-      Map<Integer, Batch> filled = new HashMap<>();
+      Map<Integer, ProducerBatch> filled = new HashMap<>();
       for (int partition = 0; partition < held.length; partition++) {
         if (!batches.get(partition).isEmpty()) {
           filled.put(partition, batches.get(partition));
@@ -190,7 +190,7 @@ final class Lane implements AutoCloseable {
       Map<TopicPartition, OffsetAndMetadata> markers = new HashMap<>();
       for (TopicPartition partition : partitions) {
         var marker =
-            new Marker(
+            new EpochMarker(
                 requireNonNull(ends.get(partition)),
                 epoch,
                 held.length,
@@ -217,7 +217,7 @@ final class Lane implements AutoCloseable {
     private void commit() throws IOException {
       Map<TopicPartition, Transactions.Span> written = producer.written();
       var states = topics.producer(producer.producerId, written.keySet());
-      Map<TopicPartition, Trail> trails = new HashMap<>();
+      Map<TopicPartition, ProducerTrail> trails = new HashMap<>();
       for (var each : written.entrySet()) {
         ProducerState state = states.get(each.getKey());
         if (state == null
@@ -228,10 +228,11 @@ final class Lane implements AutoCloseable {
         }
         trails.put(
             each.getKey(),
-            Trail.after(producer.producerId, producer.producerEpoch, each.getValue().end()));
+            ProducerTrail.after(
+                producer.producerId, producer.producerEpoch, each.getValue().end()));
       }
       producer.commit();
-      new ReadBack(wire, places).read(trails, trail -> !trail.open());
+      new ReadBack(brokerClient, places).read(trails, trail -> !trail.open());
       for (var each : trails.entrySet()) {
         if (each.getValue().committed() == 0) {
           throw torn(each.getKey());
@@ -247,6 +248,6 @@ final class Lane implements AutoCloseable {
 
   @Override
   public void close() {
-    wire.close();
+    brokerClient.close();
   }
 }

@@ -52,7 +52,7 @@ final class PartitionReader implements Source.Reader {
     /** For decompressing. */
     BufferSupplier buffers();
 
-    /** See {@link Fetcher#poll}. */
+    /** See {@link BrokerFetcher#poll}. */
     void poll(boolean wait, long now) throws IOException;
 
     /** Where to go on from an offset that the broker does not have. */
@@ -62,14 +62,14 @@ final class PartitionReader implements Source.Reader {
     void afterTruncation(TopicPartition partition, long cutAt, long offset) throws IOException;
   }
 
-  /** What goes back on the shelf once its last batch has been read. */
+  /** What goes back to the buffer once its last batch has been read. */
   private record Borrowed(ByteBuffer bytes, RecordBatch last) {}
 
   final TopicPartition partition;
   final Uuid topicId;
   private final Owner source;
   private final long stop;
-  private final Shelf shelf;
+  private final FetchBuffer fetchBuffer;
   private final Deque<RecordBatch> batches = new ArrayDeque<>();
   private final Queue<Borrowed> borrowed = new ArrayDeque<>();
   private @Nullable CloseableIterator<org.apache.kafka.common.record.internal.Record> records;
@@ -95,19 +95,24 @@ final class PartitionReader implements Source.Reader {
   private long saidAt;
 
   PartitionReader(
-      Owner source, Shelf shelf, TopicPartition partition, Uuid topicId, Cursor from, long stop) {
+      Owner source,
+      FetchBuffer fetchBuffer,
+      TopicPartition partition,
+      Uuid topicId,
+      Cursor from,
+      long stop) {
     this.source = source;
-    this.shelf = shelf;
+    this.fetchBuffer = fetchBuffer;
     this.partition = partition;
     this.topicId = topicId;
     this.stop = stop;
     this.offset = this.fetchedTo = from.offset();
-    this.epoch = this.fetchedEpoch = Note.of(from).leaderEpoch();
+    this.epoch = this.fetchedEpoch = CursorNote.of(from).leaderEpoch();
   }
 
   @Override
   public Cursor cursor() {
-    return new Note(topicId.toString(), epoch).at(offset);
+    return new CursorNote(topicId.toString(), epoch).at(offset);
   }
 
   long fetchedAt() {
@@ -169,7 +174,7 @@ final class PartitionReader implements Source.Reader {
     readable =
         isolation == IsolationLevel.READ_COMMITTED ? answer.lastStableOffset() : highWatermark;
     ByteBuffer bytes = ((MemoryRecords) FetchResponse.recordsOrFail(answer)).buffer();
-    ByteBuffer copy = shelf.copyOf(bytes);
+    ByteBuffer copy = fetchBuffer.copyOf(bytes);
     int before = batches.size();
     queue(
         MemoryRecords.readableRecords(copy),
@@ -254,7 +259,7 @@ final class PartitionReader implements Source.Reader {
     RecordBatch batch = batches.remove();
     queuedBytes -= batch.sizeInBytes();
     if (borrowed.element().last == batch) {
-      shelf.giveBack(borrowed.remove().bytes);
+      fetchBuffer.giveBack(borrowed.remove().bytes);
     }
   }
 

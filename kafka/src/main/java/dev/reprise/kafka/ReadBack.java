@@ -18,8 +18,8 @@ import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 
 /**
- * Shows {@link Trail}s the batches of an output's partitions, committed or not, so that another
- * writer's open transaction holds nothing up.
+ * Shows {@link ProducerTrail}s the batches of an output's partitions, committed or not, so that
+ * another writer's open transaction holds nothing up.
  */
 final class ReadBack {
   /** The last that names a topic. */
@@ -33,23 +33,24 @@ final class ReadBack {
 
   private record Fetched(Map<TopicPartition, PartitionData> partitions, boolean throttled) {}
 
-  private final Wire wire;
+  private final BrokerClient brokerClient;
   private final Map<TopicPartition, Topics.Place> places;
 
-  ReadBack(Wire wire, Map<TopicPartition, Topics.Place> places) {
-    this.wire = wire;
+  ReadBack(BrokerClient brokerClient, Map<TopicPartition, Topics.Place> places) {
+    this.brokerClient = brokerClient;
     this.places = places;
   }
 
   /** Reads each partition until its trail has had enough, or to where it ended at first. */
-  void read(Map<TopicPartition, Trail> trails, Predicate<Trail> enough) throws IOException {
-    Map<TopicPartition, Trail> left = new HashMap<>(trails);
+  void read(Map<TopicPartition, ProducerTrail> trails, Predicate<ProducerTrail> enough)
+      throws IOException {
+    Map<TopicPartition, ProducerTrail> left = new HashMap<>(trails);
     Map<TopicPartition, Long> stops = new HashMap<>();
     for (int bytes = LEAST_BYTES; !left.isEmpty(); ) {
       Fetched fetched = fetch(left, bytes);
       boolean moved = false;
       for (var each : fetched.partitions.entrySet()) {
-        Trail trail = Objects.requireNonNull(left.get(each.getKey()));
+        ProducerTrail trail = Objects.requireNonNull(left.get(each.getKey()));
         long stop = stops.computeIfAbsent(each.getKey(), _ -> each.getValue().highWatermark());
         for (RecordBatch batch : FetchResponse.recordsOrFail(each.getValue()).batches()) {
           if (!enough.test(trail)) {
@@ -71,7 +72,7 @@ final class ReadBack {
     }
   }
 
-  private Fetched fetch(Map<TopicPartition, Trail> trails, int bytes) throws IOException {
+  private Fetched fetch(Map<TopicPartition, ProducerTrail> trails, int bytes) throws IOException {
     Map<Node, Map<TopicPartition, FetchRequest.PartitionData>> byLeader = new HashMap<>();
     for (var each : trails.entrySet()) {
       byLeader
@@ -93,7 +94,7 @@ final class ReadBack {
                 .setMaxBytes(MAX_BYTES)));
     Map<TopicPartition, PartitionData> fetched = new HashMap<>();
     boolean throttled = false;
-    for (AbstractResponse answer : wire.ask(requests)) {
+    for (AbstractResponse answer : brokerClient.ask(requests)) {
       throttled |= answer.throttleTimeMs() > 0;
       fetched.putAll(((FetchResponse) answer).responseData(Map.of(), VERSION));
     }

@@ -45,7 +45,7 @@ final class Takeover {
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   record Found(Transactions producer, long @Nullable [] held, Set<Integer> unsure) {}
 
-  private final Wire wire;
+  private final BrokerClient brokerClient;
   private final Topics topics;
   private final Lane.Options options;
   private final String id;
@@ -57,14 +57,14 @@ final class Takeover {
   private boolean swept;
 
   Takeover(
-      Wire wire,
+      BrokerClient brokerClient,
       Topics topics,
       Lane.Options options,
       String id,
       Sink.Output output,
       Map<TopicPartition, Topics.Place> places)
       throws IOException {
-    this.wire = wire;
+    this.brokerClient = brokerClient;
     this.topics = topics;
     this.options = options;
     this.id = id;
@@ -79,7 +79,7 @@ final class Takeover {
     for (int tries = 0; tries < 4; tries++) {
       var producer =
           new Transactions(
-              wire, id, topic, broker, options.transactionTimeout(), options.compression());
+              brokerClient, id, topic, broker, options.transactionTimeout(), options.compression());
       Found found = look(producer);
       if (found != null) {
         return found;
@@ -117,7 +117,7 @@ final class Takeover {
     if (first.metadata().isEmpty()) { // It was reset, as a refusal suggests.
       return nothing;
     }
-    Marker marker = Marker.of(first, id);
+    EpochMarker marker = EpochMarker.of(first, id);
     output.commits().check(marker.epoch(), marker.committed());
     if (marker.epoch() != output.epoch()) {
       return marker.epoch() < output.epoch() ? nothing : new Found(producer, null, Set.of());
@@ -125,13 +125,13 @@ final class Takeover {
     if (marker.partitions() > partitions.size()) {
       throw new IOException(topic + " had " + marker.partitions() + " partitions");
     }
-    Map<TopicPartition, Marker> markers = new HashMap<>();
+    Map<TopicPartition, EpochMarker> markers = new HashMap<>();
     for (TopicPartition partition : partitions.subList(0, marker.partitions())) {
       OffsetAndMetadata each = stored.get(partition.partition());
       if (each == null || each.metadata().isEmpty()) {
         throw refusal("the group's offset for " + partition + " was deleted or reset");
       }
-      markers.put(partition, Marker.of(each, id));
+      markers.put(partition, EpochMarker.of(each, id));
     }
     Found found = swept ? count(producer, markers, Instant.ofEpochMilli(marker.millis())) : null;
     if (found == null) {
@@ -143,15 +143,15 @@ final class Takeover {
 
   /** Returns null unless every partition shows a fence. */
   private @Nullable Found count(
-      Transactions producer, Map<TopicPartition, Marker> markers, Instant begun)
+      Transactions producer, Map<TopicPartition, EpochMarker> markers, Instant begun)
       throws IOException {
     var starts = topics.offsets(markers.keySet(), OffsetSpec.earliest(), READ_UNCOMMITTED);
     var ends = topics.offsets(markers.keySet(), OffsetSpec.latest(), READ_UNCOMMITTED);
     Duration commitsStay = topics.least(TOPIC, topic, "delete.retention.ms").orElse(Duration.ZERO);
     boolean commitsMayBeGone = olderThan(begun, commitsStay);
-    Map<TopicPartition, Trail> trails = new HashMap<>();
+    Map<TopicPartition, ProducerTrail> trails = new HashMap<>();
     markers.forEach((partition, marker) -> {
-      var trail = new Trail(marker, producer.producerId, commitsMayBeGone);
+      var trail = new ProducerTrail(marker, producer.producerId, commitsMayBeGone);
       long within =
           Math.min(
               Math.max(marker.offset(), Objects.requireNonNull(starts.get(partition))),
@@ -161,14 +161,14 @@ final class Takeover {
       }
       trails.put(partition, trail);
     });
-    new ReadBack(wire, places).read(trails, Trail::fenced);
-    if (!trails.values().stream().allMatch(Trail::fenced)) {
+    new ReadBack(brokerClient, places).read(trails, ProducerTrail::fenced);
+    if (!trails.values().stream().allMatch(ProducerTrail::fenced)) {
       return null;
     }
     long[] held = new long[markers.size()];
     Set<Integer> unsure = new HashSet<>();
     for (var each : trails.entrySet()) {
-      Trail trail = each.getValue();
+      ProducerTrail trail = each.getValue();
       if (trail.broken()) {
         throw refusal(each.getKey() + " has aborted some of its records and committed later ones");
       }

@@ -64,7 +64,7 @@ final class Transactions {
 
   private static final long RETRY_NANOS = 3_000_000;
 
-  private final Wire wire;
+  private final BrokerClient brokerClient;
   private final String id;
   private final String topic;
   private final Compression compression;
@@ -88,9 +88,14 @@ final class Transactions {
 
   /** Fences every earlier producer with this id, and returns once its transaction has ended. */
   Transactions(
-      Wire wire, String id, String topic, Node anyBroker, Duration timeout, Compression compression)
+      BrokerClient brokerClient,
+      String id,
+      String topic,
+      Node anyBroker,
+      Duration timeout,
+      Compression compression)
       throws IOException {
-    this.wire = wire;
+    this.brokerClient = brokerClient;
     this.id = id;
     this.topic = topic;
     this.compression = compression;
@@ -144,7 +149,7 @@ final class Transactions {
   }
 
   /** Adds these partitions' batches to the transaction, which it opens if need be. */
-  void send(Map<Integer, Batch> batches, Map<TopicPartition, Topics.Place> places)
+  void send(Map<Integer, ProducerBatch> batches, Map<TopicPartition, Topics.Place> places)
       throws IOException {
     join(
         batches.keySet().stream()
@@ -175,11 +180,11 @@ final class Transactions {
           new ProduceRequestData()
               .setTransactionalId(id)
               .setAcks((short) -1)
-              .setTimeoutMs(wire.timeoutMillis);
+              .setTimeoutMs(brokerClient.timeoutMillis);
       request.topicData().add(data);
       requests.put(leader, ProduceRequest.builder(request, /* useTransactionV1Version= */ true));
     });
-    for (AbstractResponse answer : wire.ask(requests)) {
+    for (AbstractResponse answer : brokerClient.ask(requests)) {
       errorIn(answer).maybeThrow();
       for (var topicAnswer : ((ProduceResponse) answer).data().responses()) {
         for (var each : topicAnswer.partitionResponses()) {
@@ -260,9 +265,9 @@ final class Transactions {
   }
 
   private AbstractResponse ask(Node broker, AbstractRequest.Builder<?> request) throws IOException {
-    long deadline = System.nanoTime() + Duration.ofMillis(wire.timeoutMillis).toNanos();
+    long deadline = System.nanoTime() + Duration.ofMillis(brokerClient.timeoutMillis).toNanos();
     while (true) {
-      AbstractResponse answer = wire.ask(Map.of(broker, request)).getFirst();
+      AbstractResponse answer = brokerClient.ask(Map.of(broker, request)).getFirst();
       Errors error = errorIn(answer);
       if (!NOT_YET.contains(error) || System.nanoTime() - deadline > 0) {
         error.maybeThrow();

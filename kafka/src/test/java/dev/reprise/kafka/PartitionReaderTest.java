@@ -111,7 +111,8 @@ class PartitionReaderTest {
 
     Reading(Uuid topic, Cursor from) {
       var partition = new TopicPartition("topic", 0);
-      reader = new PartitionReader(this, new Shelf(1024), partition, topic, from, Long.MAX_VALUE);
+      reader =
+          new PartitionReader(this, new FetchBuffer(1024), partition, topic, from, Long.MAX_VALUE);
     }
 
     void answer(byte[] batches) throws IOException {

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.reprise.replay.keep.Keeper;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.sample.Fixes;
-import dev.reprise.replay.trial.Change;
-import dev.reprise.replay.trial.Changes;
+import dev.reprise.replay.trial.EventChange;
+import dev.reprise.replay.trial.EventChanges;
 import dev.reprise.replay.verify.Replay;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,9 +52,9 @@ class DroppedInputTest {
             run.find("{\"id\":" + payment + ",\"branch\"").getLast().id(), null, width));
   }
 
-  private static Change focus(Path chain) throws CannotVerify {
+  private static EventChange focus(Path chain) throws CannotVerify {
     assertThat(Replay.run(chain, null, null).exitCode()).isZero();
-    return Changes.list(chain, fixed, new Answers(), _ -> {}, Progress.NONE).focus();
+    return EventChanges.list(chain, fixed, new Answers(), _ -> {}, Progress.NONE).focus();
   }
 
   @Test

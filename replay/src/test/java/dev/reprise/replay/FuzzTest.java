@@ -15,7 +15,7 @@ import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Section;
 import dev.reprise.replay.bundle.Tape;
-import dev.reprise.replay.fetch.Fetcher;
+import dev.reprise.replay.fetch.BundleFetcher;
 import dev.reprise.replay.keep.Keeper;
 import dev.reprise.replay.keep.Transcript;
 import dev.reprise.replay.sample.Bank;
@@ -117,7 +117,8 @@ class FuzzTest {
           fuzz.<Damage>oneOf(List.of(FuzzTest::damageALog, FuzzTest::damageAManifest))
               .apply(store, fuzz);
           refusedOrWhole(store, truth);
-          refusedOrDone(() -> Fetcher.fetch(store, Recording.NAME, chain, file, Progress.NONE));
+          refusedOrDone(
+              () -> BundleFetcher.fetch(store, Recording.NAME, chain, file, Progress.NONE));
         });
   }
 
@@ -261,7 +262,7 @@ class FuzzTest {
 
   private Transcript fetchAndReplay(Store store, Selection selection) throws CannotVerify {
     Path file = dir.resolve("fetched.bundle");
-    Fetcher.fetch(store, Recording.NAME, selection, file, Progress.NONE);
+    BundleFetcher.fetch(store, Recording.NAME, selection, file, Progress.NONE);
     return replay(file);
   }
 

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import dev.reprise.replay.fetch.Fetcher;
+import dev.reprise.replay.fetch.BundleFetcher;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.search.Finder;
 import dev.reprise.replay.verify.Replay;
@@ -67,7 +67,7 @@ class IndexTest {
 
   private static List<String> replay(Selection selection) throws Exception {
     Path file = dir.resolve("slice.bundle");
-    Fetcher.fetch(counted, Recording.NAME, selection, file, Progress.NONE);
+    BundleFetcher.fetch(counted, Recording.NAME, selection, file, Progress.NONE);
     var printed = new ByteArrayOutputStream();
     Verdict verdict = Replay.run(file, null, printed);
     assertThat(verdict.exitCode()).as("%s", verdict).isZero();

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.describe.Trees;
-import dev.reprise.replay.keep.Disguise;
 import dev.reprise.replay.keep.Keeper;
+import dev.reprise.replay.keep.Pseudonymiser;
 import dev.reprise.replay.keep.Transcript;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.sample.EveryOperator;
@@ -16,11 +16,11 @@ import dev.reprise.replay.sample.Rated;
 import dev.reprise.replay.search.KeyHistory;
 import dev.reprise.replay.show.Listing;
 import dev.reprise.replay.trace.Lineage;
-import dev.reprise.replay.trial.Change;
-import dev.reprise.replay.trial.Changes;
-import dev.reprise.replay.trial.Tally;
+import dev.reprise.replay.trial.ChangeTally;
+import dev.reprise.replay.trial.EventChange;
+import dev.reprise.replay.trial.EventChanges;
 import dev.reprise.replay.trial.Trial;
-import dev.reprise.replay.verify.Moment;
+import dev.reprise.replay.verify.NarratedEvent;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -80,7 +80,7 @@ class OnCallOperatorsTest {
     assertThat(lineage.notes()).isEmpty();
     assertThat(lineage.causes().getLast().event().kind()).isEqualTo("line");
     assertThat(
-            Changes.list(
+            EventChanges.list(
                     chain, dir.resolve("EveryOperator.jar"), new Answers(), _ -> {}, Progress.NONE)
                 .changed())
         .isZero();
@@ -110,8 +110,8 @@ class OnCallOperatorsTest {
     Path fixed = Recording.jar(dir, EveryOperator.Generous.class);
     Path chain = run.fetch(new Selection.Chain(lastOf("judge"), null, Selection.Chain.Width.CHEAP));
 
-    Change.Item line =
-        Changes.list(chain, fixed, new Answers(), _ -> {}, Progress.NONE)
+    EventChange.Item line =
+        EventChanges.list(chain, fixed, new Answers(), _ -> {}, Progress.NONE)
             .focus()
             .items()
             .getFirst();
@@ -119,7 +119,7 @@ class OnCallOperatorsTest {
         .isEqualTo(2 * Trees.of(line.production()).get("all_limits").asLong());
     assertThat(Keeper.keep(chain, fixed, project, null).bytes()).isLessThan(50_000);
     assertThat(Trial.run(run.store, Recording.NAME, fixed, null, Progress.NONE).changes().rows())
-        .extracting(Tally.Row::operator)
+        .extracting(ChangeTally.Row::operator)
         .containsOnly("limits");
   }
 
@@ -140,7 +140,7 @@ class OnCallOperatorsTest {
   void lookupsAreShownAndAFixsAnswersAreKept(@TempDir Path own) throws Exception {
     try (var rated = new Recording(own, 1, Rated.class).start(1, Recording.ALL)) {
       rated.feed(List.of(new Bank.Payment(2, "plain", "b", 0, 1))).commit().stop();
-      Moment event =
+      NarratedEvent event =
           KeyHistory.read(
                   rated.store,
                   Recording.NAME,
@@ -181,7 +181,8 @@ class OnCallOperatorsTest {
           var scratch = new Scratch();
           var code = Code.of(plain, scratch)) {
         plain.copyTo(own.resolve("bare"), null);
-        Path disguised = Disguise.apply(own.resolve("bare"), List.of("account"), code, scratch);
+        Path disguised =
+            Pseudonymiser.apply(own.resolve("bare"), List.of("account"), code, scratch);
         assertThat(Transcript.of(disguised, code).verdict().exitCode()).isZero();
       }
     }

@@ -7,7 +7,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.connect.Connector;
 import dev.reprise.engine.graph.PipelineCode;
-import dev.reprise.replay.fetch.Fetcher;
+import dev.reprise.replay.fetch.BundleFetcher;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.sample.Mailed;
 import dev.reprise.replay.search.Finder;
@@ -335,7 +335,7 @@ public final class Recording implements AutoCloseable {
 
   public Path fetch(Selection selection) throws Exception {
     Path file = Files.createTempFile(dir, "fetched", ".bundle");
-    Fetcher.fetch(store, NAME, selection, file, Progress.NONE);
+    BundleFetcher.fetch(store, NAME, selection, file, Progress.NONE);
     return file;
   }
 

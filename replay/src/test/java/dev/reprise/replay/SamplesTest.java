@@ -7,7 +7,7 @@ import dev.reprise.capture.log.LogIndex;
 import dev.reprise.replay.audit.Auditor;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Contents;
-import dev.reprise.replay.fetch.Fetcher;
+import dev.reprise.replay.fetch.BundleFetcher;
 import dev.reprise.replay.search.Finder;
 import dev.reprise.replay.verify.Replay;
 import dev.reprise.replay.verify.Verdict;
@@ -112,7 +112,7 @@ class SamplesTest {
 
   private Path fetch(Store store, Selection selection) throws CannotVerify {
     Path file = dir.resolve("fetched.bundle");
-    Fetcher.fetch(store, Recording.NAME, selection, file, Progress.NONE);
+    BundleFetcher.fetch(store, Recording.NAME, selection, file, Progress.NONE);
     return file;
   }
 

@@ -4,8 +4,8 @@ import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.task.AlarmIndex;
+import dev.reprise.engine.task.InputPacer;
 import dev.reprise.engine.task.KeyedTask;
-import dev.reprise.engine.task.Pacer;
 import dev.reprise.engine.task.Tables;
 import dev.reprise.engine.task.Task;
 import dev.reprise.engine.task.TaskStart;
@@ -51,7 +51,7 @@ final class KeyedRunner extends TaskRunner {
   private KeysAhead keysAhead;
 
   @SuppressWarnings("NullAway.Init") // Likewise.
-  private Pacer pacer;
+  private InputPacer pacer;
 
   KeyedRunner(RunningTasks owner, Plan.Task self) {
     super(owner, self);
@@ -82,7 +82,7 @@ final class KeyedRunner extends TaskRunner {
           return scout;
         });
 
-    pacer = new Pacer(dataflow, plan, self.operator());
+    pacer = new InputPacer(dataflow, plan, self.operator());
     if (pacer.mustHearAllChannels()) {
       inbox.hearAllChannelsFirst();
     }

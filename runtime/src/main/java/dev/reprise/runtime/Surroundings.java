@@ -27,8 +27,8 @@ final class Surroundings {
   Origin origin = Origin.fresh();
 
   private final TaskRunner runner;
-  private final IdentityHashMap<byte[], Scout.Survey> ahead = new IdentityHashMap<>();
-  private @Nullable Scout scout;
+  private final IdentityHashMap<byte[], LookupScout.Survey> ahead = new IdentityHashMap<>();
+  private @Nullable LookupScout scout;
   private long recordsTried;
   private long timersTried;
 
@@ -45,7 +45,7 @@ final class Surroundings {
       BiFunction<Dataflow, @Nullable KeyedState, Task> tasks) {
     if (dataflow.hasLookups()) {
       scout =
-          new Scout(
+          new LookupScout(
               outside, start, state, draft -> tasks.apply(runner.define(), draft), runner::wake);
     }
   }
@@ -57,22 +57,22 @@ final class Surroundings {
     }
   }
 
-  private @Nullable Scout scout(long tried) {
+  private @Nullable LookupScout scout(long tried) {
     return scout != null && (outside.looksUp() || tried < TRIAL_EVENTS) ? scout : null;
   }
 
   /** Returns once the answers that these lines are likely to need are in. */
   void prepare(LogEntry.Lines lines) {
-    Scout active = scout(recordsTried);
+    LookupScout active = scout(recordsTried);
     if (active != null) {
       recordsTried += finish(active, active.survey(lines), null);
     }
   }
 
   void prepare(LogEntry.Input input, Inbox inbox) {
-    Scout active = ahead.isEmpty() ? scout(recordsTried) : scout;
+    LookupScout active = ahead.isEmpty() ? scout(recordsTried) : scout;
     if (active != null && input.records().length() > 0) {
-      Scout.Survey survey = ahead.remove(input.records().array());
+      LookupScout.Survey survey = ahead.remove(input.records().array());
       if (survey == null) {
         survey = active.survey(input.channel(), input.records(), runner.task().watermark());
       }
@@ -81,20 +81,20 @@ final class Surroundings {
   }
 
   void prepare(LogEntry.Alarms alarms) {
-    Scout active = scout(timersTried);
+    LookupScout active = scout(timersTried);
     if (active != null) {
       timersTried += finish(active, active.survey(alarms), null);
     }
   }
 
   void prepareTimers(int limit) {
-    Scout active = scout(timersTried);
+    LookupScout active = scout(timersTried);
     if (active != null) {
       timersTried += finish(active, active.surveyTimers(runner.task().watermark(), limit), null);
     }
   }
 
-  private int finish(Scout active, Scout.Survey survey, @Nullable Inbox inbox) {
+  private int finish(LookupScout active, LookupScout.Survey survey, @Nullable Inbox inbox) {
     for (active.advance(); ; active.advance()) {
       if (inbox != null && outside.looksUp()) {
         lookAhead(active, inbox);
@@ -110,7 +110,7 @@ final class Surroundings {
   }
 
   /** After a wrong guess, those ahead are let run out, so that drafts start from the real state. */
-  private void lookAhead(Scout active, Inbox inbox) {
+  private void lookAhead(LookupScout active, Inbox inbox) {
     if (ahead.isEmpty()) {
       outside.surprised = false;
     }

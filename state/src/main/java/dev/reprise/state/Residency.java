@@ -7,8 +7,8 @@ import dev.reprise.state.memory.MemoryBudget;
 import dev.reprise.state.memory.Table;
 import dev.reprise.state.memory.TimerWheel;
 import dev.reprise.state.run.HashRange;
+import dev.reprise.state.run.KeyBatchReader;
 import dev.reprise.state.run.Layers;
-import dev.reprise.state.run.Lookups;
 import dev.reprise.state.run.PartKeys;
 import dev.reprise.state.run.RunReader;
 import dev.reprise.state.run.StoredCell;
@@ -71,7 +71,7 @@ final class Residency {
   private final LayerStack stack;
   private final ArrayDeque<Flush> flushing = new ArrayDeque<>();
   private final ReadTogether reads;
-  private final Lookups misses;
+  private final KeyBatchReader misses;
   private LayerStack.View view;
   private Mode mode = Mode.COMPLETE;
   private @Nullable WarmUp warmUp;
@@ -89,7 +89,7 @@ final class Residency {
     table = new Table(account);
     wheel = new TimerWheel(account, table);
     reads = new ReadTogether(engine.reads);
-    misses = new Lookups(reads);
+    misses = new KeyBatchReader(reads);
     coldTimers = new ColdTimers(reads, this::fetchTimers);
     stack = new LayerStack(engine, spec);
     view = stack.view();

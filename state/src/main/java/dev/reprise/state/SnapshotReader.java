@@ -3,8 +3,8 @@ package dev.reprise.state;
 import dev.reprise.state.run.CellCursor;
 import dev.reprise.state.run.HashRange;
 import dev.reprise.state.run.IndexCache;
+import dev.reprise.state.run.KeyBatchReader;
 import dev.reprise.state.run.Layers;
-import dev.reprise.state.run.Lookups;
 import dev.reprise.state.run.PartKeys;
 import dev.reprise.state.run.RunReader;
 import dev.reprise.state.run.RunSource;
@@ -63,7 +63,7 @@ public final class SnapshotReader implements Iterable<Cell> {
   }
 
   private @Nullable Cell read(byte[] key, long hash) throws IOException {
-    StoredCell own = Lookups.find(layers, hash, key);
+    StoredCell own = KeyBatchReader.find(layers, hash, key);
     var stored = new ArrayList<StoredCell>();
     layers.parts(hash, stored::add);
     if (own != null) {

@@ -8,8 +8,8 @@ import dev.reprise.data.format.SourceDecoder;
 import dev.reprise.data.json.JsonLines;
 import dev.reprise.data.json.LineReader;
 import dev.reprise.data.json.LineWriter;
-import dev.reprise.data.skeleton.Learner;
 import dev.reprise.data.skeleton.LineUnpacker;
+import dev.reprise.data.skeleton.SkeletonLearner;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
@@ -150,7 +150,8 @@ public final class LinesBench implements Callable<Integer> {
   }
 
   private static <T> SourceDecoder<T> decoder(Class<T> as) {
-    return new SourceDecoder<>(Format.json(), as, false, it -> Learner.of(as, "bench", "in", it));
+    return new SourceDecoder<>(
+        Format.json(), as, false, it -> SkeletonLearner.of(as, "bench", "in", it));
   }
 
   private void parse(SourceDecoder<?> decoder, Bytes text) {

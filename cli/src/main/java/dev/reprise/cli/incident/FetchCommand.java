@@ -6,7 +6,7 @@ import dev.reprise.cli.terminal.PipelineCommand;
 import dev.reprise.cli.terminal.ProgressNotes;
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.replay.Selection;
-import dev.reprise.replay.fetch.Fetcher;
+import dev.reprise.replay.fetch.BundleFetcher;
 import dev.reprise.store.Store;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -99,7 +99,7 @@ public final class FetchCommand extends PipelineCommand {
 
   @Override
   protected int run(Store store) throws Exception {
-    Fetcher.Fetched fetched =
+    BundleFetcher.Fetched fetched =
         near.remote(store, name).fetch(selection(), file, new ProgressNotes());
     Terminal.print(fetched);
     fetched.limits().forEach(Terminal::note);

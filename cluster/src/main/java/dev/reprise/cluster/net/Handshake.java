@@ -65,7 +65,8 @@ final class Handshake extends ByteToMessageDecoder {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     send(
-        context, Unpooled.buffer().writeInt(MAGIC).writeInt(Wire.VERSION).writeBytes(ownChallenge));
+        context,
+        Unpooled.buffer().writeInt(MAGIC).writeInt(PacketFormat.VERSION).writeBytes(ownChallenge));
     timeout =
         context
             .executor()
@@ -102,11 +103,11 @@ final class Handshake extends ByteToMessageDecoder {
     int version = in.readInt();
     if (magic != MAGIC) {
       refuse(context, "it is not a Reprise process");
-    } else if (version != Wire.VERSION) {
+    } else if (version != PacketFormat.VERSION) {
       refuse(
           context,
           "it speaks wire version %d and this process speaks %d; run one release on both"
-              .formatted(version, Wire.VERSION));
+              .formatted(version, PacketFormat.VERSION));
     } else {
       theirChallenge = new byte[CHALLENGE_BYTES];
       in.readBytes(theirChallenge);

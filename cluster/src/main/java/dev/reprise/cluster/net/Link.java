@@ -248,10 +248,10 @@ final class Link {
 
     @Override
     public void deliver(int task, int channel, Batch batch) {
-      if (batch.length() > Wire.MAX_PAYLOAD_BYTES) {
+      if (batch.length() > PacketFormat.MAX_PAYLOAD_BYTES) {
         lose(
             "a batch has %d bytes, but the limit is %d"
-                .formatted(batch.length(), Wire.MAX_PAYLOAD_BYTES));
+                .formatted(batch.length(), PacketFormat.MAX_PAYLOAD_BYTES));
       } else {
         add(new Delivery(task, channel, batch));
       }

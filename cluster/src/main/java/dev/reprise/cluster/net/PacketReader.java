@@ -17,7 +17,10 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Takes apart the packets that {@link Wire} draws. After a malformed one it passes nothing on. */
+/**
+ * Takes apart the packets that {@link PacketFormat} draws. After a malformed one it passes nothing
+ * on.
+ */
 final class PacketReader extends ByteToMessageDecoder {
   /** Where frames go. */
   interface Frames {
@@ -98,7 +101,7 @@ final class PacketReader extends ByteToMessageDecoder {
     if (in.readableBytes() < Integer.BYTES) {
       return false;
     }
-    int length = bounded(in.getUnsignedInt(in.readerIndex()), Wire.MAX_HEADERS_BYTES);
+    int length = bounded(in.getUnsignedInt(in.readerIndex()), PacketFormat.MAX_HEADERS_BYTES);
     if (in.readableBytes() < Integer.BYTES + length) {
       return false;
     }
@@ -113,11 +116,13 @@ final class PacketReader extends ByteToMessageDecoder {
   private void readFrame() {
     int type = headers.readByte();
     switch (type) {
-      case Wire.HELLO -> frames.hello(new Member(readText(), readText(), readInt(), readInt()));
-      case Wire.MESSAGE -> unfinished = new Unfinished(readPayloadLength(), frames::message);
-      case Wire.ATTEMPT -> attempt = frames.attempt(readText());
-      case Wire.BATCH, Wire.BARRIER, Wire.GRANT -> readForTask(type);
-      case Wire.QUERY -> {
+      case PacketFormat.HELLO ->
+          frames.hello(new Member(readText(), readText(), readInt(), readInt()));
+      case PacketFormat.MESSAGE ->
+          unfinished = new Unfinished(readPayloadLength(), frames::message);
+      case PacketFormat.ATTEMPT -> attempt = frames.attempt(readText());
+      case PacketFormat.BATCH, PacketFormat.BARRIER, PacketFormat.GRANT -> readForTask(type);
+      case PacketFormat.QUERY -> {
         String name = readText();
         unfinished = new Unfinished(readPayloadLength(), request -> frames.query(name, request));
       }
@@ -133,12 +138,12 @@ final class PacketReader extends ByteToMessageDecoder {
     int task = readInt();
     int channelOrRoute = readInt();
     watermark += headers.readZigzag();
-    if (type == Wire.GRANT) {
+    if (type == PacketFormat.GRANT) {
       tasks.grant(task, channelOrRoute, readInt(), watermark);
       return;
     }
     int length = readPayloadLength();
-    Barrier barrier = type == Wire.BARRIER ? readBarrier() : null;
+    Barrier barrier = type == PacketFormat.BARRIER ? readBarrier() : null;
     Batch batch = Batch.blank(length, watermark, barrier);
     unfinished =
         new Unfinished(batch.array(), length, _ -> tasks.deliver(task, channelOrRoute, batch));
@@ -159,7 +164,7 @@ final class PacketReader extends ByteToMessageDecoder {
   }
 
   private int readPayloadLength() {
-    return bounded(headers.readVarint(), Wire.MAX_PAYLOAD_BYTES);
+    return bounded(headers.readVarint(), PacketFormat.MAX_PAYLOAD_BYTES);
   }
 
   private int readInt() {

@@ -13,7 +13,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Gathers frames into a packet, as {@link Wire} draws it. */
+/** Gathers frames into a packet, as {@link PacketFormat} draws it. */
 final class PacketWriter implements Peer {
   /** Large enough to make a system call cheap, and small enough to stay in the core's cache. */
   static final int FULL_BYTES = 256 << 10;
@@ -25,7 +25,7 @@ final class PacketWriter implements Peer {
   private long watermark;
 
   PacketWriter hello(Member caller) {
-    headers.writeByte(Wire.HELLO);
+    headers.writeByte(PacketFormat.HELLO);
     writeText(caller.id());
     writeText(caller.host());
     headers.writeVarint(caller.port());
@@ -34,20 +34,20 @@ final class PacketWriter implements Peer {
   }
 
   PacketWriter message(byte[] message) {
-    headers.writeByte(Wire.MESSAGE);
+    headers.writeByte(PacketFormat.MESSAGE);
     writePayload(Bytes.of(message));
     return this;
   }
 
   PacketWriter query(String name, byte[] request) {
-    headers.writeByte(Wire.QUERY);
+    headers.writeByte(PacketFormat.QUERY);
     writeText(name);
     writePayload(Bytes.of(request));
     return this;
   }
 
   PacketWriter attempt(String name) {
-    headers.writeByte(Wire.ATTEMPT);
+    headers.writeByte(PacketFormat.ATTEMPT);
     writeText(name);
     return this;
   }
@@ -55,7 +55,11 @@ final class PacketWriter implements Peer {
   @Override
   public void deliver(int task, int channel, Batch batch) {
     Barrier barrier = batch.barrier();
-    writeStart(barrier == null ? Wire.BATCH : Wire.BARRIER, task, channel, batch.watermark());
+    writeStart(
+        barrier == null ? PacketFormat.BATCH : PacketFormat.BARRIER,
+        task,
+        channel,
+        batch.watermark());
     writePayload(batch.records());
     batches.add(batch);
     if (barrier != null) {
@@ -67,7 +71,7 @@ final class PacketWriter implements Peer {
 
   @Override
   public void grant(int task, int route, int bytes, long consumerWatermark) {
-    writeStart(Wire.GRANT, task, route, consumerWatermark);
+    writeStart(PacketFormat.GRANT, task, route, consumerWatermark);
     headers.writeVarint(bytes);
   }
 

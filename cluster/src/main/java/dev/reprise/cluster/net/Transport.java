@@ -214,10 +214,10 @@ public final class Transport implements AutoCloseable {
   }
 
   private static void checkLength(byte[] message) {
-    if (message.length > Wire.MAX_PAYLOAD_BYTES) {
+    if (message.length > PacketFormat.MAX_PAYLOAD_BYTES) {
       throw new IllegalArgumentException(
           "a message has %d bytes, but the limit is %d"
-              .formatted(message.length, Wire.MAX_PAYLOAD_BYTES));
+              .formatted(message.length, PacketFormat.MAX_PAYLOAD_BYTES));
     }
   }
 

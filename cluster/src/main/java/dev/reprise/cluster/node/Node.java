@@ -110,7 +110,7 @@ public final class Node implements AutoCloseable {
       throws IOException {
     String host = advertisedHost(options);
     Path dir = Files.createDirectories(options.dir());
-    Worker.Limits limits = Budget.of(options);
+    Worker.Limits limits = NodeBudget.of(options);
     lock(dir);
     Store store = own(Stores.open(options.store()));
     Stores.probe(store);
@@ -118,7 +118,8 @@ public final class Node implements AutoCloseable {
     JarCache jars = new JarCache(store, dir.resolve("code"));
     Path logs = dir.resolve("waiting-logs");
     FileTrees.delete(logs);
-    var logDisk = new LogDisk(own(new DirectoryStore(logs)), Budget.logDiskBytes(options, store));
+    var logDisk =
+        new LogDisk(own(new DirectoryStore(logs)), NodeBudget.logDiskBytes(options, store));
     Worker worker = new Worker(store, dir.resolve("state"), limits, logDisk);
     parts.push(() -> stop(worker));
     environment =

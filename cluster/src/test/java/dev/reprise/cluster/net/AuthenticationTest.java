@@ -72,7 +72,7 @@ class AuthenticationTest {
     byte[] frames =
         ByteBufUtil.getBytes(new PacketWriter().hello(CLIENT).message(new byte[100]).finish(HEAP));
     try (Socket socket = connect()) {
-      socket.getOutputStream().write(greeting(Wire.VERSION));
+      socket.getOutputStream().write(greeting(PacketFormat.VERSION));
       socket.getOutputStream().write(frames);
       assertThat(readUntilClosed(socket)).as("the greeting, and no proof").isLessThanOrEqualTo(40);
     }
@@ -82,7 +82,7 @@ class AuthenticationTest {
   @Test
   void anotherProtocolOrVersionIsHungUpOn() throws Exception {
     byte[] http = "GET /metrics HTTP/1.1\r\nHost: localhost\r\nAccept: */*\r\n\r\n".getBytes(UTF_8);
-    for (byte[] bytes : new byte[][] {http, greeting(Wire.VERSION + 1)}) {
+    for (byte[] bytes : new byte[][] {http, greeting(PacketFormat.VERSION + 1)}) {
       try (Socket socket = connect()) {
         socket.getOutputStream().write(bytes);
         assertThat(readUntilClosed(socket)).isLessThanOrEqualTo(40);
@@ -108,7 +108,7 @@ class AuthenticationTest {
     try (Socket socket = connect()) {
       byte[] challenge = Arrays.copyOfRange(socket.getInputStream().readNBytes(40), 8, 40);
       var out = socket.getOutputStream();
-      out.write(greeting(Wire.VERSION));
+      out.write(greeting(PacketFormat.VERSION));
       out.write(secret.prove("CALLER " + node.member.id(), challenge, new byte[32]));
       out.write(ByteBufUtil.getBytes(new PacketWriter().hello(CLIENT).finish(HEAP)));
       out.write(new byte[] {0, 0, 0, 1, 99});

@@ -8,7 +8,7 @@ enum Column {
   /** One word, as its eight bytes. */
   FIXED,
 
-  /** Two words, which hold canonical bytes or say where they are. See {@link Piece}. */
+  /** Two words, which hold canonical bytes or say where they are. See {@link InlineBytes}. */
   PIECE,
 
   /** One word, as its low four bytes. */

@@ -13,7 +13,7 @@ import java.util.List;
 public final class InlineKeys {
   /** Appends a key's canonical bytes, or overflows the piece. */
   public interface Encoder {
-    void append(Object key, Piece to);
+    void append(Object key, InlineBytes to);
   }
 
   private static final List<Class<?>> COMPONENTS = List.of(String.class, long.class, int.class);
@@ -61,7 +61,7 @@ public final class InlineKeys {
         code -> {
           for (RecordComponent component : type.getRecordComponents()) {
             maker.getDirect(code.aload(2), component, 1);
-            call(code, Piece.class, ClassMaker.directName("append", component));
+            call(code, InlineBytes.class, ClassMaker.directName("append", component));
           }
           code.return_();
         });
@@ -70,21 +70,21 @@ public final class InlineKeys {
 
   private record Strings() implements Encoder {
     @Override
-    public void append(Object key, Piece to) {
+    public void append(Object key, InlineBytes to) {
       to.appendString((String) key);
     }
   }
 
   private record Numbers() implements Encoder {
     @Override
-    public void append(Object key, Piece to) {
+    public void append(Object key, InlineBytes to) {
       to.appendLong(key instanceof Long number ? number : (Integer) key);
     }
   }
 
   private record Never() implements Encoder {
     @Override
-    public void append(Object key, Piece to) {
+    public void append(Object key, InlineBytes to) {
       to.overflow();
     }
   }

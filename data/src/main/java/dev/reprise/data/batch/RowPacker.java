@@ -183,7 +183,7 @@ public final class RowPacker {
         int offset = elsewhere.size();
         elsewhere.writeFixedLong(Unchecked.getLong(from, at));
         elsewhere.writeFixedLong(second);
-        Unchecked.putLong(from, at, Piece.place(offset, Piece.inlineLength(second)));
+        Unchecked.putLong(from, at, InlineBytes.place(offset, InlineBytes.inlineLength(second)));
       }
     }
     pieces = elsewhere.reserve(Rows.SLACK_BYTES);
@@ -291,7 +291,7 @@ public final class RowPacker {
     }
     for (long at = words.first(); at != words.end(); at += words.stride()) {
       long piece = Unchecked.getLong(words.array(), at);
-      out.writeFew(pieces, Piece.offset(piece), Piece.length(piece));
+      out.writeFew(pieces, InlineBytes.offset(piece), InlineBytes.length(piece));
     }
   }
 
@@ -325,7 +325,7 @@ public final class RowPacker {
       long piece = Unchecked.getLong(from, at);
       long word = Unchecked.getLong(bytes, (piece >>> 32) + offset);
       if (ragged) {
-        word = LittleEndian.lowBytes(word, Math.max(0, Piece.length(piece) - offset));
+        word = LittleEndian.lowBytes(word, Math.max(0, InlineBytes.length(piece) - offset));
       }
       Unchecked.putLong(column, next, word);
       any |= word;
@@ -355,8 +355,8 @@ public final class RowPacker {
   }
 
   private int indexOf(long piece, int mask) {
-    int from = Piece.offset(piece);
-    int length = Piece.length(piece);
+    int from = InlineBytes.offset(piece);
+    int length = InlineBytes.length(piece);
     int hash = (int) Keys.hash(pieces, from, length);
     for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
       if (slots[slot] == 0) {
@@ -365,9 +365,9 @@ public final class RowPacker {
         return slots[slot] - 1;
       }
       long other = Unchecked.getLong(distinct.array(), (slots[slot] - 1L) * Long.BYTES);
-      int otherFrom = Piece.offset(other);
+      int otherFrom = InlineBytes.offset(other);
       if (Arrays.equals(
-          pieces, from, from + length, pieces, otherFrom, otherFrom + Piece.length(other))) {
+          pieces, from, from + length, pieces, otherFrom, otherFrom + InlineBytes.length(other))) {
         return slots[slot] - 1;
       }
     }

@@ -93,7 +93,7 @@ final class RowUnpacker {
         pieces(to, form);
       }
       for (long at = to.first(); at != to.end(); at += to.stride()) {
-        Unchecked.putLong(to.array(), at + 8, Piece.ELSEWHERE);
+        Unchecked.putLong(to.array(), at + 8, InlineBytes.ELSEWHERE);
       }
     }
   }

@@ -25,7 +25,7 @@ public final class RowWriter extends Rows {
   }
 
   /** Starts a row, in place of any that was started but did not {@link #end}. */
-  public void begin(long time, Piece inlineKey) {
+  public void begin(long time, InlineBytes inlineKey) {
     put(TIME, time);
     put(KEY, inlineKey.low);
     put(KEY + 8, inlineKey.secondWord());
@@ -101,7 +101,7 @@ public final class RowWriter extends Rows {
   }
 
   void putString(int cell, String value) {
-    var piece = new Piece();
+    var piece = new InlineBytes();
     piece.appendString(value);
     if (piece.isInline()) {
       put(cell, piece.low);

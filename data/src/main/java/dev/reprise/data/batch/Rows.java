@@ -13,7 +13,7 @@ import java.util.Arrays;
 
 /**
  * A batch of keyed records as a task reads them, with a cursor. Rows have a fixed width, so a
- * number takes one load. Whatever is not a number is a {@link Piece} of canonical bytes.
+ * number takes one load. Whatever is not a number is a {@link InlineBytes} of canonical bytes.
  *
  * <pre>
  * row = event time: FIXED | key: PIECE | the value's columns, which its {@link RowCodec} chooses
@@ -188,8 +188,8 @@ public sealed class Rows permits RowWriter {
   }
 
   final void putElsewhere(int cell, int offset, int length) {
-    put(cell, Piece.place(offset, length));
-    put(cell + 8, Piece.ELSEWHERE);
+    put(cell, InlineBytes.place(offset, length));
+    put(cell + 8, InlineBytes.ELSEWHERE);
   }
 
   final ByteReader piece(int cell) {
@@ -215,11 +215,11 @@ public sealed class Rows permits RowWriter {
   }
 
   final int offsetOf(int cell) {
-    return word(cell + 8) < 0 ? Piece.offset(word(cell)) : (int) at + cell;
+    return word(cell + 8) < 0 ? InlineBytes.offset(word(cell)) : (int) at + cell;
   }
 
   final int lengthOf(int cell) {
     long second = word(cell + 8);
-    return second < 0 ? Piece.length(word(cell)) : Piece.inlineLength(second);
+    return second < 0 ? InlineBytes.length(word(cell)) : InlineBytes.inlineLength(second);
   }
 }

@@ -23,8 +23,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Generates the {@link RowCodec} of a record. A component that {@link Cells} can hold takes a word
- * or two, and any other takes a piece, which its own coder writes.
+ * Generates the {@link RowCodec} of a record. A component that {@link WordTypes} can hold takes a
+ * word or two, and any other takes a piece, which its own coder writes.
  */
 final class SplitRows {
   private static final int ROWS_IN_READ = 1;
@@ -63,7 +63,9 @@ final class SplitRows {
     for (RecordComponent component : type.getRecordComponents()) {
       Shape held = shape.member(fields.size()).shape();
       List<Column> cell =
-          isKeyLike(component, held) ? List.of() : Cells.columns(held.kind(), component.getType());
+          isKeyLike(component, held)
+              ? List.of()
+              : WordTypes.columns(held.kind(), component.getType());
       String name = held.kind() == Kind.ENUM ? "Enum" : ClassMaker.directName("", component);
       fields.add(
           new Field(
@@ -129,7 +131,7 @@ final class SplitRows {
         maker.getBoxed(code, field.component, RECORD);
         call(code.loadConstant(Schemas.where(field.component)), Coder.class, "present");
       }
-      call(code, Cells.class, "put" + field.cell);
+      call(code, WordTypes.class, "put" + field.cell);
     }
     code.return_();
   }
@@ -185,7 +187,7 @@ final class SplitRows {
     if (field.cell == null) {
       call(code, Rows.class, "string");
     } else {
-      call(code, Cells.class, "get" + field.cell);
+      call(code, WordTypes.class, "get" + field.cell);
     }
   }
 }

@@ -91,7 +91,9 @@ public final class AvroSkip {
       }
       case ARRAY, MAP -> {
         boolean map = schema.getType() == Schema.Type.MAP;
-        for (int left = Items.readCount(in); left > 0; left = Items.next(left, in)) {
+        for (int left = CollectionWriter.readCount(in);
+            left > 0;
+            left = CollectionWriter.next(left, in)) {
           int start = in.position();
           in.skip(map ? in.readZigzag() : 0);
           skip(map ? schema.getValueType() : schema.getElementType(), in, depth);

@@ -193,7 +193,7 @@ public final class Coders {
 
     @Override
     public Object read(ByteReader in, int depth) {
-      int count = Items.readCount(in);
+      int count = CollectionWriter.readCount(in);
       var list = new ArrayList<@Nullable Object>(Math.min(count, 64));
       readInto(list, count, element, in, depth);
       return Collections.unmodifiableList(list);
@@ -203,7 +203,7 @@ public final class Coders {
   private record Sets(Shape shape, Coder element, String where) implements Coder {
     @Override
     public void write(@Nullable Object value, ByteWriter out, int depth) {
-      var items = new Items(shape, out);
+      var items = new CollectionWriter(shape, out);
       for (Object item : (Collection<?>) present(value, where)) {
         items.beginKey();
         element.write(item, out, depth);
@@ -215,14 +215,14 @@ public final class Coders {
     @Override
     public Object read(ByteReader in, int depth) {
       var set = new LinkedHashSet<@Nullable Object>();
-      readInto(set, Items.readCount(in), element, in, depth);
+      readInto(set, CollectionWriter.readCount(in), element, in, depth);
       return Collections.unmodifiableSet(set);
     }
   }
 
   private static void readInto(
       Collection<@Nullable Object> into, int count, Coder element, ByteReader in, int depth) {
-    for (int left = count; left > 0; left = Items.next(left, in)) {
+    for (int left = count; left > 0; left = CollectionWriter.next(left, in)) {
       into.add(element.read(in, depth));
     }
   }
@@ -230,7 +230,7 @@ public final class Coders {
   private record Maps(Shape shape, Coder key, Coder mapped, String where) implements Coder {
     @Override
     public void write(@Nullable Object value, ByteWriter out, int depth) {
-      var items = new Items(shape, out);
+      var items = new CollectionWriter(shape, out);
       for (Map.Entry<?, ?> entry : ((Map<?, ?>) present(value, where)).entrySet()) {
         items.beginKey();
         key.write(entry.getKey(), out, depth);
@@ -245,7 +245,9 @@ public final class Coders {
     @Override
     public Object read(ByteReader in, int depth) {
       var map = new LinkedHashMap<@Nullable Object, @Nullable Object>();
-      for (int left = Items.readCount(in); left > 0; left = Items.next(left, in)) {
+      for (int left = CollectionWriter.readCount(in);
+          left > 0;
+          left = CollectionWriter.next(left, in)) {
         map.put(key.read(in, depth), mapped.read(in, depth));
       }
       return Collections.unmodifiableMap(map);

@@ -29,8 +29,10 @@ public interface Copier {
   static Copier items(
       Shape wanted, Copier key, Copier value, Supplier<RuntimeException> repeatedKey) {
     return (in, out, depth) -> {
-      var items = new Items(wanted, out);
-      for (int left = Items.readCount(in); left > 0; left = Items.next(left, in)) {
+      var items = new CollectionWriter(wanted, out);
+      for (int left = CollectionWriter.readCount(in);
+          left > 0;
+          left = CollectionWriter.next(left, in)) {
         items.beginKey();
         key.copy(in, out, depth);
         items.endKey(out.size());

@@ -40,7 +40,7 @@ final class RecordCodec {
   }
 
   private void write(CodeBuilder code, Runnable depth) {
-    var out = new Appender(maker, code, type, Scalars.class, 0);
+    var out = new WriterGenerator(maker, code, type, Scalars.class, 0);
     RecordComponent[] components = type.getRecordComponents();
     for (int i = 0; i < components.length; i++) {
       RecordComponent component = components[i];
@@ -51,8 +51,8 @@ final class RecordCodec {
       }
       out.throughWriter(() -> {
         maker.push(code, Coders.of(component, held), Coder.class);
-        maker.getBoxed(code, component, Appender.RECORD);
-        code.aload(Appender.OUT);
+        maker.getBoxed(code, component, WriterGenerator.RECORD);
+        code.aload(WriterGenerator.OUT);
         depth.run();
         call(code, Coder.class, "write");
       });
@@ -61,7 +61,7 @@ final class RecordCodec {
   }
 
   private void read(CodeBuilder code, Runnable depth) {
-    var in = new Taker(code);
+    var in = new ReaderGenerator(code);
     RecordComponent[] components = type.getRecordComponents();
     maker.construct(
         code,
@@ -73,7 +73,7 @@ final class RecordCodec {
           } else {
             in.throughReader(() -> {
               maker.push(code, Coders.of(components[i], held), Coder.class);
-              code.aload(Taker.IN);
+              code.aload(ReaderGenerator.IN);
               depth.run();
               call(code, Coder.class, "read");
             });

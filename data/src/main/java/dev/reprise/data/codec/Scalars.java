@@ -144,7 +144,7 @@ public final class Scalars {
   /** Returns -1 unless the string is short and ASCII. */
   static int putString(String value, byte[] to, int at) {
     int length = value.length();
-    if (length > Appender.SHORT_STRING || !Ascii.copy(value, to, at + 1, false)) {
+    if (length > WriterGenerator.SHORT_STRING || !Ascii.copy(value, to, at + 1, false)) {
       return -1;
     }
     Unchecked.putByte(to, at, length << 1);
@@ -175,13 +175,13 @@ public final class Scalars {
     int at = in.position();
     if (at <= array.length - ByteReader.LOOK_AHEAD) {
       long word = Unchecked.getLong(array, at);
-      if (Words.holdsCode(word, array, at)) {
-        in.advanceTo(at + Words.widthOfCode(word));
-        return Words.takeCode(word, array, at);
+      if (WordDecoders.holdsCode(word, array, at)) {
+        in.advanceTo(at + WordDecoders.widthOfCode(word));
+        return WordDecoders.takeCode(word, array, at);
       }
-      if (Words.holdsString(word, array, at)) {
-        in.advanceTo(at + Words.widthOfString(word));
-        return Words.takeString(word, array, at);
+      if (WordDecoders.holdsString(word, array, at)) {
+        in.advanceTo(at + WordDecoders.widthOfString(word));
+        return WordDecoders.takeString(word, array, at);
       }
     }
     return readAnyString(in);

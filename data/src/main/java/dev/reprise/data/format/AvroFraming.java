@@ -113,7 +113,7 @@ final class AvroFraming implements Framing {
     int marker = header.length - SYNC_SIZE;
     int last = bytes.to() - SYNC_SIZE;
     for (int at = bytes.from(); at <= last; at++) {
-      at = Texts.find(array, at, last, header[marker], header[marker]);
+      at = TextLines.find(array, at, last, header[marker], header[marker]);
       if (Arrays.equals(array, at, at + SYNC_SIZE, header, marker, header.length)) {
         return at + SYNC_SIZE;
       }

@@ -65,12 +65,12 @@ final class CsvDecoder<T> implements Decoder<T> {
     if (bytes.length() <= width
         || array[bytes.from()] <= ' '
         || bytes.equals(context)
-        || Texts.find(array, bytes.from(), to, '"', '\r') < to) {
+        || TextLines.find(array, bytes.from(), to, '"', '\r') < to) {
       return null;
     }
     starts[0] = bytes.from();
     for (int cell = 0; cell < width; cell++) {
-      int end = Texts.find(array, starts[cell], to, separator, '\n');
+      int end = TextLines.find(array, starts[cell], to, separator, '\n');
       if ((end == to) != (cell == width - 1) || (end < to && array[end] == '\n')) {
         return null;
       }
@@ -92,7 +92,7 @@ final class CsvDecoder<T> implements Decoder<T> {
   }
 
   private @Nullable T decodeAny(Bytes bytes) {
-    String row = Texts.line(bytes);
+    String row = TextLines.line(bytes);
     if (row.isEmpty() || (row.isBlank() && !emptyRowIsRecord)) {
       return null;
     }
@@ -124,7 +124,7 @@ final class CsvDecoder<T> implements Decoder<T> {
   }
 
   private int[] readHeader() {
-    header = context.length() == 0 ? null : Texts.line(context);
+    header = context.length() == 0 ? null : TextLines.line(context);
     if (header == null) {
       width = columns.size();
       return IntStream.range(0, width).toArray();

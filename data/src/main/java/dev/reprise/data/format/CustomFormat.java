@@ -36,7 +36,7 @@ final class CustomFormat<T> implements Decoder<T>, Encoder<T> {
     }
     for (int i = format.isLines() ? 0 : bytes.length; i < bytes.length; i++) {
       if (bytes[i] == '\n') {
-        throw Texts.notOneLine();
+        throw TextLines.notOneLine();
       }
     }
     out.write(bytes);

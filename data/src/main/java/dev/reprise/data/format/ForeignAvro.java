@@ -8,8 +8,8 @@ import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.codec.Shape;
 import dev.reprise.data.json.BadLine;
-import dev.reprise.data.json.Spelling;
-import dev.reprise.data.json.Wrappers;
+import dev.reprise.data.json.FieldSpelling;
+import dev.reprise.data.json.WrapperCheck;
 import dev.reprise.data.record.Records;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -169,7 +169,7 @@ final class ForeignAvro {
   private int[] targets(Schema written, Shape wanted) {
     int[] exact = written.getFields().stream().mapToInt(it -> indexOf(it.name(), wanted)).toArray();
     int[] targets = exact.clone();
-    var spelling = new Spelling(wanted);
+    var spelling = new FieldSpelling(wanted);
     for (int i = 0; i < exact.length && !oldRules; i++) {
       int alike = spelling.find(written.getFields().get(i).name());
       if (exact[i] < 0 && Arrays.stream(exact).noneMatch(it -> it == alike)) {
@@ -191,7 +191,7 @@ final class ForeignAvro {
       String inner = knownInside(outer.schema(), wanted, new HashSet<>());
       if (inner != null) {
         return (_, _, _) -> {
-          throw Wrappers.found(outer.name(), inner);
+          throw WrapperCheck.found(outer.name(), inner);
         };
       }
     }
@@ -205,9 +205,10 @@ final class ForeignAvro {
     } else if (written.getType() == Schema.Type.ARRAY) {
       inside = List.of(written.getElementType());
     } else if (written.getType() == Schema.Type.RECORD && visited.add(written.getFullName())) {
-      var spelling = new Spelling(wanted);
+      var spelling = new FieldSpelling(wanted);
       for (Schema.Field field : written.getFields()) {
-        if (indexOf(field.name(), wanted) >= 0 || spelling.find(field.name()) != Spelling.NONE) {
+        if (indexOf(field.name(), wanted) >= 0
+            || spelling.find(field.name()) != FieldSpelling.NONE) {
           return field.name();
         }
       }

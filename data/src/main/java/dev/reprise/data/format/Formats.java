@@ -36,7 +36,7 @@ public final class Formats {
       Function<Class<?>, LineReader<?>> json) {
     return switch ((Format<?>) format) {
       case Format.Json _ -> new JsonDecoder<>((LineReader<T>) json.apply(type));
-      case Format.Text _ -> bytes -> type.cast(Texts.line(bytes));
+      case Format.Text _ -> bytes -> type.cast(TextLines.line(bytes));
       case Format.Csv csv -> new CsvDecoder<>(csv, Codecs.of(type), oldRules);
       case Format.Avro _ -> new AvroDecoder<>(Codecs.of(type), false, oldRules);
       case Format.RegistryAvro _ -> new AvroDecoder<>(Codecs.of(type), true, oldRules);
@@ -61,7 +61,7 @@ public final class Formats {
         };
       }
       case Format.Text _ ->
-          (value, out) -> out.write(Texts.oneLine((String) value).getBytes(UTF_8));
+          (value, out) -> out.write(TextLines.oneLine((String) value).getBytes(UTF_8));
       case Format.Csv csv -> new CsvEncoder<>(csv, Codecs.of(type));
       case Format.Custom<?> custom -> new CustomFormat<>(custom, type);
       case Format.Messages<?, ?> _, Format.Enveloped<?> _ ->
@@ -84,7 +84,7 @@ public final class Formats {
       bytes.clear();
       encoder.encode(value, bytes);
       checkSize(bytes.size());
-      Texts.writeLine(bytes.array(), 0, bytes.size(), out);
+      TextLines.writeLine(bytes.array(), 0, bytes.size(), out);
     };
   }
 

@@ -77,7 +77,7 @@ final class LineFraming implements Framing {
             new Bytes(array, from, textEnd),
             lines);
       } else {
-        Texts.writeLine(array, from, textEnd, lines);
+        TextLines.writeLine(array, from, textEnd, lines);
       }
       for (int at = lineFeed(array, from, end); at < end; at = lineFeed(array, at + 1, end)) {
         lines.writeByte('\n');
@@ -89,7 +89,7 @@ final class LineFraming implements Framing {
 
   /** A quote that is never closed spoils only its own line. */
   private int endOfRow(byte[] array, int from, int to, boolean last) {
-    int end = Texts.find(array, from, to, '\n', separator == NO_SEPARATOR ? '\n' : '"');
+    int end = TextLines.find(array, from, to, '\n', separator == NO_SEPARATOR ? '\n' : '"');
     if (end < to && array[end] == '"') {
       end = unquotedLineFeed(array, from, to);
     }
@@ -129,6 +129,6 @@ final class LineFraming implements Framing {
   }
 
   private static int lineFeed(byte[] array, int from, int to) {
-    return Texts.find(array, from, to, '\n', '\n');
+    return TextLines.find(array, from, to, '\n', '\n');
   }
 }

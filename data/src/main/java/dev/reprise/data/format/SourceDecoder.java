@@ -4,8 +4,8 @@ import dev.reprise.api.Format;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.json.JsonLines;
 import dev.reprise.data.json.LineReader;
-import dev.reprise.data.skeleton.Learner;
 import dev.reprise.data.skeleton.LinePacker;
+import dev.reprise.data.skeleton.SkeletonLearner;
 import dev.reprise.data.skeleton.SkeletonReader;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,7 @@ public final class SourceDecoder<T> {
       Format<? super T> format,
       Class<T> type,
       boolean oldRules,
-      Function<Class<?>, Learner> learner) {
+      Function<Class<?>, SkeletonLearner> learner) {
     any =
         new RecordLines<>(
             oldRules

@@ -4,10 +4,10 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Utf8;
-import dev.reprise.data.codec.Appender;
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.codec.Shape;
+import dev.reprise.data.codec.WriterGenerator;
 import java.util.Base64;
 
 /**
@@ -50,7 +50,8 @@ public final class AsText {
       }
       case INT, LONG ->
           out.size(
-              JsonOutput.putLong(in.readZigzag(), out.reserve(Appender.NUMBER_BYTES), out.size()));
+              JsonOutput.putLong(
+                  in.readZigzag(), out.reserve(WriterGenerator.NUMBER_BYTES), out.size()));
       case ENUM ->
           Utf8.encode(shape.member(Scalars.readIndex(in, shape.memberCount())).jsonName(), out);
       case BYTES -> out.write(Base64.getEncoder().encode((byte[]) Scalars.read(Kind.BYTES, in)));

@@ -1,13 +1,13 @@
 package dev.reprise.data.json;
 
-import static dev.reprise.data.codec.Appender.NUMBER_BYTES;
+import static dev.reprise.data.codec.WriterGenerator.NUMBER_BYTES;
 import static dev.reprise.data.json.JsonOutput.writeAscii;
 import static dev.reprise.data.json.JsonOutput.writeString;
 
 import dev.reprise.data.bytes.Ascii;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
-import dev.reprise.data.codec.Items;
+import dev.reprise.data.codec.CollectionWriter;
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.codec.Shape;
@@ -89,7 +89,9 @@ final class AvroToJson {
     boolean object = shape.kind() == Kind.MAP && isObject(shape);
     out.writeByte(object ? '{' : '[');
     int start = out.size();
-    for (int left = Items.readCount(in); left > 0; left = Items.next(left, in)) {
+    for (int left = CollectionWriter.readCount(in);
+        left > 0;
+        left = CollectionWriter.next(left, in)) {
       if (out.size() > start) {
         out.writeByte(',');
       }

@@ -35,10 +35,10 @@ final class JsonInput {
   private static final String FIELD_NAME = "a field name in quotes";
 
   /** The leads that the last line looked up, in order. Most producers write every line alike. */
-  private final @Nullable Lead[] inOrder = new Lead[64];
+  private final @Nullable FieldLeadIn[] inOrder = new FieldLeadIn[64];
 
   /** Leads by a hash of their first word, for producers that don't. */
-  private final @Nullable Lead[] byStart = new Lead[256];
+  private final @Nullable FieldLeadIn[] byStart = new FieldLeadIn[256];
 
   private final boolean oldRules;
 
@@ -272,7 +272,7 @@ final class JsonInput {
   private int readLead(Names names) {
     long first = getLong(array, position);
     long second = getLong(array, position + 8L);
-    Lead lead = leadAt(inOrder, nextLead++);
+    FieldLeadIn lead = leadAt(inOrder, nextLead++);
     if (!lead.matches(first, second, names)) {
       return readUnexpectedLead(lead, first, second, names);
     }
@@ -280,14 +280,14 @@ final class JsonInput {
     return lead.field;
   }
 
-  private int readUnexpectedLead(Lead expected, long first, long second, Names names) {
-    Lead lead = leadAt(byStart, Names.hash(first));
+  private int readUnexpectedLead(FieldLeadIn expected, long first, long second, Names names) {
+    FieldLeadIn lead = leadAt(byStart, Names.hash(first));
     if (lead.matches(first, second, names)) {
       position += lead.length;
     } else {
       int start = position;
       int field = parseLead(names);
-      if (field == END || position - start > Lead.MAX_BYTES) {
+      if (field == END || position - start > FieldLeadIn.MAX_BYTES) {
         return field;
       }
       lead.set(first, second, position - start, names, field);
@@ -312,20 +312,20 @@ final class JsonInput {
   }
 
   /** Looks again at the unknown name that the cursor has just passed. */
-  private int spelledOtherwise(int start, Spelling spelling) {
+  private int spelledOtherwise(int start, FieldSpelling spelling) {
     boolean plain = JsonStrings.plainEnd(array, start + 1) == position - 1;
     if (plain && !spelling.mayFind(array, start + 1, position - 1)) {
       return Names.UNKNOWN;
     }
     position = start;
     int field = spelling.find(JsonStrings.readString(this));
-    return field == Spelling.NONE ? Names.UNKNOWN : ALIKE - field;
+    return field == FieldSpelling.NONE ? Names.UNKNOWN : ALIKE - field;
   }
 
-  private static Lead leadAt(@Nullable Lead[] leads, int index) {
-    Lead lead = leads[index & (leads.length - 1)];
+  private static FieldLeadIn leadAt(@Nullable FieldLeadIn[] leads, int index) {
+    FieldLeadIn lead = leads[index & (leads.length - 1)];
     if (lead == null) {
-      lead = new Lead();
+      lead = new FieldLeadIn();
       leads[index & (leads.length - 1)] = lead;
     }
     return lead;

@@ -51,8 +51,8 @@ public final class JsonLines {
   /**
    * As {@link #reader(Class)}, for input that may have been captured by an earlier release.
    *
-   * @param oldRules whether to read as 0.2.0 did, which knew no other {@link Spelling} of a field
-   *     and refused no {@link Wrappers}
+   * @param oldRules whether to read as 0.2.0 did, which knew no other {@link FieldSpelling} of a
+   *     field and refused no {@link WrapperCheck}
    */
   public static <T> LineReader<T> reader(Class<T> type, boolean oldRules) {
     return new Reader<>(PARSERS.get(type), oldRules);

@@ -5,7 +5,7 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.bytes.Unchecked;
 import dev.reprise.data.bytes.Utf8;
-import dev.reprise.data.codec.Appender;
+import dev.reprise.data.codec.WriterGenerator;
 import java.time.LocalDate;
 import java.util.HexFormat;
 import java.util.stream.LongStream;
@@ -139,7 +139,7 @@ final class JsonOutput {
 
   /** Returns -1 unless the string is short and plain. */
   static int putString(String value, byte[] to, int at) {
-    return value.length() <= Appender.SHORT_STRING ? putPlainString(value, to, at) : -1;
+    return value.length() <= WriterGenerator.SHORT_STRING ? putPlainString(value, to, at) : -1;
   }
 
   private static int putPlainString(String value, byte[] to, int at) {

@@ -2,7 +2,7 @@ package dev.reprise.data.json;
 
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Utf8;
-import dev.reprise.data.codec.Items;
+import dev.reprise.data.codec.CollectionWriter;
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.codec.Shape;
@@ -171,7 +171,7 @@ final class JsonToAvro {
       int object = in.position();
       int first = in.firstField(object, names);
       if (first == JsonInput.END) {
-        Wrappers.refuse(in, object, names);
+        WrapperCheck.refuse(in, object, names);
       }
       for (int i = first; i != JsonInput.END; i = in.nextField(object, names)) {
         try {
@@ -244,7 +244,7 @@ final class JsonToAvro {
 
   private static Step array(Shape shape, Step element) {
     return (in, out, depth) -> {
-      var items = new Items(shape, out);
+      var items = new CollectionWriter(shape, out);
       int index = 0;
       for (boolean more = in.openArray(); more; more = in.moreInArray(), index++) {
         try {
@@ -262,7 +262,7 @@ final class JsonToAvro {
   private Step entries(Shape map) {
     Fields entry = fields(List.of("key", "value"), List.of(map.key(), map.element()));
     return (in, out, depth) -> {
-      var items = new Items(map, out);
+      var items = new CollectionWriter(map, out);
       int index = 0;
       for (boolean more = in.openArray(); more; more = in.moreInArray(), index++) {
         try {
@@ -280,7 +280,7 @@ final class JsonToAvro {
     Step key = step(map.key());
     Step value = step(map.element());
     return (in, out, depth) -> {
-      var items = new Items(map, out);
+      var items = new CollectionWriter(map, out);
       for (boolean more = in.openObject(); more; more = in.moreInObject()) {
         String name = JsonStrings.readString(in);
         try {
@@ -330,7 +330,7 @@ final class JsonToAvro {
     }
   }
 
-  private static void finish(Items items) {
+  private static void finish(CollectionWriter items) {
     if (!items.finish()) {
       throw new BadLine("it has the same key twice");
     }

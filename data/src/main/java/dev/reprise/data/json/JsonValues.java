@@ -49,10 +49,10 @@ public final class JsonValues {
     return type.reader.read(in, scratch);
   }
 
-  /** Checks a valid object that has none of a record's fields; see {@link Wrappers}. */
+  /** Checks a valid object that has none of a record's fields; see {@link WrapperCheck}. */
   public void refuseWrapper(byte[] line, int from, int to, Names fields) {
     in.reset(line, to);
-    Wrappers.refuse(in, from, fields);
+    WrapperCheck.refuse(in, from, fields);
   }
 
   /** Finds the first quote, backslash, control character or byte that is not ASCII. */

@@ -21,13 +21,13 @@ public final class Names {
   private final List<String> names;
   private final Map<String, Integer> members = new HashMap<>();
   private final Entry[] table;
-  private final Spelling spelling;
+  private final FieldSpelling spelling;
 
   public Names(List<String> names) {
-    this(names, Spelling.EXACT);
+    this(names, FieldSpelling.EXACT);
   }
 
-  Names(List<String> names, Spelling spelling) {
+  Names(List<String> names, FieldSpelling spelling) {
     this(names, names, spelling);
   }
 
@@ -36,10 +36,10 @@ public final class Names {
     this(
         shape.members().stream().map(Shape.Member::jsonName).toList(),
         shape.members().stream().map(m -> m.jsonNameIsChosen() ? m.jsonName() : m.name()).toList(),
-        shape.kind() == Kind.RECORD ? new Spelling(shape) : Spelling.EXACT);
+        shape.kind() == Kind.RECORD ? new FieldSpelling(shape) : FieldSpelling.EXACT);
   }
 
-  private Names(List<String> names, List<String> otherSpellings, Spelling spelling) {
+  private Names(List<String> names, List<String> otherSpellings, FieldSpelling spelling) {
     this.spelling = spelling;
     this.names = names;
     for (int i = 0; i < names.size(); i++) {
@@ -67,7 +67,7 @@ public final class Names {
   }
 
   /** The other names that a record's fields go by in an object that lacks their own. */
-  public Spelling spelling() {
+  public FieldSpelling spelling() {
     return spelling;
   }
 

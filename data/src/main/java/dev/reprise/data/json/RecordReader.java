@@ -69,7 +69,7 @@ final class RecordReader {
     shape.members().forEach(member -> all.add(member.jsonName()));
     shape.members().forEach(member -> all.add(member.name()));
     all.add(JsonLines.CASE_FIELD);
-    return new Names(List.copyOf(all), new Spelling(shape));
+    return new Names(List.copyOf(all), new FieldSpelling(shape));
   }
 
   static boolean suits(Shape shape) {
@@ -244,7 +244,7 @@ final class RecordReader {
 
   static void require(JsonInput in, int object, long seen, long required, Names names) {
     if (seen == 0) {
-      Wrappers.refuse(in, object, names);
+      WrapperCheck.refuse(in, object, names);
     }
     if ((required & ~seen) != 0) {
       throw blame(BadLine.missing(), Long.numberOfTrailingZeros(required & ~seen), names);

@@ -4,11 +4,11 @@ import static dev.reprise.data.codec.ClassMaker.call;
 
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.LittleEndian;
-import dev.reprise.data.codec.Appender;
 import dev.reprise.data.codec.ClassMaker;
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Schemas;
 import dev.reprise.data.codec.Shape;
+import dev.reprise.data.codec.WriterGenerator;
 import java.lang.classfile.CodeBuilder;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.RecordComponent;
@@ -42,7 +42,7 @@ final class RecordWriter {
               IntStream.range(0, components.length)
                   .map(i -> prefix(shape, i, opening).length)
                   .sum();
-          var out = new Appender(maker, code, type, JsonOutput.class, textBytes + 1);
+          var out = new WriterGenerator(maker, code, type, JsonOutput.class, textBytes + 1);
           for (int i = 0; i < components.length; i++) {
             putText(code, out, prefix(shape, i, opening));
             Shape held = shape.member(i).shape();
@@ -69,7 +69,7 @@ final class RecordWriter {
     return text.toArray();
   }
 
-  private static void putText(CodeBuilder code, Appender out, byte[] text) {
+  private static void putText(CodeBuilder code, WriterGenerator out, byte[] text) {
     byte[] padded = Arrays.copyOf(text, text.length + 8);
     for (int at = 0; at < text.length; at += 8) {
       code.loadConstant(LittleEndian.getLong(padded, at))
@@ -84,7 +84,7 @@ final class RecordWriter {
         code,
         Printers.of(component.getGenericType(), held, Schemas.where(component)),
         Printer.class);
-    maker.getBoxed(code, component, Appender.RECORD);
-    call(code.aload(Appender.OUT).aload(SCRATCH), Printer.class, "print");
+    maker.getBoxed(code, component, WriterGenerator.RECORD);
+    call(code.aload(WriterGenerator.OUT).aload(SCRATCH), Printer.class, "print");
   }
 }

@@ -17,7 +17,7 @@ public final class SkeletonReader<T> implements LineReader<T> {
   private static final int SAMPLED_LINES = 100;
 
   private final LineReader<T> general;
-  private final Learner learner;
+  private final SkeletonLearner learner;
   private final LinePacker packer;
   private final LineCursor cursor;
   private final List<byte[]> sample = new ArrayList<>();
@@ -33,7 +33,7 @@ public final class SkeletonReader<T> implements LineReader<T> {
   private int count;
   private int missed;
 
-  public SkeletonReader(LineReader<T> general, Learner learner, LinePacker packer) {
+  public SkeletonReader(LineReader<T> general, SkeletonLearner learner, LinePacker packer) {
     this.general = general;
     this.learner = learner;
     this.packer = packer;
@@ -104,7 +104,7 @@ public final class SkeletonReader<T> implements LineReader<T> {
 
   private @Nullable Object parseCopy(Skeleton.Code fast, int start, int limit) {
     int length = lineEnd(array, start, limit) + 1 - start;
-    if (start + length > limit || length > Learner.MAX_LINE_BYTES) {
+    if (start + length > limit || length > SkeletonLearner.MAX_LINE_BYTES) {
       return null;
     }
     if (copy.length < length + LineCursor.PADDING) {
@@ -120,7 +120,7 @@ public final class SkeletonReader<T> implements LineReader<T> {
     missed++;
     if (sample.size() < SAMPLED_LINES && learner.wantsLines()) {
       int end = lineEnd(in.array(), in.position(), in.limit());
-      if (end - in.position() <= Learner.MAX_LINE_BYTES) {
+      if (end - in.position() <= SkeletonLearner.MAX_LINE_BYTES) {
         sample.add(Arrays.copyOfRange(in.array(), in.position(), end));
       }
     }

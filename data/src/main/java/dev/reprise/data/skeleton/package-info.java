@@ -2,7 +2,7 @@
  * Learns the skeletons of a source's lines of JSON, parses by them, and packs the lines for the
  * log.
  *
- * <p>A {@link dev.reprise.data.skeleton.Learner} turns a sample into a {@link
+ * <p>A {@link dev.reprise.data.skeleton.SkeletonLearner} turns a sample into a {@link
  * dev.reprise.data.skeleton.Skeleton}: the text that lines share, with holes for their values. Code
  * is generated from that. A {@link dev.reprise.data.skeleton.SkeletonReader} runs it, and gives a
  * line that does not fit to the general parser, so what was learned never changes a result. {@link

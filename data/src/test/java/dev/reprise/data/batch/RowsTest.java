@@ -55,7 +55,7 @@ class RowsTest {
       K key = keyOf.apply(value);
       var keyBytes = new ByteWriter();
       Codecs.of(keyType).write(key, keyBytes);
-      var inline = new Piece();
+      var inline = new InlineBytes();
       InlineKeys.of(keyType).append(key, inline);
       if (inline.isInline()) {
         assertThat(inline.hash())

@@ -90,7 +90,7 @@ class SkeletonTest {
 
   /** A task's side and a log reader's, beside the general parser. */
   private static final class Rig<T> {
-    final Learner learner;
+    final SkeletonLearner learner;
     final SourceDecoder<T> decoder;
     final LineReader<T> general;
     LineUnpacker unpacker = new LineUnpacker();
@@ -100,7 +100,7 @@ class SkeletonTest {
     long packedBytes;
 
     Rig(Format<? super T> format, Class<T> type, boolean packs) {
-      learner = new Learner(type);
+      learner = new SkeletonLearner(type);
       decoder = new SourceDecoder<>(format, type, false, _ -> learner);
       general = new RecordLines<>(Formats.decoder(format, type));
       decoder.packer().turn(packs);

@@ -1,7 +1,7 @@
 package dev.reprise.engine.code;
 
 import dev.reprise.api.Replayable;
-import dev.reprise.engine.code.Value.Trait;
+import dev.reprise.engine.code.KnownValue.Trait;
 import java.lang.classfile.AttributedElement;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassModel;
@@ -47,14 +47,14 @@ public final class CodeCheck {
       MethodModel method,
       boolean defining,
       boolean excused,
-      List<Value> arguments) {}
+      List<KnownValue> arguments) {}
 
   private final String definition;
   private final ClassFiles classes;
   private final List<String> ownPackages;
   private final Queue<Visit> waiting = new ArrayDeque<>();
   private final Set<Object> seen = new HashSet<>();
-  private final Map<String, Value> fields = new HashMap<>();
+  private final Map<String, KnownValue> fields = new HashMap<>();
   private final Set<Finding> findings =
       new TreeSet<>(
           Comparator.comparing(Finding::className)
@@ -90,7 +90,7 @@ public final class CodeCheck {
 
   private void run() {
     seen.clear();
-    List<Value> self = List.of(Value.with(Trait.LONG_LIVED));
+    List<KnownValue> self = List.of(KnownValue.with(Trait.LONG_LIVED));
     visit(definition, "<init>", "()V", true, false, self);
     visit(definition, "define", "(Ldev/reprise/api/Pipeline;)V", true, false, self);
     while (!waiting.isEmpty()) {
@@ -141,7 +141,7 @@ public final class CodeCheck {
         .map(ClassEntry::asInternalName);
   }
 
-  void visit(MemberRefEntry method, boolean defining, boolean excused, List<Value> arguments) {
+  void visit(MemberRefEntry method, boolean defining, boolean excused, List<KnownValue> arguments) {
     String owner = method.owner().asInternalName();
     String name = method.name().stringValue();
     visit(owner, name, method.type().stringValue(), defining, excused, arguments);
@@ -156,7 +156,7 @@ public final class CodeCheck {
       String descriptor,
       boolean defining,
       boolean excused,
-      List<Value> arguments) {
+      List<KnownValue> arguments) {
     ClassModel type = own(owner);
     if (type == null) {
       return;
@@ -164,7 +164,7 @@ public final class CodeCheck {
     initialize(owner);
     for (MethodModel method : type.methods()) {
       if (method.methodName().equalsString(name) && method.methodType().equalsString(descriptor)) {
-        List<Value> copies = arguments.stream().map(Value::copy).toList();
+        List<KnownValue> copies = arguments.stream().map(KnownValue::copy).toList();
         var traits = arguments.stream().map(it -> Set.copyOf(it.traits)).toList();
         if (seen.add(List.of(owner, name, descriptor, defining, excused, traits))) {
           boolean quiet = excused || excused(type) || excused(method);
@@ -189,7 +189,7 @@ public final class CodeCheck {
    *
    * @param decoded whether the engine constructs them
    */
-  void instantiate(String name, Value instance, boolean decoded) {
+  void instantiate(String name, KnownValue instance, boolean decoded) {
     ClassModel type = own(name);
     if (type == null
         || neverReplayed(name)
@@ -215,7 +215,7 @@ public final class CodeCheck {
   }
 
   /** All that a field of the pipeline's own may hold, or null for another's field. */
-  @Nullable Value field(MemberRefEntry field) {
+  @Nullable KnownValue field(MemberRefEntry field) {
     String owner = field.owner().asInternalName();
     ClassModel type = own(owner);
     if (type == null) {
@@ -225,7 +225,7 @@ public final class CodeCheck {
     return fields.computeIfAbsent(
         owner + "." + field.name(),
         _ -> {
-          var value = new Value();
+          var value = new KnownValue();
           value.name = "the field " + field.name().stringValue().replace("val$", "");
           for (FieldModel declared : type.fields()) {
             value.and(

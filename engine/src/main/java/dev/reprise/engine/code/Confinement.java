@@ -20,7 +20,7 @@ final class Confinement {
   private Confinement() {}
 
   static byte[] addTo(byte[] bytes) {
-    return Bodies.replace(bytes, _ -> true, Confinement::copy);
+    return MethodBodies.replace(bytes, _ -> true, Confinement::copy);
   }
 
   private static void copy(CodeModel body, CodeBuilder code) {
@@ -39,7 +39,7 @@ final class Confinement {
         default -> code.with(element);
       }
     }
-    Bodies.keepStackMaps(body, code);
+    MethodBodies.keepStackMaps(body, code);
   }
 
   private static boolean allowed(MemberRefEntry method) {
@@ -71,11 +71,12 @@ final class Confinement {
   }
 
   private static void check(CodeBuilder code) {
-    Bodies.callAsCaller(code, Confined.class, "check", MethodTypeDesc.of(CD_void, CD_Object));
+    MethodBodies.callAsCaller(code, Confined.class, "check", MethodTypeDesc.of(CD_void, CD_Object));
   }
 
   private static void refuse(MemberRefEntry method, CodeBuilder code) {
     code.ldc(method.owner().asInternalName().replace('/', '.') + "." + method.name());
-    Bodies.callAsCaller(code, Confined.class, "refuse", MethodTypeDesc.of(CD_void, CD_String));
+    MethodBodies.callAsCaller(
+        code, Confined.class, "refuse", MethodTypeDesc.of(CD_void, CD_String));
   }
 }

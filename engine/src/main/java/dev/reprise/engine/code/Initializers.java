@@ -23,16 +23,16 @@ final class Initializers {
   private Initializers() {}
 
   static byte[] enclose(byte[] bytes) {
-    return Bodies.replace(
+    return MethodBodies.replace(
         bytes,
         body ->
             body.parent().orElseThrow().methodName().equalsString(CLASS_INIT_NAME)
-                && body.codeLength() <= Bodies.LONGEST,
+                && body.codeLength() <= MethodBodies.LONGEST,
         Initializers::copy);
   }
 
   private static void copy(CodeModel body, CodeBuilder code) {
-    Bodies.callAsCaller(code, Initializing.class, "begin", MTD_void);
+    MethodBodies.callAsCaller(code, Initializing.class, "begin", MTD_void);
     Label start = code.newBoundLabel();
     for (CodeElement element : body) {
       if (element instanceof ReturnInstruction) {
@@ -45,7 +45,7 @@ final class Initializers {
     Label thrown = code.newBoundLabel();
     code.invokestatic(INITIALIZING, "end", MTD_void).athrow();
     code.exceptionCatchAll(start, thrown, thrown);
-    Bodies.keepStackMaps(
+    MethodBodies.keepStackMaps(
         body,
         code,
         StackMapFrameInfo.of(

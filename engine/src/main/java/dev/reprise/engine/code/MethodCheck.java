@@ -1,11 +1,11 @@
 package dev.reprise.engine.code;
 
-import static dev.reprise.engine.code.Value.Trait.EXCUSED;
-import static dev.reprise.engine.code.Value.Trait.HASHED;
-import static dev.reprise.engine.code.Value.Trait.IDENTITY;
-import static dev.reprise.engine.code.Value.Trait.LONG_LIVED;
-import static dev.reprise.engine.code.Value.Trait.SEEDED;
-import static dev.reprise.engine.code.Value.Trait.UNORDERED;
+import static dev.reprise.engine.code.KnownValue.Trait.EXCUSED;
+import static dev.reprise.engine.code.KnownValue.Trait.HASHED;
+import static dev.reprise.engine.code.KnownValue.Trait.IDENTITY;
+import static dev.reprise.engine.code.KnownValue.Trait.LONG_LIVED;
+import static dev.reprise.engine.code.KnownValue.Trait.SEEDED;
+import static dev.reprise.engine.code.KnownValue.Trait.UNORDERED;
 import static java.lang.invoke.MethodHandleInfo.REF_invokeStatic;
 import static java.lang.invoke.MethodHandleInfo.REF_newInvokeSpecial;
 
@@ -39,7 +39,9 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Passes once over a method, following a few {@link Value}s from their making to their use. */
+/**
+ * Passes once over a method, following a few {@link KnownValue}s from their making to their use.
+ */
 final class MethodCheck {
   private static final Pattern CHANGES =
       Pattern.compile(
@@ -67,7 +69,7 @@ final class MethodCheck {
   private final CodeCheck check;
   private final CodeCheck.Visit visit;
   private final Operands stack = new Operands();
-  private final Map<Integer, Value> locals = new HashMap<>();
+  private final Map<Integer, KnownValue> locals = new HashMap<>();
   private final List<ExceptionCatch> handlers = new ArrayList<>();
   private int line;
   private @Nullable String caught;
@@ -90,14 +92,14 @@ final class MethodCheck {
       type = type.insertParameterTypes(0, visit.type().thisClass().asSymbol());
     }
     for (int i = 0, slot = 0; i < type.parameterCount(); i++) {
-      Value value = i < visit.arguments().size() ? visit.arguments().get(i) : new Value();
+      KnownValue value = i < visit.arguments().size() ? visit.arguments().get(i) : new KnownValue();
       locals.put(slot, typed(value, type.parameterType(i)));
       slot += TypeKind.from(type.parameterType(i)).slotSize();
     }
     code.forEach(this::step);
   }
 
-  private Value typed(Value value, ClassDesc type) {
+  private KnownValue typed(KnownValue value, ClassDesc type) {
     return value.and(IDENTITY, !type.isArray() && check.hashesByIdentity(type));
   }
 
@@ -111,7 +113,7 @@ final class MethodCheck {
       case ExceptionCatch handler -> handlers.add(handler);
       case LabelTarget target -> label(target);
       case LoadInstruction load ->
-          stack.push(locals.computeIfAbsent(load.slot(), _ -> new Value()), load.typeKind());
+          stack.push(locals.computeIfAbsent(load.slot(), _ -> new KnownValue()), load.typeKind());
       case StoreInstruction store -> locals.put(store.slot(), stack.pop(store.typeKind()));
       case ArrayLoadInstruction load -> {
         stack.pop(TypeKind.INT);
@@ -124,12 +126,12 @@ final class MethodCheck {
       }
       case ConstantInstruction constant -> {
         if (constant.constantValue() instanceof ClassDesc type) {
-          check.instantiate(ClassFiles.nameOf(type), new Value(), true);
+          check.instantiate(ClassFiles.nameOf(type), new KnownValue(), true);
         }
-        stack.push(new Value(), constant.typeKind());
+        stack.push(new KnownValue(), constant.typeKind());
       }
       case NewObjectInstruction made -> {
-        Value instance = new Value().and(LONG_LIVED, visit.defining());
+        KnownValue instance = new KnownValue().and(LONG_LIVED, visit.defining());
         check.instantiate(made.className().asInternalName(), instance, false);
         stack.push(typed(instance, made.className().asSymbol()), TypeKind.REFERENCE);
       }
@@ -156,11 +158,12 @@ final class MethodCheck {
   private void field(FieldInstruction access) {
     TypeKind kind = TypeKind.from(access.typeSymbol());
     Opcode opcode = access.opcode();
-    Value stored = opcode == Opcode.PUTFIELD || opcode == Opcode.PUTSTATIC ? stack.pop(kind) : null;
-    Value declared = check.field(access.field());
-    Value value =
+    KnownValue stored =
+        opcode == Opcode.PUTFIELD || opcode == Opcode.PUTSTATIC ? stack.pop(kind) : null;
+    KnownValue declared = check.field(access.field());
+    KnownValue value =
         opcode == Opcode.GETSTATIC || opcode == Opcode.PUTSTATIC
-            ? new Value().and(LONG_LIVED, declared != null)
+            ? new KnownValue().and(LONG_LIVED, declared != null)
             : stack.pop().part();
     if (declared != null) {
       value.traits.addAll(declared.traits);
@@ -176,30 +179,31 @@ final class MethodCheck {
     }
   }
 
-  private void changed(Value value, boolean defining) {
+  private void changed(KnownValue value, boolean defining) {
     if (!defining && value.is(LONG_LIVED) && !value.is(EXCUSED)) {
       report(Hazard.MUTABLE_STATE, "changes " + value.name + ", which outlives the event");
     }
   }
 
   private void call(InvokeInstruction call) {
-    List<Value> arguments = stack.pop(call.typeSymbol());
+    List<KnownValue> arguments = stack.pop(call.typeSymbol());
     boolean hasReceiver = call.opcode() != Opcode.INVOKESTATIC;
     if (hasReceiver) {
       arguments.addFirst(stack.pop());
     }
-    Value result = use(call.method(), hasReceiver, arguments, visit.defining());
+    KnownValue result = use(call.method(), hasReceiver, arguments, visit.defining());
     ClassDesc type = call.typeSymbol().returnType();
     stack.push(typed(result, type), TypeKind.from(type));
   }
 
   /** Checks a call or a method reference, and returns what is known of its result. */
-  private Value use(MemberRefEntry target, boolean hasReceiver, List<Value> all, boolean defining) {
+  private KnownValue use(
+      MemberRefEntry target, boolean hasReceiver, List<KnownValue> all, boolean defining) {
     String name = target.name().stringValue();
     String method = target.owner().asInternalName() + "." + name;
-    Value receiver = hasReceiver && !all.isEmpty() ? all.getFirst() : new Value();
-    List<Value> arguments = hasReceiver && !all.isEmpty() ? all.subList(1, all.size()) : all;
-    Value first = arguments.isEmpty() ? new Value() : arguments.getFirst();
+    KnownValue receiver = hasReceiver && !all.isEmpty() ? all.getFirst() : new KnownValue();
+    List<KnownValue> arguments = hasReceiver && !all.isEmpty() ? all.subList(1, all.size()) : all;
+    KnownValue first = arguments.isEmpty() ? new KnownValue() : arguments.getFirst();
     String shown =
         method.substring(method.lastIndexOf('/') + 1).replace(".<init>", "'s constructor");
     boolean draws = name.startsWith("next") && method.contains("Random");
@@ -225,7 +229,7 @@ final class MethodCheck {
 
     receiver.and(
         UNORDERED, receiver.is(HASHED) && first.is(IDENTITY) && INSERTS.matcher(name).matches());
-    Value result = name.equals("<init>") ? receiver : new Value();
+    KnownValue result = name.equals("<init>") ? receiver : new KnownValue();
     if (name.matches("keySet|values|entrySet")) {
       return receiver.copy();
     }
@@ -248,16 +252,16 @@ final class MethodCheck {
                 && !target.type().stringValue().contains("Supplier"));
   }
 
-  private void iterated(Value value) {
+  private void iterated(KnownValue value) {
     if (value.is(UNORDERED) && !value.is(EXCUSED)) {
       report(Hazard.ORDER, "goes through a set or map whose order differs on each run");
     }
   }
 
   private void site(InvokeDynamicInstruction site) {
-    List<Value> captured = stack.pop(site.typeSymbol());
+    List<KnownValue> captured = stack.pop(site.typeSymbol());
     ClassDesc type = site.typeSymbol().returnType();
-    var result = new Value();
+    var result = new KnownValue();
     if (site.name().equalsString("makeConcatWithConstants")) {
       captured.forEach(this::iterated);
     } else if (site.bootstrapMethod().owner().displayName().equals("LambdaMetafactory")
@@ -270,10 +274,10 @@ final class MethodCheck {
   }
 
   /** The API takes no Consumer, so one that a definition makes is run at once, by a forEach. */
-  private void function(MethodHandleEntry target, List<Value> captured, ClassDesc type) {
+  private void function(MethodHandleEntry target, List<KnownValue> captured, ClassDesc type) {
     captured.replaceAll(it -> it.copy().and(LONG_LIVED, visit.defining()));
     if (target.kind() == REF_newInvokeSpecial) {
-      check.instantiate(target.reference().owner().asInternalName(), new Value(), false);
+      check.instantiate(target.reference().owner().asInternalName(), new KnownValue(), false);
     }
     boolean defining = visit.defining() && type.displayName().matches("(Int|Long)?Consumer");
     use(target.reference(), target.kind() != REF_invokeStatic, captured, defining);

@@ -20,26 +20,26 @@ import java.util.Map;
 
 /** A method's operand stack, slot by slot, in one pass from its first instruction to its last. */
 final class Operands {
-  private final Map<Label, List<Value>> atLabel = new HashMap<>();
-  private List<Value> slots = new ArrayList<>();
+  private final Map<Label, List<KnownValue>> atLabel = new HashMap<>();
+  private List<KnownValue> slots = new ArrayList<>();
 
-  void push(Value value, TypeKind kind) {
+  void push(KnownValue value, TypeKind kind) {
     slots.addAll(Collections.nCopies(kind.slotSize(), value));
   }
 
   /** A handler starts with an exception that nothing pushed. */
-  Value pop() {
-    return slots.isEmpty() ? new Value() : slots.removeLast();
+  KnownValue pop() {
+    return slots.isEmpty() ? new KnownValue() : slots.removeLast();
   }
 
-  Value pop(TypeKind kind) {
+  KnownValue pop(TypeKind kind) {
     drop(kind.slotSize() - 1);
     return pop();
   }
 
   /** A call's arguments, in order. */
-  List<Value> pop(MethodTypeDesc call) {
-    List<Value> arguments = new ArrayList<>();
+  List<KnownValue> pop(MethodTypeDesc call) {
+    List<KnownValue> arguments = new ArrayList<>();
     for (ClassDesc type : call.parameterList().reversed()) {
       arguments.addFirst(pop(TypeKind.from(type)));
     }
@@ -87,7 +87,7 @@ final class Operands {
       case POP2, LRETURN, DRETURN -> drop(2);
       case NEWARRAY, ANEWARRAY, INSTANCEOF -> {
         drop(1);
-        slots.add(new Value());
+        slots.add(new KnownValue());
       }
       case DUP -> duplicate(1, 0);
       case DUP_X1 -> duplicate(1, 1);
@@ -105,7 +105,7 @@ final class Operands {
 
   private void duplicate(int count, int skipped) {
     while (slots.size() < count + skipped) {
-      slots.addFirst(new Value());
+      slots.addFirst(new KnownValue());
     }
     int size = slots.size();
     slots.addAll(size - count - skipped, List.copyOf(slots.subList(size - count, size)));

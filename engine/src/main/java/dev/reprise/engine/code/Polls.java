@@ -23,7 +23,8 @@ final class Polls {
   private Polls() {}
 
   static byte[] addTo(byte[] bytes) {
-    return Bodies.replace(bytes, body -> body.codeLength() <= Bodies.LONGEST, Polls::copy);
+    return MethodBodies.replace(
+        bytes, body -> body.codeLength() <= MethodBodies.LONGEST, Polls::copy);
   }
 
   private static void copy(CodeModel body, CodeBuilder code) {
@@ -43,7 +44,7 @@ final class Polls {
         code.with(element);
       }
     }
-    Bodies.keepStackMaps(body, code);
+    MethodBodies.keepStackMaps(body, code);
   }
 
   private static boolean makesArray(CodeElement element) {

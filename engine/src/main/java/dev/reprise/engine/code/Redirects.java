@@ -143,7 +143,8 @@ public final class Redirects {
   private static void compartment() {
     Redirect own =
         (call, code) ->
-            Bodies.callAsCaller(code, Isolated.class, call.method.name().stringValue(), call.type);
+            MethodBodies.callAsCaller(
+                code, Isolated.class, call.method.name().stringValue(), call.type);
     add("lang/System", "getProperties", "", own);
     add("lang/System", "getProperty clearProperty", STRING, own);
     add("lang/System", "getProperty setProperty", STRING + STRING, own);
@@ -163,7 +164,7 @@ public final class Redirects {
   /** Makes the call as it is, after one to a helper. */
   private static Redirect after(String helper) {
     return (call, code) -> {
-      Bodies.callAsCaller(code, Isolated.class, helper, ConstantDescs.MTD_void);
+      MethodBodies.callAsCaller(code, Isolated.class, helper, ConstantDescs.MTD_void);
       AS_IS.emit(call, code);
     };
   }

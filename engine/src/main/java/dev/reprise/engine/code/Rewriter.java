@@ -1,6 +1,6 @@
 package dev.reprise.engine.code;
 
-import static dev.reprise.engine.code.Bodies.CLASS_FILES;
+import static dev.reprise.engine.code.MethodBodies.CLASS_FILES;
 import static java.lang.classfile.ClassFile.ACC_PRIVATE;
 import static java.lang.classfile.ClassFile.ACC_STATIC;
 import static java.lang.classfile.ClassFile.ACC_SYNTHETIC;
@@ -112,7 +112,7 @@ final class Rewriter {
         }
       }
     }
-    Bodies.keepStackMaps(body, code);
+    MethodBodies.keepStackMaps(body, code);
   }
 
   private void copy(InvokeDynamicInstruction site, CodeBuilder code) {

@@ -20,7 +20,7 @@ public final class LiveOutside extends Outside implements AutoCloseable {
   /** Set when an event makes a call that was not started for it. */
   public boolean surprised;
 
-  public final Calls calls = new Calls();
+  public final LookupCalls calls = new LookupCalls();
 
   private final LongSupplier events;
   private final Consumer<CompletableFuture<?>> await;

@@ -27,7 +27,7 @@ public abstract class Outside {
   private @Nullable ZoneId zone;
   private @Nullable Locale locale;
 
-  private @Nullable Draws draws;
+  private @Nullable RandomDraws draws;
 
   /** How many static initializers are running. Those of a log that is not keyed don't count. */
   private int initializers;
@@ -110,9 +110,9 @@ public abstract class Outside {
     return draws().nextUuid(event());
   }
 
-  private Draws draws() {
+  private RandomDraws draws() {
     if (draws == null) {
-      draws = new Draws(origin);
+      draws = new RandomDraws(origin);
     }
     return draws;
   }

@@ -24,7 +24,7 @@ public final class RecordedOutside extends Outside {
   private Function<Question, @Nullable Answer> supplied = _ -> null;
   private LongSupplier events = () -> -1;
   private Readings readings = Readings.NONE;
-  private @Nullable Unanswered unanswered;
+  private @Nullable UnansweredCall unanswered;
 
   private long clock;
   private int nextTick;
@@ -110,15 +110,15 @@ public final class RecordedOutside extends Outside {
     return answer;
   }
 
-  private Unanswered refuse(String replay, String production) {
+  private UnansweredCall refuse(String replay, String production) {
     if (unanswered == null) {
-      unanswered = new Unanswered(replay, production);
+      unanswered = new UnansweredCall(replay, production);
     }
     return unanswered;
   }
 
   /** The first thing that could not be answered, which the pipeline's code may have caught. */
-  public @Nullable Unanswered unanswered() {
+  public @Nullable UnansweredCall unanswered() {
     return unanswered;
   }
 }

@@ -49,7 +49,7 @@ record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points) imp
 
   @Override
   public Flow<T> operator(String name) {
-    var carried = new Carried.One<>(type);
+    var carried = new CarriedType.One<>(type);
     for (Point point : points) {
       point.steps.add(new Step.Forwarded<>(point.stage.portTo(name), carried));
     }
@@ -58,7 +58,7 @@ record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points) imp
 
   @Override
   public <K> KeyedFlow<K, T> keyBy(Class<K> keyType, Function<? super T, ? extends K> key) {
-    var keying = new Step.Keying<T, K, T>(keyType, key, new Carried.One<>(type), it -> it);
+    var keying = new Step.Keying<T, K, T>(keyType, key, new CarriedType.One<>(type), it -> it);
     return KeyedBranch.of(builder, points, keying);
   }
 

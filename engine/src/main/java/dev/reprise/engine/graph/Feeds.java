@@ -18,11 +18,11 @@ record Feeds<K, T>(DataflowBuilder builder, List<Feed<K, T>> all, List<TableHand
     return all.getFirst().keying.keyType();
   }
 
-  Carried<T> type() {
+  CarriedType<T> type() {
     return all.getFirst().keying.type();
   }
 
-  <R> Feeds<K, R> then(Carried<R> type, Function<? super T, ? extends R> function) {
+  <R> Feeds<K, R> then(CarriedType<R> type, Function<? super T, ? extends R> function) {
     return new Feeds<>(
         builder,
         all.stream().map(it -> new Feed<K, R>(it.point, it.keying.then(type, function))).toList(),
@@ -30,7 +30,7 @@ record Feeds<K, T>(DataflowBuilder builder, List<Feed<K, T>> all, List<TableHand
   }
 
   <B> Feeds<K, Either<T, B>> connect(Feeds<K, B> other) {
-    var type = new Carried.Two<>(type(), other.type());
+    var type = new CarriedType.Two<>(type(), other.type());
     var left = this.<Either<T, B>>then(type, Either.Left::new);
     var right = other.<Either<T, B>>then(type, Either.Right::new);
     return new Feeds<>(
@@ -64,6 +64,8 @@ record Feeds<K, T>(DataflowBuilder builder, List<Feed<K, T>> all, List<TableHand
 
   @SuppressWarnings("unchecked") // Steps can take an Either apart; only writing one is refused.
   Class<T> recordClass() {
-    return type() instanceof Carried.One<T> one ? one.type() : (Class<T>) (Class<?>) Either.class;
+    return type() instanceof CarriedType.One<T> one
+        ? one.type()
+        : (Class<T>) (Class<?>) Either.class;
   }
 }

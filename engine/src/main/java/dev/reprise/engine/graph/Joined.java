@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Joined<K, A, B, R>(
     Class<K> keyType,
-    Carried.Two<A, B> input,
+    CarriedType.Two<A, B> input,
     Reach reach,
     long latenessMillis,
     boolean outer,

@@ -44,7 +44,7 @@ record JoinedBranch<K, A, B>(
     var logic =
         new Joined<>(
             left.keyType(),
-            new Carried.Two<>(left.type(), right.type()),
+            new CarriedType.Two<>(left.type(), right.type()),
             reach,
             latenessMillis,
             outer,

@@ -40,7 +40,7 @@ record KeyedBranch<K, T>(
       throw new IllegalArgumentException("mapValues goes before inTimeOrder");
     }
     return new KeyedBranch<>(
-        feeds.then(new Carried.One<>(type), function), fields, lifetimeMillis, null);
+        feeds.then(new CarriedType.One<>(type), function), fields, lifetimeMillis, null);
   }
 
   @Override

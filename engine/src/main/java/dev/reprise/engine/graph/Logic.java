@@ -23,7 +23,7 @@ public sealed interface Logic {
   /** The furthest that an event time can be from 0, so that sums of times can't overflow. */
   long MAX_TIME = 1L << 60;
 
-  Carried<?> input();
+  CarriedType<?> input();
 
   /** A length of time in milliseconds, which must be at least {@code least}. */
   static long millis(String what, Duration length, long least) {
@@ -59,8 +59,8 @@ public sealed interface Logic {
       @Nullable DeadLetters deadLetters)
       implements Logic {
     @Override
-    public Carried<T> input() {
-      return new Carried.One<>(inputType);
+    public CarriedType<T> input() {
+      return new CarriedType.One<>(inputType);
     }
   }
 
@@ -79,7 +79,7 @@ public sealed interface Logic {
    */
   record Processed<K, T, S, R>(
       Class<K> keyType,
-      Carried<T> input,
+      CarriedType<T> input,
       Class<S> stateType,
       List<StateField<?>> fields,
       long lifetimeMillis,
@@ -101,7 +101,7 @@ public sealed interface Logic {
     }
 
     /** Passes each record on, and keeps nothing. */
-    static <K, T> Processed<K, T, Boolean, T> passing(Class<K> keyType, Carried<T> input) {
+    static <K, T> Processed<K, T, Boolean, T> passing(Class<K> keyType, CarriedType<T> input) {
       return new Processed<>(
           keyType,
           input,
@@ -158,7 +158,7 @@ public sealed interface Logic {
    */
   record Windowed<K, T, R>(
       Class<K> keyType,
-      Carried<T> input,
+      CarriedType<T> input,
       Windows windows,
       long latenessMillis,
       List<Aggregate<T, ?>> aggregates,

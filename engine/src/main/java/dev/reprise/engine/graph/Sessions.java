@@ -16,7 +16,7 @@ import org.apache.avro.SchemaBuilder;
  */
 public record Sessions<K, T, R>(
     Class<K> keyType,
-    Carried<T> input,
+    CarriedType<T> input,
     ToLongFunction<? super T> gapMillis,
     long latenessMillis,
     List<Aggregate<T, ?>> aggregates,

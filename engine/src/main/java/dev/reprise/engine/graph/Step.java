@@ -34,9 +34,9 @@ public sealed interface Step {
   record Keying<S, K, T>(
       Class<K> keyType,
       Function<? super S, ? extends K> key,
-      Carried<T> type,
+      CarriedType<T> type,
       Function<? super S, ? extends T> value) {
-    <R> Keying<S, K, R> then(Carried<R> resultType, Function<? super T, ? extends R> function) {
+    <R> Keying<S, K, R> then(CarriedType<R> resultType, Function<? super T, ? extends R> function) {
       return new Keying<>(keyType, key, resultType, value.andThen(function));
     }
   }
@@ -44,7 +44,7 @@ public sealed interface Step {
   record ToEdge(int port, Keying<?, ?, ?> keying) implements Step {}
 
   /** To the task of the next operator that has this task's index. */
-  record Forwarded<T>(int port, Carried<T> type) implements Step {}
+  record Forwarded<T>(int port, CarriedType<T> type) implements Step {}
 
   record ToSink<T>(int port, Class<T> type, Format<? super T> format) implements Step {}
 }

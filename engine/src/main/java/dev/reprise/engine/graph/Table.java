@@ -9,7 +9,7 @@ import org.apache.avro.Schema;
  * task of the operators that read it.
  */
 public record Table<K, T, V>(
-    Class<K> keyType, Carried<T> input, Class<V> valueType, KeyedFlow.Update<T, V> update)
+    Class<K> keyType, CarriedType<T> input, Class<V> valueType, KeyedFlow.Update<T, V> update)
     implements Logic.Keyed {
   @Override
   public Schema stateSchema() {

@@ -15,7 +15,7 @@ import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.output.Chain;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.state.collection.PartTree;
-import dev.reprise.state.collection.Timeline;
+import dev.reprise.state.collection.TimeOrderedView;
 import dev.reprise.state.collection.TimerSet;
 import dev.reprise.state.collection.Views;
 import java.util.ArrayList;
@@ -54,7 +54,7 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   private final List<PartTree> expiring = new ArrayList<>();
   private final List<TimerSet<?>> timerSets = new ArrayList<>();
   private final List<Object> views = new ArrayList<>();
-  private final @Nullable Waiting<T> waiting;
+  private final @Nullable WaitingRecords<T> waiting;
   private final @Nullable ClockTimers clockTimers;
   private final TimerChain timerChain;
   private final Runnable callOnTimer = this::callOnTimer;
@@ -108,8 +108,10 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
       waiting = null;
     } else {
       waiting =
-          new Waiting<>(
-              new Timeline(parts), process.input().codec(), chain.link(process.outOfOrder()));
+          new WaitingRecords<>(
+              new TimeOrderedView(parts),
+              process.input().codec(),
+              chain.link(process.outOfOrder()));
       trees.add(waiting.records().tree);
     }
   }

@@ -4,7 +4,7 @@ import static dev.reprise.state.KeyedState.NO_WAKE;
 
 import dev.reprise.api.Window;
 import dev.reprise.engine.graph.Joined;
-import dev.reprise.state.collection.Timeline;
+import dev.reprise.state.collection.TimeOrderedView;
 
 /** Pairs records whose times are within an interval of each other, at the later of the two. */
 final class IntervalJoin<A, B, R> extends JoinLogic<A, B, R> {
@@ -68,7 +68,7 @@ final class IntervalJoin<A, B, R> extends JoinLogic<A, B, R> {
   }
 
   /** Drops a side's records up to a time, and returns the time of the first that is left. */
-  private static long firstAfter(long time, Timeline side) {
+  private static long firstAfter(long time, TimeOrderedView side) {
     side.tree.expire(time);
     return side.tree.earliestTime();
   }

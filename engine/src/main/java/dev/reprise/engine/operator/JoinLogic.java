@@ -10,11 +10,11 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Codec;
 import dev.reprise.data.codec.Codecs;
-import dev.reprise.engine.graph.Carried;
+import dev.reprise.engine.graph.CarriedType;
 import dev.reprise.engine.graph.Joined;
 import dev.reprise.engine.output.Chain;
 import dev.reprise.engine.output.Outbox;
-import dev.reprise.state.collection.Timeline;
+import dev.reprise.state.collection.TimeOrderedView;
 import java.util.function.UnaryOperator;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +31,8 @@ public abstract sealed class JoinLogic<A, B, R> implements KeyedLogic
   final long lateness;
   final boolean outer;
   final Slot slot;
-  final Timeline lefts;
-  final Timeline rights;
+  final TimeOrderedView lefts;
+  final TimeOrderedView rights;
 
   private final JoinedFlow.Result<A, @Nullable B, R> result;
   private final @Nullable UnaryOperator<byte[]> upgrade;
@@ -75,8 +75,8 @@ public abstract sealed class JoinLogic<A, B, R> implements KeyedLogic
     this.out = setting.out;
     this.lateLeft = setting.chain.link(join.lateLeft());
     this.lateRight = setting.chain.link(join.lateRight());
-    this.lefts = new Timeline(parts);
-    this.rights = new Timeline(parts);
+    this.lefts = new TimeOrderedView(parts);
+    this.rights = new TimeOrderedView(parts);
   }
 
   /** Pairs up the record being handled, keeps it, and sets the timer. */
@@ -94,7 +94,7 @@ public abstract sealed class JoinLogic<A, B, R> implements KeyedLogic
       stored.write(record.array(), record.position(), record.remaining());
       bytes = new ByteReader(upgrade.apply(stored.toArray()));
     }
-    isLeft = Carried.EitherCodec.readIsLeft(bytes);
+    isLeft = CarriedType.EitherCodec.readIsLeft(bytes);
     left = null;
     right = null;
     load();

@@ -3,7 +3,7 @@ package dev.reprise.engine.operator;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.state.collection.PartTree;
-import dev.reprise.state.collection.Timeline;
+import dev.reprise.state.collection.TimeOrderedView;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -75,18 +75,18 @@ final class OpenSessions {
   /** The end of the oldest session, or {@link Long#MAX_VALUE}. */
   long firstEnd() {
     if (older != null && older.size() > 0) {
-      return Timeline.time(Objects.requireNonNull(older.ceiling(new byte[0])).key());
+      return TimeOrderedView.time(Objects.requireNonNull(older.ceiling(new byte[0])).key());
     }
     return newest == null ? Long.MAX_VALUE : newest.end;
   }
 
   @Nullable Session firstEndingAfter(long time) {
-    PartTree.Found found = older == null ? null : older.ceiling(Timeline.key(time + 1));
+    PartTree.Found found = older == null ? null : older.ceiling(TimeOrderedView.key(time + 1));
     if (found == null) {
       return newest != null && newest.end > time ? newest : null;
     }
     ByteReader value = found.value();
-    return new Session(value.readZigzag(), Timeline.time(found.key()), totals.read(value));
+    return new Session(value.readZigzag(), TimeOrderedView.time(found.key()), totals.read(value));
   }
 
   /** The newest may only be removed if a session that ends no earlier is added next. */
@@ -94,7 +94,7 @@ final class OpenSessions {
     if (newest != null && newest.end == session.end) {
       newest = null;
     } else if (older != null) {
-      older.remove(Timeline.key(session.end));
+      older.remove(TimeOrderedView.key(session.end));
     }
   }
 
@@ -118,7 +118,7 @@ final class OpenSessions {
       value.writeZigzag(earlier.start);
       totals.write(earlier.totals, value);
       older = older == null ? tree(0) : older;
-      older.put(Timeline.key(earlier.end), earlier.end, value.toArray());
+      older.put(TimeOrderedView.key(earlier.end), earlier.end, value.toArray());
     }
   }
 }

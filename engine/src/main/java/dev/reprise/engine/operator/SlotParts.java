@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.record.Keys;
-import dev.reprise.engine.effects.Draft;
+import dev.reprise.engine.effects.DraftState;
 import dev.reprise.state.KeyedState;
 import dev.reprise.state.collection.Parts;
 import java.util.ArrayList;
@@ -52,7 +52,7 @@ final class SlotParts implements Parts {
     this.selectKey = selectKey;
     this.state = state;
     this.key = key;
-    this.recent = state instanceof Draft ? null : new RecentParts();
+    this.recent = state instanceof DraftState ? null : new RecentParts();
   }
 
   @Override

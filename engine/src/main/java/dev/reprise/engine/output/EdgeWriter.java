@@ -1,8 +1,8 @@
 package dev.reprise.engine.output;
 
 import dev.reprise.api.Emitter;
+import dev.reprise.data.batch.InlineBytes;
 import dev.reprise.data.batch.InlineKeys;
-import dev.reprise.data.batch.Piece;
 import dev.reprise.data.batch.RowCodec;
 import dev.reprise.data.batch.RowWriter;
 import dev.reprise.data.bytes.ByteWriter;
@@ -45,7 +45,7 @@ final class EdgeWriter<S, K, T> implements Emitter<S> {
   public void emit(S record) {
     outbox.checkThread();
     K itsKey = Objects.requireNonNull(keyOf.apply(record), "keyBy gave a null key");
-    var inline = new Piece();
+    var inline = new InlineBytes();
     inlineKeys.append(itsKey, inline);
     long hash = inline.isInline() ? inline.hash() : encode(itsKey);
     int consumer = Keys.owner(Keys.group(hash, keyGroups), ownerFactor);

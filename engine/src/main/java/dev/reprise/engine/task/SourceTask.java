@@ -10,8 +10,8 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.format.SetAside;
 import dev.reprise.data.format.SourceDecoder;
-import dev.reprise.data.skeleton.Learner;
 import dev.reprise.data.skeleton.LinePacker;
+import dev.reprise.data.skeleton.SkeletonLearner;
 import dev.reprise.engine.effects.Pending;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Logic;
@@ -95,7 +95,7 @@ public final class SourceTask implements Task {
         source.format(),
         source.inputType(),
         start.hasOldRules(),
-        type -> Learner.of(dataflow.definedBy(), start.pipeline(), start.operator(), type));
+        type -> SkeletonLearner.of(dataflow.definedBy(), start.pipeline(), start.operator(), type));
   }
 
   /** What packs its lines for a log, as it decodes them. */

@@ -7,7 +7,7 @@ import dev.reprise.replay.bundle.Counts;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.replay.verify.Verdict;
-import dev.reprise.store.Ahead;
+import dev.reprise.store.BackgroundRead;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Epoch;
 import java.io.IOException;
@@ -102,9 +102,9 @@ public final class Auditor {
   private Summary audit(Consumer<Verdict> each) throws IOException {
     List<Epoch> all = archive.history().epochs();
     List<Epoch> listed = all.stream().filter(epoch -> !epoch.operators().isEmpty()).toList();
-    Queue<Ahead<List<Verdict>>> running = new ArrayDeque<>();
+    Queue<BackgroundRead<List<Verdict>>> running = new ArrayDeque<>();
     for (Epoch epoch : listed) {
-      running.add(Ahead.of(() -> audit(epoch)));
+      running.add(BackgroundRead.of(() -> audit(epoch)));
       if (running.size() == EPOCHS_AT_ONCE) {
         count(running.remove().get(), each);
       }

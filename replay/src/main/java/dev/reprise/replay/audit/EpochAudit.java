@@ -15,7 +15,7 @@ import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.bundle.Tape;
-import dev.reprise.replay.fetch.Fetcher;
+import dev.reprise.replay.fetch.BundleFetcher;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.replay.stored.StepReader;
@@ -204,7 +204,7 @@ record EpochAudit(
     Path file = scratch.file(".bundle");
     try {
       var selection = new Selection.Task(task.operator().name(), epoch, epoch, task.index());
-      Fetcher.fetch(archive.store(), archive.pipeline(), selection, file, Progress.NONE);
+      BundleFetcher.fetch(archive.store(), archive.pipeline(), selection, file, Progress.NONE);
       Verdict verdict;
       try (Bundle bundle = Bundle.open(file)) {
         verdict =

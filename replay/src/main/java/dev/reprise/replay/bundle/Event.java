@@ -57,7 +57,7 @@ public record Event(
 
   /** The one event of a crash's step, which never ended. */
   public static Event unfinished(Step step) {
-    Bytes input = new Items(step.inputs(), step.kind() == Kind.LINE).next();
+    Bytes input = new ItemCursor(step.inputs(), step.kind() == Kind.LINE).next();
     return new Event(step.firstEvent(), step.kind(), input, List.of(), Fingerprint.NONE);
   }
 }

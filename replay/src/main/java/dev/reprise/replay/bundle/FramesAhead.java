@@ -1,6 +1,6 @@
 package dev.reprise.replay.bundle;
 
-import dev.reprise.store.Ahead;
+import dev.reprise.store.BackgroundRead;
 import dev.reprise.store.Parallel;
 import java.io.Closeable;
 import java.io.IOException;
@@ -17,21 +17,21 @@ final class FramesAhead<T> implements Closeable {
 
   private final BundleFile.Frames section;
   private final Parallel.Call<byte[], T> decoder;
-  private volatile Ahead<List<byte[]>> unpacking;
-  private Ahead<List<T>> decoding;
+  private volatile BackgroundRead<List<byte[]>> unpacking;
+  private BackgroundRead<List<T>> decoding;
 
   FramesAhead(BundleFile.Frames section, Parallel.Call<byte[], T> decoder) {
     this.section = section;
     this.decoder = decoder;
-    this.unpacking = Ahead.of(this::unpack);
-    this.decoding = Ahead.of(this::decode);
+    this.unpacking = BackgroundRead.of(this::unpack);
+    this.decoding = BackgroundRead.of(this::decode);
   }
 
   /** The next few, or none at the end. */
   List<T> next() throws IOException {
     List<T> ready = decoding.get();
     if (!ready.isEmpty()) {
-      decoding = Ahead.of(this::decode);
+      decoding = BackgroundRead.of(this::decode);
     }
     return ready;
   }
@@ -48,7 +48,7 @@ final class FramesAhead<T> implements Closeable {
 
   private List<T> decode() throws IOException {
     List<byte[]> frames = unpacking.get();
-    unpacking = Ahead.of(this::unpack);
+    unpacking = BackgroundRead.of(this::unpack);
     List<T> decoded = new ArrayList<>(frames.size());
     for (byte[] frame : frames) {
       decoded.add(decoder.apply(frame));

@@ -97,21 +97,21 @@ public record Step(
 
   /** Takes the step apart. {@code routes} are those of the task that took it. */
   public List<Event> split(List<Plan.Route> routes) {
-    Map<Integer, Items> sent = new HashMap<>();
+    Map<Integer, ItemCursor> sent = new HashMap<>();
     for (LogEntry.Output output : outputs) {
       if (output.route() < 0 || output.route() >= routes.size()) {
         throw new Malformed(
             "a step has an output on route " + output.route() + ", which its task lacks");
       }
       boolean sink = routes.get(output.route()).consumer() == null;
-      sent.put(output.route(), new Items(output.records(), sink));
+      sent.put(output.route(), new ItemCursor(output.records(), sink));
     }
-    return split(route -> sent.getOrDefault(route, new Items(Bytes.EMPTY, false)).next());
+    return split(route -> sent.getOrDefault(route, new ItemCursor(Bytes.EMPTY, false)).next());
   }
 
   /** Takes the step apart, with {@code next} giving the bytes of each output on a route. */
   public List<Event> split(IntFunction<Bytes> next) {
-    var inputs = new Items(inputs(), kind() == Event.Kind.LINE);
+    var inputs = new ItemCursor(inputs(), kind() == Event.Kind.LINE);
     Trace.Cursor trace = effects.trace().cursor();
     List<Event> split = new ArrayList<>();
     while (split.size() < events) {

@@ -5,10 +5,10 @@ import static java.util.stream.Collectors.toSet;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.EventId;
 import dev.reprise.replay.Jars;
 import dev.reprise.replay.OutputId;
-import dev.reprise.replay.Parts;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.Selection;
@@ -21,7 +21,7 @@ import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.replay.stored.SliceReader;
-import dev.reprise.store.Ahead;
+import dev.reprise.store.BackgroundRead;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.ReadAhead;
 import dev.reprise.store.manifest.Plan;
@@ -125,7 +125,7 @@ final class ChainFetch {
   }
 
   private Contents write(Path file, Jars jars) throws IOException, CannotVerify {
-    var code = Ahead.of(first::code);
+    var code = BackgroundRead.of(first::code);
     var focus = new Contents.Focus(selection.id().strip(), begin());
     List<Path> parts = new ArrayList<>();
     var slicer = new ChainPart(archive.pipeline(), window, jars, scratch, progress);
@@ -152,7 +152,7 @@ final class ChainFetch {
         parts.addFirst(part);
       }
     }
-    return Parts.chain(parts, focus, List.copyOf(limits), code.get(), file);
+    return ChainParts.chain(parts, focus, List.copyOf(limits), code.get(), file);
   }
 
   /** Wants the event that the id names, and returns its number. */
@@ -209,7 +209,7 @@ final class ChainFetch {
     List<Long> epochs = window.run(task.operator().name());
     if (!epochs.isEmpty()) {
       Path withCode = scratch.file(".bundle");
-      Fetcher.fetch(
+      BundleFetcher.fetch(
           archive,
           new Selection.Task(
               task.operator().name(), epochs.getFirst(), epochs.getLast(), task.index()),

@@ -16,7 +16,7 @@ import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.describe.Describer;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.replay.stored.SliceReader;
-import dev.reprise.store.Ahead;
+import dev.reprise.store.BackgroundRead;
 import dev.reprise.store.ReadAhead;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
@@ -154,7 +154,7 @@ record ChainPart(
       Plan.Task task, Set<Bytes> keys, List<Candidates> epochs, Path file) throws IOException {
     record Read(List<SliceReader.Placed> events, List<Step> steps) {}
     Capture first = window.capture(epochs.getFirst().epoch);
-    var cells = Ahead.of(() -> first.startingCells(task, keys));
+    var cells = BackgroundRead.of(() -> first.startingCells(task, keys));
     List<ChainFetch.Seen> records = new ArrayList<>();
     try (var out = new BundleWriter(file)) {
       for (Candidates epoch : epochs) {

@@ -19,7 +19,7 @@ import dev.reprise.replay.stored.SliceReader;
 import dev.reprise.replay.stored.SliceReader.Segment;
 import dev.reprise.replay.verify.WholeHashes;
 import dev.reprise.state.Cell;
-import dev.reprise.store.Ahead;
+import dev.reprise.store.BackgroundRead;
 import dev.reprise.store.ReadAhead;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
@@ -51,10 +51,10 @@ public final class SliceFetch {
   private final String operator;
   private final List<Capture> captures;
   private final Progress progress;
-  private final @Nullable Ahead<byte[]> code;
+  private final @Nullable BackgroundRead<byte[]> code;
 
   SliceFetch(String pipeline, String operator, List<Capture> captures, Progress progress) {
-    this(pipeline, operator, captures, progress, Ahead.of(captures.getFirst()::code));
+    this(pipeline, operator, captures, progress, BackgroundRead.of(captures.getFirst()::code));
   }
 
   /** Without {@code code}, the bundles lack production's jar. */
@@ -63,7 +63,7 @@ public final class SliceFetch {
       String operator,
       List<Capture> captures,
       Progress progress,
-      @Nullable Ahead<byte[]> code) {
+      @Nullable BackgroundRead<byte[]> code) {
     this.pipeline = pipeline;
     this.operator = operator;
     this.captures = captures;
@@ -78,10 +78,10 @@ public final class SliceFetch {
   /** Every event of the key in the captures. */
   Contents key(byte[] key, Contents.@Nullable Focus focus, Path file)
       throws IOException, CannotVerify {
-    var before = Ahead.of(() -> captures.getFirst().startingCell(operator, key));
+    var before = BackgroundRead.of(() -> captures.getFirst().startingCell(operator, key));
     try (var out = new BundleWriter(file)) {
       for (Capture capture : captures) {
-        var after = Ahead.of(() -> capture.closingCell(operator, key));
+        var after = BackgroundRead.of(() -> capture.closingCell(operator, key));
         var reader = new SliceReader(capture, capture.owner(operator, key));
         List<Integer> segments = reader.candidates(key);
         var slice = new KeySlice(reader.opening(), out);

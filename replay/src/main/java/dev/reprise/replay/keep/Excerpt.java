@@ -6,7 +6,7 @@ import dev.reprise.api.PipelineDefinition;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.task.Tables;
 import dev.reprise.replay.CannotVerify;
-import dev.reprise.replay.Parts;
+import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.BundleWriter;
@@ -131,7 +131,7 @@ record Excerpt(Contents whole, Scratch scratch) {
   List<Piece> read(int index, Bundle part, Wanted wanted, Supplier<PipelineDefinition> production)
       throws IOException, CannotVerify {
     var reading = new Reading(index, wanted);
-    try (Parts slice = Parts.open(List.of(slice(part, wanted, reading.trail)));
+    try (ChainParts slice = ChainParts.open(List.of(slice(part, wanted, reading.trail)));
         var rerun = new Rerun(slice, production, scratch, Rerun.ALL_STATES)) {
       slice.all().getFirst().forEachCell(cell -> reading.states.put(Bytes.of(cell.key()), cell));
       for (Rerun.Round round; (round = rerun.next()) != null; ) {
@@ -293,7 +293,7 @@ record Excerpt(Contents whole, Scratch scratch) {
             .values()) {
       files.add(writePart(part, focus));
     }
-    return Parts.join(files, focus, scratch);
+    return ChainParts.join(files, focus, scratch);
   }
 
   private Path writePart(List<Piece> pieces, Contents.@Nullable Focus focus) throws IOException {

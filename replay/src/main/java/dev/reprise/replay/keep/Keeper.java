@@ -6,9 +6,9 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.Code;
 import dev.reprise.replay.EventId;
-import dev.reprise.replay.Parts;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
@@ -165,7 +165,7 @@ public final class Keeper {
       throws IOException, CannotVerify {
     Shrinker.Shrunk shrunk =
         shrinker.tells(
-            Disguise.apply(plain.file(), fields, shrinker.buggy(), shrinker.scratch()),
+            Pseudonymiser.apply(plain.file(), fields, shrinker.buggy(), shrinker.scratch()),
             plain.approximate());
     if (shrunk == null
         || (shrunk.byState() && !plain.byState())
@@ -241,7 +241,7 @@ public final class Keeper {
       throws IOException {
     List<String> data = new ArrayList<>();
     Set<String> parameters = new TreeSet<>();
-    try (Parts parts = Parts.of(small, scratch)) {
+    try (ChainParts parts = ChainParts.of(small, scratch)) {
       for (Bundle part : parts.all()) {
         try (Tape tape = part.tape()) {
           if (tape.next() instanceof Frame.Opening opening) {
@@ -288,7 +288,7 @@ public final class Keeper {
     if (approximate) {
       todo.add(
           "No %s events or fewer were found that give the very corrected line. The test has the cause and that line's event without those between, so its values differ from what `reprise replay --code` shows."
-              .formatted(Fewest.MOST_FOR_THE_OUTPUT));
+              .formatted(SubsetSearch.MOST_FOR_THE_OUTPUT));
     }
     if (fetched.output() != null
         && kept.output() == null

@@ -3,7 +3,7 @@ package dev.reprise.replay.keep;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.task.EventFailed;
 import dev.reprise.replay.CannotVerify;
-import dev.reprise.replay.Parts;
+import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.BundleWriter;
@@ -27,7 +27,7 @@ final class Rerecording {
   static Path of(Path file, Supplier<PipelineDefinition> production, String how, Scratch scratch)
       throws IOException, CannotVerify {
     try (Bundle bundle = Bundle.open(file);
-        Parts parts = Parts.of(bundle, scratch);
+        ChainParts parts = ChainParts.of(bundle, scratch);
         var rerun = new Rerun(parts, production, scratch, Rerun.NO_STATES)) {
       Map<Integer, List<Frame>> frames = new HashMap<>();
       rerun.tap((part, frame) ->
@@ -46,7 +46,7 @@ final class Rerecording {
         Contents contents = part.contents().edited(before == null ? how : before + ", " + how);
         files.add(write(frames.getOrDefault(files.size(), List.of()), cells, contents, scratch));
       }
-      return Parts.join(files, bundle.contents().output(), scratch);
+      return ChainParts.join(files, bundle.contents().output(), scratch);
     }
   }
 

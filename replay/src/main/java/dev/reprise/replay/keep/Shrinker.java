@@ -2,12 +2,12 @@ package dev.reprise.replay.keep;
 
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.replay.CannotVerify;
-import dev.reprise.replay.Parts;
+import dev.reprise.replay.ChainParts;
+import dev.reprise.replay.NoChangeHint;
 import dev.reprise.replay.Progress;
-import dev.reprise.replay.Remedy;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
-import dev.reprise.replay.trial.Changes;
+import dev.reprise.replay.trial.EventChanges;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,17 +48,18 @@ record Shrinker(
       bundle.copyTo(file, null);
       return confirm(file, false, bundle);
     }
-    try (Parts parts = Parts.of(bundle, scratch)) {
-      var suspects = new Suspects(bundle.contents());
-      String thrown = Changes.compare(parts, null, fixed, scratch, progress, suspects).thrown();
+    try (ChainParts parts = ChainParts.of(bundle, scratch)) {
+      var suspects = new SuspectEvents(bundle.contents());
+      String thrown =
+          EventChanges.compare(parts, null, fixed, scratch, progress, suspects).thrown();
       if (thrown != null) {
         throw new CannotVerify("the fixed code throws " + thrown);
       }
       var excerpt = new Excerpt(bundle.contents(), scratch);
-      Suspects.Target silent = null;
-      for (Suspects.Target target : suspects.targets()) {
-        Fewest.Found found = search(target, suspects, excerpt, parts.all());
-        boolean fetched = target.evidence() == Suspects.Evidence.FOCUS;
+      SuspectEvents.Target silent = null;
+      for (SuspectEvents.Target target : suspects.targets()) {
+        SubsetSearch.Found found = search(target, suspects, excerpt, parts.all());
+        boolean fetched = target.evidence() == SuspectEvents.Evidence.FOCUS;
         if (found != null) {
           return confirm(found.file(), fetched && !found.exact(), bundle);
         }
@@ -84,8 +85,8 @@ record Shrinker(
    * Where the fix has nothing to send for the target, another event must show that it still sends,
    * if possible to the same destination.
    */
-  private Fewest.@Nullable Found search(
-      Suspects.Target target, Suspects suspects, Excerpt excerpt, List<Bundle> parts)
+  private SubsetSearch.@Nullable Found search(
+      SuspectEvents.Target target, SuspectEvents suspects, Excerpt excerpt, List<Bundle> parts)
       throws IOException, CannotVerify {
     List<Excerpt.Piece> upstream = new ArrayList<>();
     var wanted = suspects.leadingTo(target, parts);
@@ -109,7 +110,7 @@ record Shrinker(
       for (Excerpt.Wanted choice : choices) {
         List<Excerpt.Piece> pieces = new ArrayList<>(upstream);
         pieces.addAll(excerpt.read(target.part(), own, choice, buggy));
-        Fewest.Found found = new Fewest(this, excerpt, target, heard).among(pieces);
+        SubsetSearch.Found found = new SubsetSearch(this, excerpt, target, heard).among(pieces);
         if (found != null) {
           return found;
         }
@@ -121,10 +122,10 @@ record Shrinker(
   private static CannotVerify changesNothing(Bundle bundle) {
     return new CannotVerify(
         "the fix changes no output and no final state in %s, so a test of it would pass without the fix. %s"
-            .formatted(bundle.contents().scope(), Remedy.of(bundle.contents())));
+            .formatted(bundle.contents().scope(), NoChangeHint.of(bundle.contents())));
   }
 
-  private static CannotVerify emitsNothing(Suspects.Target target, Bundle bundle) {
+  private static CannotVerify emitsNothing(SuspectEvents.Target target, Bundle bundle) {
     return new CannotVerify(
         "with the fix, %s has no output in %s, so a test of it would pass on code that emits nothing. Fetch events that give a right output too, such as with: reprise fetch %s --operator %s --epoch %s --task %s -o FILE"
             .formatted(
@@ -155,7 +156,7 @@ record Shrinker(
         throw new CannotVerify(
             "the fixed code throws "
                 + after.thrown()
-                + (crash ? ". " + Remedy.of(bundle.contents()) : ""));
+                + (crash ? ". " + NoChangeHint.of(bundle.contents()) : ""));
       }
       boolean byOutput = before.thrown() != null || !before.outputs().equals(after.outputs());
       if (!byOutput && before.states().equals(after.states())) {

@@ -4,11 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.replay.CannotVerify;
-import dev.reprise.replay.Parts;
+import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.describe.Trees;
-import dev.reprise.replay.verify.Handled;
+import dev.reprise.replay.verify.HandledEvent;
 import dev.reprise.replay.verify.Pairing;
 import dev.reprise.replay.verify.Rerun;
 import dev.reprise.state.Cell;
@@ -22,14 +22,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The state that some code leaves after each event of a small bundle. */
-record StateTrail(List<Handled> events) {
+record StateTrail(List<HandledEvent> events) {
   /** How a line of an approved file starts if it has such a state. */
   static final String START = "{\"after\":";
 
   static StateTrail of(Bundle bundle, Supplier<PipelineDefinition> code, Scratch scratch)
       throws IOException, CannotVerify {
-    List<Handled> events = new ArrayList<>();
-    try (Parts parts = Parts.of(bundle, scratch);
+    List<HandledEvent> events = new ArrayList<>();
+    try (ChainParts parts = ChainParts.of(bundle, scratch);
         var rerun = new Rerun(parts, code, scratch, Rerun.ALL_STATES)) {
       for (Rerun.Round round; (round = rerun.next()) != null; ) {
         round.played().stream().filter(it -> it.after() != null).forEach(events::add);
@@ -44,12 +44,12 @@ record StateTrail(List<Handled> events) {
    */
   List<String> firstDifferences(StateTrail other) {
     Map<List<Object>, String> first = new LinkedHashMap<>();
-    var twins = new IdentityHashMap<@Nullable Handled, @Nullable Handled>();
+    var twins = new IdentityHashMap<@Nullable HandledEvent, @Nullable HandledEvent>();
     Pairing.of(other.events, events).stream()
         .filter(pair -> pair.is() != null)
         .forEach(pair -> twins.put(pair.is(), pair.was()));
-    for (Handled is : events) {
-      Handled was = twins.get(is);
+    for (HandledEvent is : events) {
+      HandledEvent was = twins.get(is);
       if (!holds(is, is.after())
           .equals(was == null ? holds(is, is.before()) : holds(was, was.after()))) {
         first.merge(
@@ -71,7 +71,7 @@ record StateTrail(List<Handled> events) {
   }
 
   /** Leaves out how a large state is cut into parts, which is no business of a project's test. */
-  private static String holds(Handled event, @Nullable Cell cell) {
+  private static String holds(HandledEvent event, @Nullable Cell cell) {
     JsonNode json = Trees.of(String.valueOf(event.state(cell)));
     if (json instanceof ObjectNode whole) {
       whole.remove("elements");

@@ -8,16 +8,16 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.engine.task.EventFailed;
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.Code;
 import dev.reprise.replay.EventId;
-import dev.reprise.replay.Parts;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.describe.Describer;
 import dev.reprise.replay.describe.Trees;
-import dev.reprise.replay.verify.Handled;
+import dev.reprise.replay.verify.HandledEvent;
 import dev.reprise.replay.verify.Player;
 import dev.reprise.replay.verify.Replay;
 import dev.reprise.replay.verify.Rerun;
@@ -132,13 +132,13 @@ public record Transcript(
       Bundle bundle, Supplier<PipelineDefinition> code, Scratch scratch)
       throws IOException, CannotVerify {
     List<Output> outputs = new ArrayList<>();
-    Map<List<Object>, Handled> last = new LinkedHashMap<>();
+    Map<List<Object>, HandledEvent> last = new LinkedHashMap<>();
     LogHeader log = null;
     try (PipelineCode production = Code.ifAny(bundle, scratch);
-        Parts parts = Parts.of(bundle, scratch);
+        ChainParts parts = ChainParts.of(bundle, scratch);
         var rerun = new Rerun(parts, code, scratch, Rerun.ALL_STATES)) {
       for (Rerun.Round round; (round = rerun.next()) != null; ) {
-        for (Handled event : round.played()) {
+        for (HandledEvent event : round.played()) {
           log = event.log();
           add(event, log.operator(), outputs);
           if (event.after() != null) {
@@ -175,7 +175,7 @@ public record Transcript(
     return failure == null ? null : failure.thrown();
   }
 
-  private static void add(Handled event, @Nullable String from, List<Output> outputs) {
+  private static void add(HandledEvent event, @Nullable String from, List<Output> outputs) {
     for (LogEntry.Output output : event.event().outputs()) {
       Plan.Route route = event.route(output);
       outputs.add(
@@ -197,7 +197,7 @@ public record Transcript(
       if (event.kind() != Event.Kind.LINE && !player.production.tables().contains(event.key())) {
         keys.add(Bytes.of(event.key().toArray()));
       }
-      add(Handled.played(player, event, false), null, outputs);
+      add(HandledEvent.played(player, event, false), null, outputs);
     }
   }
 

@@ -6,7 +6,7 @@ import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Selection;
 import dev.reprise.replay.bundle.Bundle;
-import dev.reprise.replay.fetch.Fetcher;
+import dev.reprise.replay.fetch.BundleFetcher;
 import dev.reprise.replay.search.Finder;
 import dev.reprise.replay.search.KeyHistory;
 import dev.reprise.replay.trace.Lineage;
@@ -134,8 +134,10 @@ public record Remote(Store store, String pipeline, Node node) {
     }
   }
 
-  /** As {@link Fetcher#fetch}. A whole task is read here, since it would fill a node's disk. */
-  public Fetcher.Fetched fetch(Selection selection, Path file, Progress progress)
+  /**
+   * As {@link BundleFetcher#fetch}. A whole task is read here, since it would fill a node's disk.
+   */
+  public BundleFetcher.Fetched fetch(Selection selection, Path file, Progress progress)
       throws CannotVerify {
     Request request =
         switch (selection) {
@@ -151,10 +153,10 @@ public record Remote(Store store, String pipeline, Node node) {
         LOG.info("Fetching here, since no node did: {}", e.getMessage());
       }
     }
-    return Fetcher.fetch(store, pipeline, selection, file, progress);
+    return BundleFetcher.fetch(store, pipeline, selection, file, progress);
   }
 
-  private Fetcher.Fetched fetch(Request request, Path file, Progress progress)
+  private BundleFetcher.Fetched fetch(Request request, Path file, Progress progress)
       throws IOException, CannotVerify {
     try (var replies = ask(request);
         var received = new Temporary()) {
@@ -164,7 +166,7 @@ public record Remote(Store store, String pipeline, Node node) {
       }
       try (Bundle bundle = Bundle.open(received.path)) {
         bundle.copyTo(file, bundle.code());
-        return Fetcher.Fetched.of(file, bundle.contents());
+        return BundleFetcher.Fetched.of(file, bundle.contents());
       }
     }
   }
@@ -215,7 +217,7 @@ public record Remote(Store store, String pipeline, Node node) {
   private static void serve(Store store, String pipeline, Selection selection, Replies replies)
       throws IOException, CannotVerify {
     try (var file = new Temporary()) {
-      Fetcher.fetch(store, pipeline, selection, file.path, replies);
+      BundleFetcher.fetch(store, pipeline, selection, file.path, replies);
       replies.send(new BundleFollows());
       Files.copy(file.path, replies.out);
     }

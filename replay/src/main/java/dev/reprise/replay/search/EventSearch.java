@@ -18,7 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Searches captures for what went in: a source's lines, or a key's records and timers. */
-record EventSearch(Archive archive, Finder.Query query, Needle needle, Unsearched unsearched) {
+record EventSearch(Archive archive, Finder.Query query, SearchTerms terms, Unsearched unsearched) {
   /** The scans of one epoch. */
   List<Finder.Scan> scans(Epoch epoch) throws IOException {
     if (epoch.operators().isEmpty()) {
@@ -57,7 +57,7 @@ record EventSearch(Archive archive, Finder.Query query, Needle needle, Unsearche
   private List<Finder.Match> ofTask(Capture capture, Plan.Task task, int wanted)
       throws IOException {
     List<Finder.Match> found = new ArrayList<>();
-    String unreadable = needle.cannotRead(task.operator().encoding(), true);
+    String unreadable = terms.cannotRead(task.operator().encoding(), true);
     if (unreadable != null) {
       unsearched.add(
           capture.epoch(),
@@ -69,7 +69,7 @@ record EventSearch(Archive archive, Finder.Query query, Needle needle, Unsearche
       // Only a line's bytes are its text.
       if (frame instanceof Step step
           && (step.kind() != Event.Kind.LINE
-              || needle.indexOf(step.inputs().array(), step.inputs().from(), step.inputs().to())
+              || terms.indexOf(step.inputs().array(), step.inputs().from(), step.inputs().to())
                   >= 0)) {
         add(capture, task, step.split(_ -> Bytes.EMPTY), found);
       }
@@ -84,7 +84,7 @@ record EventSearch(Archive archive, Finder.Query query, Needle needle, Unsearche
     var describer = new Describer(capture.plan(), task);
     for (Event event : events) {
       String input = describer.input(event.kind(), event.input());
-      if (needle.matches(input)) {
+      if (terms.matches(input)) {
         String gave =
             event.outputs().stream()
                 .map(it -> describer.routes().get(it.route()).target())

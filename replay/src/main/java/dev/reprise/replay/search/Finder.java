@@ -10,12 +10,12 @@ import dev.reprise.replay.EventId;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Span;
 import dev.reprise.replay.bundle.Counts;
-import dev.reprise.replay.bundle.Items;
+import dev.reprise.replay.bundle.ItemCursor;
 import dev.reprise.replay.describe.CsvTrees;
 import dev.reprise.replay.describe.Trees;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.CommittedOutput;
-import dev.reprise.store.Ahead;
+import dev.reprise.store.BackgroundRead;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.ReadAhead;
 import dev.reprise.store.Store;
@@ -152,7 +152,7 @@ public final class Finder {
   private final Query query;
   private final Consumer<Match> found;
   private final Progress progress;
-  private final Needle needle;
+  private final SearchTerms terms;
   private final List<String> notes = new ArrayList<>();
 
   private final Queue<ByteWriter> buffers = new ConcurrentLinkedQueue<>();
@@ -164,7 +164,7 @@ public final class Finder {
     this.query = query;
     this.found = found;
     this.progress = progress;
-    this.needle = new Needle(query.text, query.fields);
+    this.terms = new SearchTerms(query.text, query.fields);
   }
 
   /** Passes on each match as it is found, on the calling thread. */
@@ -195,7 +195,7 @@ public final class Finder {
     if (query.key == null && !query.inputs) {
       searched = searchOutput(epochs);
     } else {
-      var events = new EventSearch(archive, query, needle, unsearched);
+      var events = new EventSearch(archive, query, terms, unsearched);
       searched = search(epochs, events::scans, Epoch.Sizes::logBytes, false);
       unsearched.addGaps(archive.history(), epochs.subList(0, searched), events::searches);
     }
@@ -309,7 +309,8 @@ public final class Finder {
     return epochs.size();
   }
 
-  private <T> List<T> unlessGone(Epoch epoch, Ahead.Read<List<T>> read) throws IOException {
+  private <T> List<T> unlessGone(Epoch epoch, BackgroundRead.Read<List<T>> read)
+      throws IOException {
     try {
       return read.read();
     } catch (NoSuchFileException e) {
@@ -349,7 +350,7 @@ public final class Finder {
                 && header != null
             ? new CsvTrees(separator, header)
             : null;
-    String unreadable = csv == null ? needle.cannotRead(part.encoding(), false) : null;
+    String unreadable = csv == null ? terms.cannotRead(part.encoding(), false) : null;
     if (unreadable != null) {
       unsearched.add(epoch, "as the output %s %s".formatted(part.output(), unreadable));
     }
@@ -358,7 +359,7 @@ public final class Finder {
     byte[] array = bytes.array();
     List<Match> hits = new ArrayList<>();
     // A row with a line feed is staged in Base64, where no field's value can be seen.
-    Needle sieve = csv == null ? needle : new Needle(query.text, Map.of());
+    SearchTerms sieve = csv == null ? terms : new SearchTerms(query.text, Map.of());
     LongFunction<String> ids = null;
     long line = 0;
     int counted = bytes.from();
@@ -368,10 +369,10 @@ public final class Finder {
       while (start > counted && array[start - 1] != '\n') {
         start--;
       }
-      int end = new Items(new Bytes(array, at, bytes.to()), true).next().to();
+      int end = new ItemCursor(new Bytes(array, at, bytes.to()), true).next().to();
       String text = new String(array, start, end - 1 - start, UTF_8);
-      if (needle.matches(text, csv == null ? Trees::of : csv::of)) {
-        line += new Items(new Bytes(array, counted, start), true).skip(Long.MAX_VALUE);
+      if (terms.matches(text, csv == null ? Trees::of : csv::of)) {
+        line += new ItemCursor(new Bytes(array, counted, start), true).skip(Long.MAX_VALUE);
         counted = start;
         ids = ids == null ? part.ids().read() : ids;
         hits.add(Match.of(ids.apply(line), epoch, part.operator(), part.output(), text));

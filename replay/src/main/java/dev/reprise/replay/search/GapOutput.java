@@ -2,7 +2,7 @@ package dev.reprise.replay.search;
 
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.replay.OutputId;
-import dev.reprise.replay.bundle.Items;
+import dev.reprise.replay.bundle.ItemCursor;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.CommittedOutput;
 import dev.reprise.runtime.connect.Connectors;
@@ -126,7 +126,9 @@ final class GapOutput {
     long before = 0;
     for (Part other : earlier) {
       before +=
-          other.output.equals(part.output) ? new Items(other.read(), true).skip(Long.MAX_VALUE) : 0;
+          other.output.equals(part.output)
+              ? new ItemCursor(other.read(), true).skip(Long.MAX_VALUE)
+              : 0;
     }
     return OutputPart.counting(
         new OutputId(part.operator, part.task, part.attempt, part.epoch, leadThere[0], before));

@@ -15,8 +15,8 @@ import dev.reprise.replay.fetch.SliceFetch;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.replay.stored.SliceReader;
-import dev.reprise.replay.verify.Handled;
-import dev.reprise.replay.verify.Moment;
+import dev.reprise.replay.verify.HandledEvent;
+import dev.reprise.replay.verify.NarratedEvent;
 import dev.reprise.replay.verify.Narration;
 import dev.reprise.store.ReadAhead;
 import dev.reprise.store.Store;
@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * @param notes what was left out, and why
  */
 public record KeyHistory(
-    String pipeline, String key, List<Moment> events, boolean complete, List<String> notes) {
+    String pipeline, String key, List<NarratedEvent> events, boolean complete, List<String> notes) {
   private static final int EPOCHS_AT_ONCE = 64;
 
   /**
@@ -78,7 +78,7 @@ public record KeyHistory(
           query.span.epochs(archive, notes).stream()
               .sorted(Comparator.comparingLong(Epoch::number).reversed())
               .toList();
-      Deque<Moment> events = new ArrayDeque<>();
+      Deque<NarratedEvent> events = new ArrayDeque<>();
       var hits = ReadAhead.of(epochs, EPOCHS_AT_ONCE, epoch -> hits(archive, epoch, query));
       int searched = 0;
       boolean whole = true;
@@ -102,7 +102,7 @@ public record KeyHistory(
       List<String> missed = unsearched.notes();
       notes.addAll(missed);
       if (events.stream().anyMatch(it -> it.after() == null)) {
-        notes.add(Moment.STATES_UNKNOWN);
+        notes.add(NarratedEvent.STATES_UNKNOWN);
       }
       return new KeyHistory(pipeline, query.key, List.copyOf(events), missed.isEmpty(), notes);
     } catch (IOException | Malformed e) {
@@ -132,7 +132,7 @@ public record KeyHistory(
 
   /** Puts an epoch's events before those found so far, and returns whether that was all of them. */
   private static boolean prepend(
-      Archive archive, Hit hit, int limit, Deque<Moment> events, Jars jars, Scratch scratch)
+      Archive archive, Hit hit, int limit, Deque<NarratedEvent> events, Jars jars, Scratch scratch)
       throws IOException, CannotVerify {
     KeyLookup lookup = hit.lookup;
     Capture capture = Capture.read(archive, lookup.capture().epoch());
@@ -155,9 +155,9 @@ public record KeyHistory(
                 file);
     int room = limit - events.size();
     try (Bundle bundle = Bundle.open(file)) {
-      List<Handled> own =
+      List<HandledEvent> own =
           new Narration(bundle, SliceFetch.EVENTS_BEFORE_AN_OUTPUT, jars.of(capture), scratch)
-              .events().stream().filter(Handled::hasState).toList();
+              .events().stream().filter(HandledEvent::hasState).toList();
       own.reversed().stream().limit(room).forEach(it -> events.addFirst(it.moment()));
       return own.size() <= room
           && contents.cut() == Contents.Cut.WHOLE_EPOCHS
@@ -167,6 +167,6 @@ public record KeyHistory(
 
   @Override
   public String toString() {
-    return events.stream().map(Moment::toString).collect(joining("\n"));
+    return events.stream().map(NarratedEvent::toString).collect(joining("\n"));
   }
 }

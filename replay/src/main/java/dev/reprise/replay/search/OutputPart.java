@@ -2,7 +2,7 @@ package dev.reprise.replay.search;
 
 import dev.reprise.replay.OutputId;
 import dev.reprise.replay.stored.CommittedOutput;
-import dev.reprise.store.Ahead;
+import dev.reprise.store.BackgroundRead;
 import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Plan;
@@ -20,7 +20,7 @@ record OutputPart(
     String output,
     @Nullable Encoding encoding,
     CommittedOutput.Source bytes,
-    Ahead.Read<LongFunction<String>> ids) {
+    BackgroundRead.Read<LongFunction<String>> ids) {
   /** Why some of a gap's lines can't be searched. */
   static final String OUT_OF_REACH =
       "as a gap's output can be read only while it is in JSON files where it was published";

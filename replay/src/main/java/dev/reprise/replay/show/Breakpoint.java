@@ -4,9 +4,9 @@ import dev.reprise.data.bytes.Malformed;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.Code;
 import dev.reprise.replay.EventId;
-import dev.reprise.replay.Parts;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Contents;
@@ -39,7 +39,7 @@ public final class Breakpoint {
       throws CannotVerify {
     try (Bundle bundle = Bundle.open(file);
         var scratch = new Scratch();
-        Parts parts = Parts.of(bundle, scratch);
+        ChainParts parts = ChainParts.of(bundle, scratch);
         PipelineCode code = jar == null ? Code.of(bundle, scratch) : PipelineCode.load(jar);
         var rerun =
             new Rerun(parts, answers.givenTo(code), scratch, Rerun.ALL_STATES)

@@ -8,7 +8,7 @@ import dev.reprise.capture.log.Readings;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.replay.CannotVerify;
-import dev.reprise.replay.Parts;
+import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Contents;
@@ -18,8 +18,8 @@ import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.bundle.Tape;
 import dev.reprise.replay.describe.Describer;
 import dev.reprise.replay.describe.Trees;
-import dev.reprise.replay.verify.Handled;
-import dev.reprise.replay.verify.Moment;
+import dev.reprise.replay.verify.HandledEvent;
+import dev.reprise.replay.verify.NarratedEvent;
 import dev.reprise.state.Cell;
 import dev.reprise.store.Json;
 import java.io.IOException;
@@ -49,7 +49,7 @@ public final class Listing {
       throws CannotVerify {
     try (Bundle bundle = Bundle.open(file);
         var scratch = new Scratch();
-        Parts parts = Parts.of(bundle, scratch)) {
+        ChainParts parts = ChainParts.of(bundle, scratch)) {
       byte[] jar = bundle.code();
       ObjectNode head =
           object()
@@ -112,9 +112,9 @@ public final class Listing {
   }
 
   private void show(Step step, LogHeader log, Describer task, Contents.@Nullable Thrown crash) {
-    List<Handled> events = Handled.recorded(log, task, step, crash != null);
-    for (Handled event : events) {
-      Moment moment = event.moment();
+    List<HandledEvent> events = HandledEvent.recorded(log, task, step, crash != null);
+    for (HandledEvent event : events) {
+      NarratedEvent moment = event.moment();
       JsonNode own = moment.key() == null ? null : Trees.of(moment.key());
       if (key == null || (own != null && isWanted(own))) {
         ObjectNode json = object().put("event", moment.id()).put("kind", moment.kind());

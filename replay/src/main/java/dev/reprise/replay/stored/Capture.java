@@ -6,7 +6,7 @@ import dev.reprise.engine.task.Tables;
 import dev.reprise.engine.task.TaskStart;
 import dev.reprise.engine.upgrade.StartingState;
 import dev.reprise.state.Cell;
-import dev.reprise.store.Ahead;
+import dev.reprise.store.BackgroundRead;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Store;
@@ -34,8 +34,8 @@ public record Capture(
 
   public static Capture read(Archive archive, Epoch epoch) throws IOException {
     var manifest = archive.manifest();
-    var logs = Ahead.of(() -> manifest.capture(epoch).logs());
-    var starting = Ahead.of(() -> manifest.startingSnapshots(archive.history(), epoch));
+    var logs = BackgroundRead.of(() -> manifest.capture(epoch).logs());
+    var starting = BackgroundRead.of(() -> manifest.startingSnapshots(archive.history(), epoch));
     List<TaskSnapshot> closing = manifest.snapshots(epoch);
     Version version = archive.history().version(epoch.attempt());
     Plan before = archive.history().startingVersion(epoch).plan();

@@ -8,7 +8,7 @@ import dev.reprise.capture.log.StoredLog;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
-import dev.reprise.store.Ahead;
+import dev.reprise.store.BackgroundRead;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Extent;
 import dev.reprise.store.ReadAhead;
@@ -37,7 +37,8 @@ final class IndexedLog {
   private final List<Extent> filters;
   private final boolean oldFilters;
   private final NavigableMap<Long, LogIndex.Block> blocks = new TreeMap<>();
-  private final LinkedHashMap<Long, Ahead<byte[]>> recent = new LinkedHashMap<>(16, 0.75f, true);
+  private final LinkedHashMap<Long, BackgroundRead<byte[]>> recent =
+      new LinkedHashMap<>(16, 0.75f, true);
 
   IndexedLog(Capture capture, Plan.Task task) throws IOException {
     TaskLog log = capture.log(task);
@@ -136,7 +137,7 @@ final class IndexedLog {
   }
 
   private LogReader read(long from, long to) throws IOException {
-    var reads = new TreeMap<Long, Ahead<byte[]>>();
+    var reads = new TreeMap<Long, BackgroundRead<byte[]>>();
     blocks
         .subMap(blocks.floorKey(from), to)
         .forEach((at, block) -> reads.put(at, start(at, block)));
@@ -149,9 +150,10 @@ final class IndexedLog {
     return new LogReader(new ByteArrayInputStream(bytes.array(), 0, bytes.size()));
   }
 
-  private synchronized Ahead<byte[]> start(long offset, LogIndex.Block block) {
-    Ahead<byte[]> read =
-        recent.computeIfAbsent(offset, _ -> Ahead.of(() -> StoredLog.load(store, List.of(block))));
+  private synchronized BackgroundRead<byte[]> start(long offset, LogIndex.Block block) {
+    BackgroundRead<byte[]> read =
+        recent.computeIfAbsent(
+            offset, _ -> BackgroundRead.of(() -> StoredLog.load(store, List.of(block))));
     if (recent.size() > BLOCKS_KEPT) {
       recent.pollFirstEntry();
     }

@@ -2,7 +2,7 @@ package dev.reprise.replay.stored;
 
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
-import dev.reprise.replay.bundle.Items;
+import dev.reprise.replay.bundle.ItemCursor;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -17,12 +17,12 @@ final class RouteReader {
   private final Pieces pieces;
   private final boolean lines;
   private Bytes piece = Bytes.EMPTY;
-  private Items items;
+  private ItemCursor items;
 
   RouteReader(Pieces pieces, boolean lines) {
     this.pieces = pieces;
     this.lines = lines;
-    this.items = new Items(piece, lines);
+    this.items = new ItemCursor(piece, lines);
   }
 
   /** The next {@code count} items, or null if there are fewer. */
@@ -57,7 +57,7 @@ final class RouteReader {
         return false;
       }
       piece = next;
-      items = new Items(next, lines);
+      items = new ItemCursor(next, lines);
     }
     return true;
   }

@@ -10,10 +10,10 @@ import dev.reprise.data.bytes.Malformed;
 import dev.reprise.engine.task.Tables;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Frame;
-import dev.reprise.replay.bundle.Items;
+import dev.reprise.replay.bundle.ItemCursor;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.state.Cell;
-import dev.reprise.store.Ahead;
+import dev.reprise.store.BackgroundRead;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -53,8 +53,8 @@ public final class SliceReader {
   private final List<Plan.Route> routes;
   private final Set<Bytes> tables;
   private final IndexedLog log;
-  private final Ahead<Frame.Opening> opening;
-  private final Map<Integer, Ahead<IndexedLog>> consumers = new ConcurrentHashMap<>();
+  private final BackgroundRead<Frame.Opening> opening;
+  private final Map<Integer, BackgroundRead<IndexedLog>> consumers = new ConcurrentHashMap<>();
 
   public SliceReader(Capture capture, Plan.Task task) throws IOException {
     this.capture = capture;
@@ -63,7 +63,7 @@ public final class SliceReader {
     this.tables = Tables.keys(capture.plan(), task.operator().name());
     IndexedLog own = new IndexedLog(capture, task);
     this.log = own;
-    this.opening = Ahead.of(() -> StepReader.opening(own.header(), capture, task));
+    this.opening = BackgroundRead.of(() -> StepReader.opening(own.header(), capture, task));
   }
 
   public Frame.Opening opening() throws IOException {
@@ -251,12 +251,12 @@ public final class SliceReader {
       return switch (EdgePlace.of(opening().header(), route, routes.get(route))) {
         case EdgePlace.Staged _ -> {
           byte[] lines = StagedPieces.read(capture.store(), capture.staged(task, route), from, to);
-          yield new Outputs(new Items(Bytes.of(lines), true), from.records(), to.records());
+          yield new Outputs(new ItemCursor(Bytes.of(lines), true), from.records(), to.records());
         }
         case EdgePlace.OwnLog own -> {
           var joined = new ByteWriter();
           betweenSteps.forEach(entry -> append(own.recordsIn(entry), joined));
-          yield new Outputs(new Items(Bytes.of(joined), false), from.records(), to.records());
+          yield new Outputs(new ItemCursor(Bytes.of(joined), false), from.records(), to.records());
         }
         case EdgePlace.ConsumerLog edge -> received(edge, place);
       };
@@ -268,7 +268,8 @@ public final class SliceReader {
     Plan.Task consumer = edge.consumer();
     IndexedLog other =
         consumers
-            .computeIfAbsent(consumer.id(), _ -> Ahead.of(() -> new IndexedLog(capture, consumer)))
+            .computeIfAbsent(
+                consumer.id(), _ -> BackgroundRead.of(() -> new IndexedLog(capture, consumer)))
             .get();
     int segment = other.segmentOf(place, mark -> mark.received().get(edge.channel()));
     var joined = new ByteWriter();
@@ -277,7 +278,7 @@ public final class SliceReader {
       append(edge.recordsIn(entry), joined);
     }
     return new Outputs(
-        new Items(Bytes.of(joined), false),
+        new ItemCursor(Bytes.of(joined), false),
         other.mark(segment).received().get(edge.channel()),
         other.mark(segment + 1).received().get(edge.channel()));
   }
@@ -288,11 +289,11 @@ public final class SliceReader {
 
   /** Consecutive outputs on one route, which are taken in order. */
   private static final class Outputs {
-    private final Items items;
+    private final ItemCursor items;
     private final long end;
     private long next;
 
-    Outputs(Items items, long first, long end) {
+    Outputs(ItemCursor items, long first, long end) {
       this.items = items;
       this.next = first;
       this.end = end;

@@ -5,7 +5,7 @@ import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.LogReader;
 import dev.reprise.capture.log.Mark;
 import dev.reprise.capture.log.StoredLog;
-import dev.reprise.replay.bundle.Items;
+import dev.reprise.replay.bundle.ItemCursor;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
@@ -49,7 +49,8 @@ final class SourceMarks {
 
   private void betweenSteps(LogEntry entry) {
     for (int route = 0; route < logged.length; route++) {
-      logged[route] += new Items(places.get(route).recordsIn(entry), false).skip(Long.MAX_VALUE);
+      logged[route] +=
+          new ItemCursor(places.get(route).recordsIn(entry), false).skip(Long.MAX_VALUE);
     }
     markIfDue();
   }

@@ -2,12 +2,12 @@ package dev.reprise.replay.trace;
 
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.Code;
-import dev.reprise.replay.Parts;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Counts;
-import dev.reprise.replay.verify.Moment;
+import dev.reprise.replay.verify.NarratedEvent;
 import dev.reprise.replay.verify.Narration;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param notes where the trace stops short, and why
  */
 public record Lineage(
-    String id, List<Cause> causes, List<Moment> consequences, List<String> notes) {
+    String id, List<Cause> causes, List<NarratedEvent> consequences, List<String> notes) {
   private static final int EVENTS_A_PART = 50_000;
 
   /**
@@ -34,7 +34,7 @@ public record Lineage(
    * @param stateFrom the earlier events that last wrote each field of the state that it read
    */
   public record Cause(
-      Moment event, @Nullable Link link, List<String> alternatives, List<Write> stateFrom) {}
+      NarratedEvent event, @Nullable Link link, List<String> alternatives, List<Write> stateFrom) {}
 
   /** How one event led to another. */
   public enum Link {
@@ -59,13 +59,13 @@ public record Lineage(
    *
    * @param fields those that no later event changed, each with its value before and after
    */
-  public record Write(Moment event, List<String> fields) {}
+  public record Write(NarratedEvent event, List<String> fields) {}
 
   /** Explains the event that a chain was fetched for. */
   public static Lineage of(Path chain) throws CannotVerify {
     try (Bundle bundle = Bundle.open(chain);
         var scratch = new Scratch();
-        Parts parts = Parts.of(bundle, scratch);
+        ChainParts parts = ChainParts.of(bundle, scratch);
         PipelineCode code = Code.of(bundle, scratch)) {
       List<Narration> narrations = new ArrayList<>();
       List<String> notes = new ArrayList<>();
@@ -92,7 +92,7 @@ public record Lineage(
       }
       lines.add(cause.event.toString());
       if (!cause.alternatives.isEmpty()) {
-        lines.add("  the others: " + Moment.brief(String.join(", ", cause.alternatives)));
+        lines.add("  the others: " + NarratedEvent.brief(String.join(", ", cause.alternatives)));
       }
       for (Write write : cause.stateFrom) {
         lines.add(
@@ -100,7 +100,7 @@ public record Lineage(
                 .formatted(
                     write.event.epoch(),
                     write.event.id(),
-                    Moment.brief(String.join(", ", write.fields))));
+                    NarratedEvent.brief(String.join(", ", write.fields))));
         lines.add("    on " + write.event.input());
       }
     }

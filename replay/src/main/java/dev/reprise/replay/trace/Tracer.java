@@ -8,8 +8,8 @@ import dev.reprise.replay.EventId;
 import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.describe.Trees;
-import dev.reprise.replay.verify.Handled;
-import dev.reprise.replay.verify.Moment;
+import dev.reprise.replay.verify.HandledEvent;
+import dev.reprise.replay.verify.NarratedEvent;
 import dev.reprise.replay.verify.Narration;
 import dev.reprise.state.Cell;
 import dev.reprise.state.collection.TreeJson;
@@ -37,7 +37,7 @@ final class Tracer {
 
   private final List<Narration> parts;
   private final Contents contents;
-  private List<Handled> events;
+  private List<HandledEvent> events;
 
   Tracer(List<Narration> parts, Contents contents) {
     this.parts = parts;
@@ -45,7 +45,7 @@ final class Tracer {
     this.events = eventsOf(parts);
   }
 
-  private static List<Handled> eventsOf(List<Narration> parts) {
+  private static List<HandledEvent> eventsOf(List<Narration> parts) {
     return parts.stream().flatMap(it -> it.events().stream()).toList();
   }
 
@@ -72,12 +72,12 @@ final class Tracer {
       at = found.indexes.getFirst();
       causes.add(cause(at, found.link, found.indexes.subList(1, found.indexes.size())));
     }
-    List<Moment> consequences = new ArrayList<>();
+    List<NarratedEvent> consequences = new ArrayList<>();
     if (EventId.parse(focus.id()) != null) {
       addConsequences(start, consequences);
     }
     if (events.stream().anyMatch(it -> it.after() == null && it.hasState())) {
-      notes.add(Moment.STATES_UNKNOWN);
+      notes.add(NarratedEvent.STATES_UNKNOWN);
     }
     notes.addAll(Objects.requireNonNull(contents.chain()).limits());
     return new Lineage(focus.id(), causes, consequences, notes);
@@ -109,7 +109,7 @@ final class Tracer {
 
   /** Finds the timers in the key's state, and for each the event that put it there. */
   private Candidates setters(int at) {
-    Handled timer = events.get(at);
+    HandledEvent timer = events.get(at);
     long time = Event.first(timer.event().input()).time();
     if (!hasStates(timer)) {
       return new Candidates(Lineage.Link.SET_THE_TIMER, List.of());
@@ -147,11 +147,11 @@ final class Tracer {
     return records.stream().limit(1).mapToInt(Integer::intValue);
   }
 
-  private static Set<TreeJson.Timer> timers(Handled event, @Nullable Cell cell) {
+  private static Set<TreeJson.Timer> timers(HandledEvent event, @Nullable Cell cell) {
     return event.writes().timers(Objects.requireNonNull(cell));
   }
 
-  private static boolean hasStates(Handled event) {
+  private static boolean hasStates(HandledEvent event) {
     return event.before() != null && event.after() != null;
   }
 
@@ -159,7 +159,7 @@ final class Tracer {
    * The last event before {@code at} that changed a key's state. It is -1 if there is none, or if
    * one whose states are unknown may have.
    */
-  private int lastChange(int at, Handled ofKey) {
+  private int lastChange(int at, HandledEvent ofKey) {
     int found =
         last(
             at,
@@ -172,7 +172,7 @@ final class Tracer {
     return IntStream.iterate(at - 1, it -> it >= 0, it -> it - 1);
   }
 
-  private static boolean sent(Handled sender, Handled receiver) {
+  private static boolean sent(HandledEvent sender, HandledEvent receiver) {
     return sender.log().epoch() == receiver.log().epoch()
         && sender.event().outputs().stream()
             .anyMatch(it ->
@@ -180,23 +180,23 @@ final class Tracer {
                     && sender.route(it).target().equals(receiver.log().operator()));
   }
 
-  private static boolean sameKey(Handled one, Handled other) {
+  private static boolean sameKey(HandledEvent one, HandledEvent other) {
     return one.log().operator().equals(other.log().operator())
         && one.event().key().equals(other.event().key());
   }
 
-  private int last(int at, Predicate<Handled> wanted) {
+  private int last(int at, Predicate<HandledEvent> wanted) {
     return before(at).filter(it -> wanted.test(events.get(it))).findFirst().orElse(-1);
   }
 
   /** Goes back through the key's events until each field of its state is accounted for. */
   private List<Lineage.Write> writes(int at) {
-    Handled event = events.get(at);
+    HandledEvent event = events.get(at);
     Set<String> open = new HashSet<>(fields(event.state(event.before())).keySet());
     List<Lineage.Write> writes = new ArrayList<>();
     for (int i = at;
         !open.isEmpty() && writes.size() < MOST_WRITES && (i = lastChange(i, event)) >= 0; ) {
-      Handled earlier = events.get(i);
+      HandledEvent earlier = events.get(i);
       Map<String, JsonNode> before = fields(earlier.state(earlier.before()));
       Map<String, JsonNode> after = fields(earlier.state(earlier.after()));
       List<String> changed = new ArrayList<>();
@@ -231,7 +231,7 @@ final class Tracer {
     return fields;
   }
 
-  private void addConsequences(int at, List<Moment> found) {
+  private void addConsequences(int at, List<NarratedEvent> found) {
     for (int i = at + 1; i < events.size(); i++) {
       if (sent(events.get(at), events.get(i))) {
         found.add(events.get(i).moment());

@@ -27,7 +27,7 @@ public record Trial(
     Verdict.Outcome verdict,
     String pipeline,
     List<Long> epochs,
-    Tally changes,
+    ChangeTally changes,
     List<String> differences,
     List<String> unverified,
     List<String> notes) {
@@ -67,7 +67,7 @@ public record Trial(
                 epochs.getFirst() > 1 ? ", starting from production's state" : ""));
     lines.add(changes.toString());
     changes.rows().stream()
-        .map(Tally.Row::example)
+        .map(ChangeTally.Row::example)
         .distinct()
         .forEach(it -> lines.add("For example, " + it));
     differences.forEach(

@@ -5,15 +5,15 @@ import static java.util.stream.Collectors.groupingBy;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.Jars;
-import dev.reprise.replay.Parts;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.Selection;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Counts;
 import dev.reprise.replay.describe.Divergence;
-import dev.reprise.replay.fetch.Fetcher;
+import dev.reprise.replay.fetch.BundleFetcher;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.verify.Replay;
 import dev.reprise.replay.verify.Verdict;
@@ -60,7 +60,7 @@ final class TrialRun {
   private final Scratch scratch;
   private final Progress progress;
   private final Dataflow dataflow;
-  private final Tally.Builder tally = new Tally.Builder(null);
+  private final ChangeTally.Builder tally = new ChangeTally.Builder(null);
   private final Set<String> unverified = new ConcurrentSkipListSet<>();
 
   /** By operator or output, one difference that changes no event. */
@@ -94,7 +94,7 @@ final class TrialRun {
           "epoch %s starts from state that production's code wrote earlier, and this code might have written another. To take that state as right, give --epochs %s"
               .formatted(oldest, tried.size()));
     }
-    Tally changes = tally.build();
+    ChangeTally changes = tally.build();
     return new Trial(
         diverged()
             ? Verdict.Outcome.DIVERGED
@@ -108,7 +108,7 @@ final class TrialRun {
   }
 
   private boolean diverged() {
-    Tally changes = tally.build();
+    ChangeTally changes = tally.build();
     return changes.changed() > 0 || !changes.thrown().isEmpty() || !differences.isEmpty();
   }
 
@@ -219,12 +219,12 @@ final class TrialRun {
     long epoch = job.epoch.number();
     String operator = job.task.operator().name();
     Path file = scratch.file(".bundle");
-    Fetcher.fetch(
+    BundleFetcher.fetch(
         archive, new Selection.Task(operator, epoch, epoch, job.task.index()), file, Progress.NONE);
     try (Bundle bundle = Bundle.open(file)) {
       Verdict verdict = Replay.run(bundle, code, null, scratch, null);
       if (verdict.verdict() == Verdict.Outcome.IDENTICAL) {
-        tally.ran(new Changes.Ran(verdict.events(), 0, null, null));
+        tally.ran(new EventChanges.Ran(verdict.events(), 0, null, null));
         return;
       } else if (verdict.verdict() == Verdict.Outcome.CANNOT_VERIFY) {
         unverified.add(operator + ": " + verdict.detail());
@@ -238,10 +238,10 @@ final class TrialRun {
   }
 
   private void count(Job job, Path file) throws IOException, CannotVerify {
-    try (Parts parts = Parts.open(List.of(file))) {
+    try (ChainParts parts = ChainParts.open(List.of(file))) {
       var counted = new AtomicBoolean();
-      Changes.Ran ran =
-          Changes.compare(
+      EventChanges.Ran ran =
+          EventChanges.compare(
               parts,
               null,
               code,
@@ -262,10 +262,10 @@ final class TrialRun {
     }
   }
 
-  private List<String> notes(List<Epoch> tried, Tally changes) {
+  private List<String> notes(List<Epoch> tried, ChangeTally changes) {
     List<String> notes = new ArrayList<>();
     changes.rows().stream()
-        .map(Tally.Row::of)
+        .map(ChangeTally.Row::of)
         .filter(name ->
             tried.stream()
                 .anyMatch(it -> !history.version(it.attempt()).plan().feeding(name).isEmpty()))
@@ -274,7 +274,7 @@ final class TrialRun {
             notes.add(
                 "%s was fed production's records, not the changed ones. To see what a change leads to: reprise fetch %s --chain ID -o FILE, and replay that with --code."
                     .formatted(name, archive.pipeline())));
-    if (changes.rows().stream().anyMatch(row -> row.of().equals(Change.STATE))) {
+    if (changes.rows().stream().anyMatch(row -> row.of().equals(EventChange.STATE))) {
       notes.add(
           "Each epoch starts from production's state, so what a changed state leads to in later"
               + " epochs is not counted.");

@@ -4,7 +4,7 @@ import dev.reprise.capture.log.Fingerprint;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.codec.SameBytes;
-import dev.reprise.engine.effects.Unanswered;
+import dev.reprise.engine.effects.UnansweredCall;
 import dev.reprise.engine.task.EventFailed;
 import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Counts;
@@ -184,7 +184,7 @@ public final class Comparison {
   Divergence exception(long number, Contents.@Nullable Thrown was, EventFailed failure) {
     Cell before = failure.before();
     String key = before == null ? null : player.production.key(Bytes.of(before.key()));
-    if (failure.thrown() instanceof Unanswered asked) {
+    if (failure.thrown() instanceof UnansweredCall asked) {
       Side replay = Side.words(asked.replay());
       return at(
           number, key, failure.event(), Kind.UNRECORDED, Side.words(asked.production()), replay);

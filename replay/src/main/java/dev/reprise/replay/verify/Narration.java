@@ -3,7 +3,7 @@ package dev.reprise.replay.verify;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.task.EventFailed;
 import dev.reprise.replay.CannotVerify;
-import dev.reprise.replay.Parts;
+import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
 import java.io.IOException;
@@ -22,7 +22,7 @@ public final class Narration {
   private final long count;
   private final Supplier<PipelineDefinition> production;
   private final Scratch scratch;
-  private final List<Handled> events;
+  private final List<HandledEvent> events;
   private final boolean stinted;
 
   public Narration(
@@ -38,14 +38,14 @@ public final class Narration {
   }
 
   /** In order. */
-  public List<Handled> events() {
+  public List<HandledEvent> events() {
     return Collections.unmodifiableList(events);
   }
 
   /** Gives one event its states, and as many just before it as can be afforded. */
   public void lookAt(int index) throws IOException, CannotVerify {
     if (stinted && events.get(index).hasState() && events.get(index).after() == null) {
-      List<Handled> again =
+      List<HandledEvent> again =
           play(StateBudget.upTo(part.contents().events() - events.size() + index));
       for (int i = 0; i <= index; i++) {
         if (again.get(i).after() != null) {
@@ -55,10 +55,10 @@ public final class Narration {
     }
   }
 
-  private List<Handled> play(StateBudget budget) throws IOException, CannotVerify {
-    List<Handled> played = new ArrayList<>();
+  private List<HandledEvent> play(StateBudget budget) throws IOException, CannotVerify {
+    List<HandledEvent> played = new ArrayList<>();
     long unwatched = Math.max(0, part.contents().events() - count);
-    try (Parts alone = Parts.of(part, scratch);
+    try (ChainParts alone = ChainParts.of(part, scratch);
         var rerun = new Rerun(alone, production, scratch, unwatched).within(budget)) {
       for (Rerun.Round round; (round = rerun.next()) != null; ) {
         played.addAll(rerun.isWatching() ? round.withStates() : List.of());

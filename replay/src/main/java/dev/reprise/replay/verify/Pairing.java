@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 /** Pairs the events of two runs of one epoch. Either may have events that the other lacks. */
 public final class Pairing {
   /** At least one side has the event. */
-  public record Pair(@Nullable Handled was, @Nullable Handled is) {
+  public record Pair(@Nullable HandledEvent was, @Nullable HandledEvent is) {
     /** Production's side, if it has one. */
-    public Handled either() {
+    public HandledEvent either() {
       return Objects.requireNonNull(was == null ? is : was);
     }
 
@@ -38,7 +38,7 @@ public final class Pairing {
       return !sent(was, routes).equals(sent(is, routes));
     }
 
-    private static List<Object> sent(@Nullable Handled event, Predicate<Plan.Route> routes) {
+    private static List<Object> sent(@Nullable HandledEvent event, Predicate<Plan.Route> routes) {
       List<Object> sent = new ArrayList<>();
       for (LogEntry.Output output :
           event == null ? List.<LogEntry.Output>of() : event.event().outputs()) {
@@ -57,11 +57,11 @@ public final class Pairing {
     }
   }
 
-  private final Map<Handled.Identity, Queue<Handled>> onlyWas = new LinkedHashMap<>();
-  private final Map<Handled.Identity, Queue<Handled>> onlyIs = new LinkedHashMap<>();
+  private final Map<HandledEvent.Identity, Queue<HandledEvent>> onlyWas = new LinkedHashMap<>();
+  private final Map<HandledEvent.Identity, Queue<HandledEvent>> onlyIs = new LinkedHashMap<>();
 
   /** All the pairs of two whole runs, in order. */
-  public static List<Pair> of(List<Handled> was, List<Handled> is) {
+  public static List<Pair> of(List<HandledEvent> was, List<HandledEvent> is) {
     var pairing = new Pairing();
     List<Pair> pairs = new ArrayList<>(pairing.add(was, is));
     pairs.addAll(pairing.rest());
@@ -70,27 +70,27 @@ public final class Pairing {
   }
 
   /** Takes each run's next events, and returns the pairs that they complete. */
-  public List<Pair> add(List<Handled> was, List<Handled> is) {
+  public List<Pair> add(List<HandledEvent> was, List<HandledEvent> is) {
     List<Pair> pairs = new ArrayList<>();
     int same = 0;
     while (same < Math.min(was.size(), is.size())
         && was.get(same).identity().equals(is.get(same).identity())) {
       pairs.add(new Pair(was.get(same), is.get(same++)));
     }
-    for (Handled event : was.subList(same, was.size())) {
+    for (HandledEvent event : was.subList(same, was.size())) {
       meet(event, onlyIs, onlyWas).ifPresent(other -> pairs.add(new Pair(event, other)));
     }
-    for (Handled event : is.subList(same, is.size())) {
+    for (HandledEvent event : is.subList(same, is.size())) {
       meet(event, onlyWas, onlyIs).ifPresent(other -> pairs.add(new Pair(other, event)));
     }
     return pairs;
   }
 
-  private static Optional<Handled> meet(
-      Handled event,
-      Map<Handled.Identity, Queue<Handled>> others,
-      Map<Handled.Identity, Queue<Handled>> own) {
-    Queue<Handled> waiting = others.get(event.identity());
+  private static Optional<HandledEvent> meet(
+      HandledEvent event,
+      Map<HandledEvent.Identity, Queue<HandledEvent>> others,
+      Map<HandledEvent.Identity, Queue<HandledEvent>> own) {
+    Queue<HandledEvent> waiting = others.get(event.identity());
     if (waiting == null) {
       own.computeIfAbsent(event.identity(), _ -> new ArrayDeque<>(1)).add(event);
       return Optional.empty();

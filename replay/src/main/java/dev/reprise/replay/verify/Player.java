@@ -9,7 +9,7 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.record.Keys;
 import dev.reprise.engine.effects.RecordedOutside;
-import dev.reprise.engine.effects.Unanswered;
+import dev.reprise.engine.effects.UnansweredCall;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.engine.task.EventFailed;
@@ -193,7 +193,7 @@ public final class Player {
     outside.enter();
     try {
       task.apply(cause);
-      Unanswered caught = outside.unanswered();
+      UnansweredCall caught = outside.unanswered();
       if (caught != null) {
         throw new Malformed(caught.getMessage() + ", and it must not catch the error that says so");
       }

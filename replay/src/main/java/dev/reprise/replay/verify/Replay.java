@@ -9,8 +9,8 @@ import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.engine.task.EventFailed;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.Code;
-import dev.reprise.replay.Parts;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Event;
@@ -145,11 +145,11 @@ public final class Replay {
       Scratch scratch,
       @Nullable OutputStream out)
       throws IOException, CannotVerify {
-    try (Parts parts = Parts.of(bundle, scratch)) {
+    try (ChainParts parts = ChainParts.of(bundle, scratch)) {
       if (out != null) {
         try (var rerun = new Rerun(parts, code, scratch, Rerun.NO_STATES)) {
           for (Rerun.Round round; (round = rerun.next()) != null; ) {
-            for (Handled event : round.played()) {
+            for (HandledEvent event : round.played()) {
               print(
                   event.writes(),
                   List.of(event.event()),

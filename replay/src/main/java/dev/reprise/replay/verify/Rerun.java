@@ -5,8 +5,8 @@ import dev.reprise.capture.log.LogHeader;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.task.EventFailed;
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.EventId;
-import dev.reprise.replay.Parts;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Event;
@@ -45,7 +45,8 @@ public final class Rerun implements AutoCloseable {
    * @param frames as the bundle has them
    * @param recorded production's events, without their states
    */
-  public record Round(int part, List<Frame> frames, List<Handled> recorded, List<Handled> played) {
+  public record Round(
+      int part, List<Frame> frames, List<HandledEvent> recorded, List<HandledEvent> played) {
     public boolean endsEpoch() {
       return frames.getLast() instanceof Frame.Closing;
     }
@@ -53,11 +54,11 @@ public final class Rerun implements AutoCloseable {
     /**
      * Production's events, each with the replay's states if those have production's fingerprint.
      */
-    public List<Handled> withStates() {
-      List<Handled> events = new ArrayList<>();
+    public List<HandledEvent> withStates() {
+      List<HandledEvent> events = new ArrayList<>();
       for (Pairing.Pair pair : Pairing.of(recorded, played)) {
-        Handled was = pair.was();
-        Handled is = pair.is();
+        HandledEvent was = pair.was();
+        HandledEvent is = pair.is();
         if (was != null) {
           events.add(
               is != null && !is.event().state().differsFrom(was.event().state())
@@ -91,12 +92,12 @@ public final class Rerun implements AutoCloseable {
   private @Nullable Verifier verifier;
   private @Nullable Tape tape;
   private @Nullable Describer production;
-  private List<Handled> played = new ArrayList<>();
+  private List<HandledEvent> played = new ArrayList<>();
   private boolean added;
   private long emitted;
 
   /** After {@code unwatched} events, plays them one by one and looks at each key's state. */
-  public Rerun(Parts parts, Supplier<PipelineDefinition> code, Scratch scratch, long unwatched)
+  public Rerun(ChainParts parts, Supplier<PipelineDefinition> code, Scratch scratch, long unwatched)
       throws IOException {
     this.parts = parts.all();
     this.code = code;
@@ -136,7 +137,7 @@ public final class Rerun implements AutoCloseable {
       throw new CannotVerify("the bundle's frames are out of order");
     }
     Describer task = production;
-    var sentBehind = new IdentityHashMap<Handled, Long>();
+    var sentBehind = new IdentityHashMap<HandledEvent, Long>();
     for (Splice.Fed fed :
         splice == null
             ? List.of(new Splice.Fed(frames.getFirst(), false))
@@ -149,12 +150,12 @@ public final class Rerun implements AutoCloseable {
         played.subList(from, played.size()).forEach(it -> sentBehind.put(it, watermark));
       }
     }
-    List<Handled> recorded = new ArrayList<>();
+    List<HandledEvent> recorded = new ArrayList<>();
     LogHeader log = verifier().player().opening.header();
     for (Frame frame : frames) {
       if (frame instanceof Step step) {
         recorded.addAll(
-            Handled.recorded(log, task, step, parts.get(part).contents().crash() != null));
+            HandledEvent.recorded(log, task, step, parts.get(part).contents().crash() != null));
       }
     }
     if (splice != null) {
@@ -234,7 +235,7 @@ public final class Rerun implements AutoCloseable {
     tap.add(part, own.ending(step.inputWatermark(), watermark));
     List<Event> events = own.split(routes);
     for (Event event : events) {
-      Handled handled = Handled.played(player, event, added);
+      HandledEvent handled = HandledEvent.played(player, event, added);
       Cell before = null;
       Cell after = null;
       if (looking && handled.hasState()) {

@@ -119,7 +119,9 @@ final class Splice {
    * @param watermarks the part's own, before each event that was played
    */
   void sent(
-      List<Handled> recorded, List<Handled> played, IdentityHashMap<Handled, Long> watermarks) {
+      List<HandledEvent> recorded,
+      List<HandledEvent> played,
+      IdentityHashMap<HandledEvent, Long> watermarks) {
     for (Pairing.Pair pair : Pairing.of(recorded, played)) {
       // A test that was kept under the old rules approved the order that they gave.
       note(
@@ -131,8 +133,8 @@ final class Splice {
   }
 
   private void note(Pairing.Pair pair, long behind) {
-    Handled was = pair.was();
-    Handled is = pair.is();
+    HandledEvent was = pair.was();
+    HandledEvent is = pair.is();
     long epoch = pair.either().log().epoch();
     long order = pair.order();
     Map<Lane, Queue<Bytes>> old = new LinkedHashMap<>();
@@ -156,7 +158,7 @@ final class Splice {
         left.forEach(it -> add(lane, new Edit(epoch, order, lane.channel, it, null, behind))));
   }
 
-  private void forEachSent(Handled event, BiConsumer<Lane, Bytes> action) {
+  private void forEachSent(HandledEvent event, BiConsumer<Lane, Bytes> action) {
     for (LogEntry.Output output : event.event().outputs()) {
       Plan.Route route = event.route(output);
       if (route.consumer() != null) {

@@ -3,7 +3,7 @@ package dev.reprise.replay.verify;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.capture.log.Trace;
 import dev.reprise.replay.CannotVerify;
-import dev.reprise.replay.Parts;
+import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.BundleWriter;
@@ -66,7 +66,7 @@ public final class WholeHashes implements Tape {
       throws IOException {
     List<Path> files = new ArrayList<>();
     boolean reproduced = true;
-    try (Parts parts = Parts.of(bundle, scratch)) {
+    try (ChainParts parts = ChainParts.of(bundle, scratch)) {
       for (Bundle part : parts.all()) {
         files.add(scratch.file(".bundle"));
         try (var frames = new WholeHashes(part, production, scratch)) {
@@ -80,7 +80,7 @@ public final class WholeHashes implements Tape {
       return new Copy(files.getFirst(), reproduced);
     }
     Path chain = scratch.file(".bundle");
-    Parts.chain(files, whole.output(), whole.chain().limits(), null, chain);
+    ChainParts.chain(files, whole.output(), whole.chain().limits(), null, chain);
     return new Copy(chain, reproduced);
   }
 

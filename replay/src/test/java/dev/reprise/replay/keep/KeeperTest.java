@@ -16,8 +16,8 @@ import dev.reprise.replay.Selection;
 import dev.reprise.replay.describe.Trees;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.search.Finder;
-import dev.reprise.replay.trial.Change;
-import dev.reprise.replay.trial.Changes;
+import dev.reprise.replay.trial.EventChange;
+import dev.reprise.replay.trial.EventChanges;
 import dev.reprise.replay.verify.Replay;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,7 +87,8 @@ class KeeperTest {
     assertTellsApart(kept, new Bank.Fixed(), false);
     assertThat(Transcript.of(bundle(kept), Bank::new).outputs().getLast().json())
         .isEqualTo(wrong.line());
-    Change whole = Changes.list(fetched, fixed, new Answers(), _ -> {}, Progress.NONE).focus();
+    EventChange whole =
+        EventChanges.list(fetched, fixed, new Answers(), _ -> {}, Progress.NONE).focus();
     assertThat(Path.of(kept.files().get(2))).content().contains(whole.items().getFirst().replay());
     assertThat(Replay.run(bundle(kept), null, null).detail()).contains("without production's code");
     assertThat(kept.files().getFirst())

@@ -11,7 +11,7 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.MessageLines;
 import dev.reprise.replay.describe.MessageTrees;
 import dev.reprise.replay.describe.Trees;
-import dev.reprise.replay.search.Needle;
+import dev.reprise.replay.search.SearchTerms;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -47,7 +47,7 @@ class PseudonymsTest {
     String json = message("{\"n\":1}".getBytes(UTF_8));
     assertThat(Trees.asJson(json))
         .isEqualTo("{\"offset\":7,\"timestamp\":99,\"key\":\"HG123\",\"value\":{\"n\":1}}");
-    assertThat(new Needle("", Map.of("n", "1", "key", "HG123")).matches(json)).isTrue();
+    assertThat(new SearchTerms("", Map.of("n", "1", "key", "HG123")).matches(json)).isTrue();
     assertThat(Trees.asJson("a,\"b\"")).isEqualTo("\"a,\\\"b\\\"\"");
     assertThat(MessageTrees.rewrite(json, it -> it)).isEqualTo(Bytes.of(json.getBytes(UTF_8)));
 

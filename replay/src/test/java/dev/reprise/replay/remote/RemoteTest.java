@@ -9,7 +9,7 @@ import dev.reprise.replay.Progress;
 import dev.reprise.replay.Recording;
 import dev.reprise.replay.Selection;
 import dev.reprise.replay.Span;
-import dev.reprise.replay.fetch.Fetcher;
+import dev.reprise.replay.fetch.BundleFetcher;
 import dev.reprise.replay.search.Finder;
 import dev.reprise.replay.search.KeyHistory;
 import dev.reprise.replay.trace.Lineage;
@@ -59,7 +59,7 @@ class RemoteTest {
     for (var selection :
         List.of(
             new Selection.Output(found.getLast().id()), new Selection.Key("ledger", 1, 1, "a3"))) {
-      Fetcher.Fetched fetched = remote.fetch(selection, file, Progress.NONE);
+      BundleFetcher.Fetched fetched = remote.fetch(selection, file, Progress.NONE);
       assertThat(Replay.run(file, null, null))
           .isEqualTo(Replay.run(run.fetch(selection), null, null));
       assertThat(fetched.events()).isPositive();

@@ -9,7 +9,7 @@ import dev.reprise.replay.Progress;
 import dev.reprise.replay.Recording;
 import dev.reprise.replay.Span;
 import dev.reprise.replay.sample.Bank;
-import dev.reprise.replay.verify.Moment;
+import dev.reprise.replay.verify.NarratedEvent;
 import dev.reprise.store.Json;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -56,18 +56,18 @@ class KeyHistoryTest {
   void showsEachEventWithItsStatesAndOutputsAcrossAGapAndARescale() throws Exception {
     KeyHistory history = read(null, "x", 100);
 
-    assertThat(history.events()).extracting(Moment::epoch).containsExactly(1L, 1L, 3L, 4L);
+    assertThat(history.events()).extracting(NarratedEvent::epoch).containsExactly(1L, 1L, 3L, 4L);
     assertThat(history.events().getFirst().before()).isEqualTo("{\"state\":null,\"timer\":null}");
     assertThat(history.events().get(1).before()).isEqualTo(history.events().getFirst().after());
-    Moment afterGap = history.events().get(2);
+    NarratedEvent afterGap = history.events().get(2);
     assertThat(afterGap.before())
         .isEqualTo("{\"state\":{\"total\":60,\"payments\":3},\"timer\":303}");
     assertThat(afterGap.after())
         .isEqualTo("{\"state\":{\"total\":100,\"payments\":4},\"timer\":304}");
     assertThat(afterGap.outputs())
-        .extracting(Moment.Output::to)
+        .extracting(NarratedEvent.Output::to)
         .containsExactly("posted", "branches", "posted", "branches");
-    Moment timer = history.events().getLast();
+    NarratedEvent timer = history.events().getLast();
     assertThat(timer.kind()).isEqualTo("timer");
     assertThat(timer.time()).isEqualTo(304);
     assertThat(timer.outputs().getFirst().json()).contains("closed", "100");

@@ -112,8 +112,8 @@ class UnsearchedTest {
 
   @Test
   void recordsWhoseFieldsOrTextCannotBeSeenAreUnknown() {
-    var byField = new Needle("", Map.of("id", "1"));
-    var byText = new Needle("1", Map.of());
+    var byField = new SearchTerms("", Map.of("id", "1"));
+    var byText = new SearchTerms("1", Map.of());
     assertThat(byField.cannotRead(new Encoding.Csv(',', "id"), true)).contains("CSV");
     assertThat(byText.cannotRead(new Encoding.Csv(',', "id"), true)).isNull();
     assertThat(byText.cannotRead(new Encoding.Avro("\"long\""), true)).contains("binary");

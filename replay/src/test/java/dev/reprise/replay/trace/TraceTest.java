@@ -22,11 +22,11 @@ import dev.reprise.replay.sample.Fixes;
 import dev.reprise.replay.search.Finder;
 import dev.reprise.replay.show.Breakpoint;
 import dev.reprise.replay.show.Listing;
-import dev.reprise.replay.trial.Change;
-import dev.reprise.replay.trial.Changes;
-import dev.reprise.replay.trial.Tally;
+import dev.reprise.replay.trial.ChangeTally;
+import dev.reprise.replay.trial.EventChange;
+import dev.reprise.replay.trial.EventChanges;
 import dev.reprise.replay.trial.Trial;
-import dev.reprise.replay.verify.Moment;
+import dev.reprise.replay.verify.NarratedEvent;
 import dev.reprise.replay.verify.Replay;
 import dev.reprise.replay.verify.Verdict;
 import java.io.ByteArrayOutputStream;
@@ -144,7 +144,7 @@ class TraceTest {
         .containsExactly("ledger,turnover", "large,ledger,turnover");
 
     assertThat(trace(lines.getFirst().id()).consequences())
-        .extracting(Moment::operator)
+        .extracting(NarratedEvent::operator)
         .containsExactlyInAnyOrder("ledger", "branches", "branches", "turnover");
   }
 
@@ -162,10 +162,11 @@ class TraceTest {
     assertThat(wrong.line()).endsWith("\"total\":1559}");
     assertThat(printed.toString(UTF_8)).endsWith("{\"id\":11,\"branch\":\"south\",\"total\":5}\n");
 
-    List<Change> changes = new ArrayList<>();
-    Tally tally = Changes.list(chain, waived, new Answers(), changes::add, Progress.NONE);
+    List<EventChange> changes = new ArrayList<>();
+    ChangeTally tally =
+        EventChanges.list(chain, waived, new Answers(), changes::add, Progress.NONE);
     assertThat(changes)
-        .extracting(Change::operator)
+        .extracting(EventChange::operator)
         .containsExactly("ledger", "ledger", "branches", "branches");
     assertThat(tally.focus().toString())
         .contains(

@@ -50,7 +50,7 @@ class TrialTest {
       assertThat(wider.verdict()).isEqualTo(Verdict.Outcome.CANNOT_VERIFY);
       assertThat(wider.unverified()).singleElement().asString().startsWith("refunds is new");
 
-      Tally thrown = attempt(run, Reworks.Throwing.class, null).changes();
+      ChangeTally thrown = attempt(run, Reworks.Throwing.class, null).changes();
       assertThat(thrown.skipped()).isPositive();
       assertThat(thrown.events() + thrown.skipped()).isEqualTo(same.changes().events());
       assertThat(thrown.toString()).contains("that were compared. Production had", "left out");

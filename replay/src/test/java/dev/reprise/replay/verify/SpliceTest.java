@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.bytes.Bytes;
-import dev.reprise.replay.Parts;
+import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.Recording;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.Selection;
@@ -74,10 +74,10 @@ class SpliceTest {
     List<Entry> fed = new ArrayList<>();
     try (Bundle bundle = Bundle.open(chain);
         var scratch = new Scratch();
-        Parts parts = Parts.of(bundle, scratch);
+        ChainParts parts = ChainParts.of(bundle, scratch);
         var rerun = new Rerun(parts, code, scratch, Rerun.NO_STATES)) {
       for (Rerun.Round round; (round = rerun.next()) != null; ) {
-        for (Handled event : round.played()) {
+        for (HandledEvent event : round.played()) {
           for (LogEntry.Output output : event.event().outputs()) {
             JsonNode json = Trees.of(event.writes().output(output));
             if (event.route(output).target().equals("branches")

@@ -54,7 +54,7 @@ public final class Connectors {
     }
     Connector connector = connector(url);
     Address address = address(name, InputUrl.parse(url).url());
-    var guard = new Guard(connector);
+    var guard = new ConnectorGuard(connector);
     return guard.around(guard.call(() -> connector.source(address)));
   }
 
@@ -62,7 +62,7 @@ public final class Connectors {
   public Sink sink(String name, String url) throws IOException {
     Connector connector = connector(url);
     Address address = address(name, OutputUrl.parse(url).url());
-    var guard = new Guard(connector);
+    var guard = new ConnectorGuard(connector);
     return guard.around(guard.call(() -> connector.sink(address)));
   }
 

@@ -62,8 +62,8 @@ public final class FolderSource implements Source {
   private byte[] buffer = new byte[0];
 
   private final Queue<FileReader> toPatrol = new ConcurrentLinkedQueue<>();
-  private final Rounds lister = new Rounds(this::list, 30);
-  private final Rounds patrol = new Rounds(this::patrol, 0);
+  private final RepeatedWork lister = new RepeatedWork(this::list, 30);
+  private final RepeatedWork patrol = new RepeatedWork(this::patrol, 0);
   private volatile @Nullable Listing listing;
   private int unfinished;
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * with a given id are found without a search.
  *
  * <pre>
- * 0 | time, as in a {@link Timeline} | id  ->  nothing
+ * 0 | time, as in a {@link TimeOrderedView} | id  ->  nothing
  * 1 | id                             ->  time: zigzag
  * </pre>
  */
@@ -45,7 +45,7 @@ public final class TimerSet<I> implements TimerState<I> {
 
   /** The earliest timer's time. */
   public long first() {
-    return tree.size() == 0 ? NONE : Timeline.time(firstKey(), 1);
+    return tree.size() == 0 ? NONE : TimeOrderedView.time(firstKey(), 1);
   }
 
   /** How many timers have been set through this view, for any key. */
@@ -130,7 +130,7 @@ public final class TimerSet<I> implements TimerState<I> {
   private byte[] byTime(long time, byte[] byId) {
     bytes.clear();
     bytes.writeByte(BY_TIME);
-    bytes.write(Timeline.key(time));
+    bytes.write(TimeOrderedView.key(time));
     bytes.write(byId, 1, byId.length - 1);
     return bytes.toArray();
   }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** A run whose directory has been read, with those of its indexes that are cached. Thread-safe. */
 final class OpenRun {
   final RunSource source;
-  final Directory directory;
+  final RunDirectory directory;
 
   /** Changed only by the cache. */
   final AtomicReferenceArray<byte @Nullable []> indexes;
@@ -24,7 +24,7 @@ final class OpenRun {
   /** Whether an index has been read alone since the summary last was. */
   private volatile boolean missed;
 
-  OpenRun(RunSource source, Directory directory, IndexCache cache) {
+  OpenRun(RunSource source, RunDirectory directory, IndexCache cache) {
     this.source = source;
     this.directory = directory;
     this.cache = cache;

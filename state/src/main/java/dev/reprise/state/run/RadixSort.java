@@ -7,7 +7,7 @@ public final class RadixSort {
   private static final int MAX_DIGIT_BITS = 11;
 
   private static final int LEAST_SPARE_ITEMS = 16 << 10;
-  private static final Spares<long[]> ARRAYS = new Spares<>();
+  private static final SpareBuffers<long[]> ARRAYS = new SpareBuffers<>();
 
   private RadixSort() {}
 

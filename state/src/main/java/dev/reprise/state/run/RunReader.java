@@ -60,7 +60,8 @@ public final class RunReader {
       known = opened;
       if (known == null) {
         known =
-            new OpenRun(source, Directory.read(source, run.object().length(), keyGroups), indexes);
+            new OpenRun(
+                source, RunDirectory.read(source, run.object().length(), keyGroups), indexes);
         indexes.opened(known);
         opened = known;
         if (closed) {
@@ -117,7 +118,7 @@ public final class RunReader {
   }
 
   private final class Cells extends CellCursor {
-    private final Directory directory;
+    private final RunDirectory directory;
     private final HashRange wanted;
     private final BlockCursor block = new BlockCursor();
     private final int lastPartition;
@@ -269,7 +270,7 @@ public final class RunReader {
     }
 
     private boolean readBlock() throws IOException {
-      Directory directory = open().directory;
+      RunDirectory directory = open().directory;
       if (nextBlock < 0) {
         nextBlock = directory.timerBlockOf(head);
       }

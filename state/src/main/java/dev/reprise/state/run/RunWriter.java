@@ -31,7 +31,7 @@ public final class RunWriter {
 
   private static final int MOST_FILTER_BITS = 32;
 
-  private static final Spares<ByteWriter> TIMER_BUFFERS = new Spares<>();
+  private static final SpareBuffers<ByteWriter> TIMER_BUFFERS = new SpareBuffers<>();
 
   private final OutputStream out;
   private final int keyGroups;

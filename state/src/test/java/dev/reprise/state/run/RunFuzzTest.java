@@ -42,7 +42,7 @@ class RunFuzzTest {
   void soIsOneOfARunWithASummary() throws IOException {
     List<Cell> cells = cells(3000);
     byte[] sound = CellsAsRun.encode(KEY_GROUPS, cells);
-    Directory directory = directory(sound);
+    RunDirectory directory = directory(sound);
     assertThat(directory.summaryBytes()).isPositive();
     List<Block> blocks = new ArrayList<>();
     int copy = (int) directory.summaryStart();
@@ -81,9 +81,9 @@ class RunFuzzTest {
         });
   }
 
-  private static Directory directory(byte[] run) throws IOException {
+  private static RunDirectory directory(byte[] run) throws IOException {
     var store = new MemoryStore();
-    return Directory.read(RunSource.of(store, put(store, run)), run.length, KEY_GROUPS);
+    return RunDirectory.read(RunSource.of(store, put(store, run)), run.length, KEY_GROUPS);
   }
 
   private static StoredObject put(MemoryStore store, byte[] run) throws IOException {

@@ -1,0 +1,199 @@
+package dev.reprise.engine.task;
+
+import dev.reprise.api.KeyedFlow;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.data.batch.Rows;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.Records;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.Logic;
+import dev.reprise.engine.graph.Sessions;
+import dev.reprise.store.manifest.Plan;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a process operator one ordered input as if each record had been read on its own, so that
+ * its timers, its expiry and its watermark don't depend on the speed of reading.
+ *
+ * <p>A batch has one watermark, which holds after its records. If they are in order of time and the
+ * watermark has kept up with them, the batch is cut where the time changes. Before each piece the
+ * watermark rises to what the piece's time implies, and the timers that are then due fire. The
+ * pieces are recorded as causes like any other, so a replay knows nothing of this.
+ *
+ * <p>Windows, sessions and joins need none of it: on ordered input no record is late, and that is
+ * all that their results take from the watermark.
+ */
+public final class InputPacer {
+  private static final long NEVER = 0;
+
+  /** Code without timers or expiry is paced for so many pieces, and then if it reads the time. */
+  private static final int TRIAL_PIECES = 10_000;
+
+  /** How far the watermark of an ordered input is behind its records. */
+  private final long delay;
+
+  private final boolean hasTimers;
+  private final boolean oneAtFirst;
+  private final Rows rows = new Rows();
+  private final Records cursor = new Records();
+  private LogEntry.@Nullable Input batch;
+
+  /** The end of input, while it waits for the timers that were due before it. */
+  private LogEntry.@Nullable Input end;
+
+  private boolean always;
+  private boolean cutting;
+  private boolean visited;
+  private int from;
+  private long pieces;
+
+  public InputPacer(Dataflow dataflow, Plan plan, Plan.Operator operator) {
+    Plan.Operator feeder = onlyFeeder(plan, operator);
+    var process =
+        dataflow.stage(operator.name()).logic() instanceof Logic.Processed<?, ?, ?, ?> it
+            ? it
+            : null;
+    this.delay = process == null || feeder == null ? NEVER : delayOf(dataflow, plan, feeder);
+    this.hasTimers = process != null && !KeyedFlow.OnTimer.none().equals(process.onTimer());
+    this.always =
+        hasTimers
+            || (process != null && process.lifetimeMillis() > 0)
+            || (operator.parallelism() == 1 && feedsAProcess(plan, operator));
+    this.oneAtFirst =
+        feeder != null && feeder.kind() == Plan.Kind.SOURCE && feeder.partitions().size() <= 1;
+  }
+
+  private static Plan.@Nullable Operator onlyFeeder(Plan plan, Plan.Operator operator) {
+    List<Plan.Operator> feeders =
+        plan.feeding(operator.name()).stream()
+            .filter(it -> it.kind() != Plan.Kind.BROADCAST)
+            .toList();
+    return feeders.size() == 1 ? feeders.getFirst() : null;
+  }
+
+  private static boolean feedsAProcess(Plan plan, Plan.Operator operator) {
+    return operator.ports().stream()
+        .anyMatch(it -> !it.sink() && plan.operator(it.target()).kind() == Plan.Kind.PROCESS);
+  }
+
+  /** Results of timers come just as the watermark reaches them. */
+  private static long delayOf(Dataflow dataflow, Plan plan, Plan.Operator producer) {
+    return switch (dataflow.stage(producer.name()).logic()) {
+      case Logic.Source<?> source ->
+          source.eventTime() == null ? NEVER : source.eventTime().watermarkDelay();
+      case Logic.Processed<?, ?, ?, ?> process when process.outOfOrder() == null -> {
+        Plan.Operator feeder = onlyFeeder(plan, producer);
+        yield feeder == null ? NEVER : delayOf(dataflow, plan, feeder);
+      }
+      case Logic.Processed<?, ?, ?, ?> _, Logic.Windowed<?, ?, ?> _, Sessions<?, ?, ?> _ -> 1;
+      default -> NEVER;
+    };
+  }
+
+  /**
+   * Whether the input may be a single partition. Records must then wait until the source's other
+   * tasks have said that they have none, since those hold the watermark until they do.
+   */
+  public boolean mustHearAllChannels() {
+    return delay != NEVER && oneAtFirst;
+  }
+
+  /**
+   * Takes the next batch, once the last has been given out.
+   *
+   * @param alone whether no other channel holds the watermark back
+   */
+  public void take(LogEntry.Input next, KeyedTask task, BooleanSupplier alone) {
+    always |= task.watermarkRead();
+    cutting =
+        delay != NEVER
+            && (always || pieces < TRIAL_PIECES)
+            && !task.tables().isFedBy(next.channel())
+            && alone.getAsBoolean()
+            && isOrdered(next);
+    Bytes records = cutting ? Rows.canonical(next.records()) : next.records();
+    batch = new LogEntry.Input(next.channel(), next.channelWatermark(), next.watermark(), records);
+    from = records.from();
+  }
+
+  private boolean isOrdered(LogEntry.Input input) {
+    rows.load(input.records());
+    long last = -Logic.MAX_TIME;
+    for (int row = 0; row < rows.count(); row++) {
+      rows.moveTo(row);
+      if (rows.time() < last || rows.time() - delay > input.watermark()) {
+        return false;
+      }
+      last = rows.time();
+    }
+    return true;
+  }
+
+  /** Whether some of the batch has yet to be given out. */
+  public boolean hasMore() {
+    return batch != null;
+  }
+
+  /**
+   * The next cause, or null if there is none until the task has fired timers or taken a batch.
+   *
+   * @param hurried whether timers have held the input up for too long. Only those of a piece's own
+   *     keys then fire before it, so that a barrier can pass among the rest
+   */
+  public LogEntry.@Nullable Cause next(KeyedTask task, boolean hurried) {
+    LogEntry.Input whole = batch;
+    if (whole == null) {
+      LogEntry.Input due = task.timersDue() ? null : end;
+      end = due == null ? end : null;
+      return due;
+    }
+    if (!cutting) {
+      batch = null;
+      return whole;
+    }
+    Bytes records = whole.records();
+    boolean waits = hasTimers && task.timersDue();
+    if (waits && !hurried && from < records.to()) {
+      return null;
+    }
+    cursor.reset(records.array(), from, records.to());
+    boolean more = cursor.next();
+    if (more && cursor.time() - delay <= task.watermark()) {
+      more = passTies();
+    }
+    var piece = new Bytes(records.array(), from, more ? cursor.start() : records.to());
+    LogEntry.Alarms overdue = waits && !visited ? task.overdue(piece) : null;
+    visited = overdue != null;
+    if (visited) {
+      return overdue;
+    }
+    from = piece.to();
+    pieces++;
+    long watermark = more ? Math.max(task.watermark(), cursor.time() - delay) : whole.watermark();
+    if (waits && watermark > Logic.MAX_TIME && task.watermark() <= Logic.MAX_TIME) {
+      end = new LogEntry.Input(whole.channel(), watermark, watermark, Bytes.EMPTY);
+      watermark = task.watermark();
+    }
+    batch = more ? whole : null;
+    return new LogEntry.Input(whole.channel(), watermark, watermark, piece);
+  }
+
+  /**
+   * Moves to the first record with a later time, and says whether there is one. A record may set a
+   * timer that is due at once, so with timers this also stops where a key may have come again.
+   */
+  private boolean passTies() {
+    long time = cursor.time();
+    long keys = 0;
+    do {
+      long key = hasTimers ? 1L << cursor.keyHash() : 0;
+      if (cursor.time() != time || (keys & key) != 0) {
+        return true;
+      }
+      keys |= key;
+    } while (cursor.next());
+    return false;
+  }
+}

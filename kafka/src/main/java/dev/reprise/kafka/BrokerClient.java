@@ -1,0 +1,120 @@
+package dev.reprise.kafka;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.DefaultHostResolver;
+import org.apache.kafka.clients.ManualMetadataUpdater;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.NetworkClientUtils;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+
+/**
+ * Requests to brokers, through the layer beneath Kafka's consumer and producer, which has their
+ * connections, TLS, SASL, versions and throttling. Those two keep several objects alive for each
+ * record in flight, and collecting them cost more than the pipeline. One thread at a time uses it.
+ */
+final class BrokerClient implements AutoCloseable {
+  private static final long POLL_MILLIS = 50;
+
+  /** By then, another broker may have taken over from one that refuses connections. */
+  private static final long REFUSED_MILLIS = 1_000;
+
+  private final Metrics metrics = new Metrics();
+  private final NetworkClient client;
+  final int timeoutMillis;
+
+  BrokerClient(Settings settings) {
+    AdminClientConfig config = settings.connection();
+    timeoutMillis = config.getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG);
+    client =
+        ClientUtils.createNetworkClient(
+            config,
+            config.getList(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG),
+            config.getString(AdminClientConfig.CLIENT_ID_CONFIG),
+            metrics,
+            "reprise",
+            new LogContext(),
+            new ApiVersions(),
+            Time.SYSTEM,
+            1,
+            timeoutMillis,
+            null,
+            new ManualMetadataUpdater(),
+            new DefaultHostResolver(),
+            null,
+            null);
+  }
+
+  /** Whether a request can go to the broker now. If not, it starts to connect. */
+  boolean ready(Node broker) {
+    NetworkClientUtils.maybeThrowAuthFailure(client, broker);
+    return client.ready(broker, Time.SYSTEM.milliseconds());
+  }
+
+  /** The request leaves in the next {@link #poll}, and has one answer, which may be empty. */
+  void send(Node broker, AbstractRequest.Builder<?> request) {
+    long now = Time.SYSTEM.milliseconds();
+    client.send(client.newClientRequest(broker.idString(), request, now, true), now);
+  }
+
+  List<ClientResponse> poll(long waitMillis) throws IOException {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new InterruptedIOException();
+    }
+    List<ClientResponse> answers = client.poll(waitMillis, Time.SYSTEM.milliseconds());
+    for (ClientResponse answer : answers) {
+      if (answer.versionMismatch() != null) {
+        throw answer.versionMismatch();
+      }
+    }
+    return answers;
+  }
+
+  /** Sends each request once, and waits for all the answers. */
+  List<AbstractResponse> ask(Map<Node, ? extends AbstractRequest.Builder<?>> requests)
+      throws IOException {
+    Map<Node, AbstractRequest.Builder<?>> unsent = new HashMap<>(requests);
+    List<AbstractResponse> answers = new ArrayList<>();
+    long start = Time.SYSTEM.hiResClockMs();
+    poll(0); // Finds the connections that were closed while idle.
+    while (answers.size() < requests.size()) {
+      for (Node broker : List.copyOf(unsent.keySet())) {
+        if (ready(broker)) {
+          send(broker, Objects.requireNonNull(unsent.remove(broker)));
+        } else if (client.throttleDelayMs(broker, Time.SYSTEM.milliseconds()) > 0) {
+          start = Time.SYSTEM.hiResClockMs(); // It has answered, and asked for this wait.
+        } else if (Time.SYSTEM.hiResClockMs() - start
+            > (client.connectionFailed(broker) ? REFUSED_MILLIS : timeoutMillis)) {
+          throw new IOException("can't reach the broker " + broker);
+        }
+      }
+      for (ClientResponse answer : poll(POLL_MILLIS)) {
+        if (!answer.hasResponse()) {
+          throw new IOException("broker " + answer.destination() + " did not answer");
+        }
+        answers.add(answer.responseBody());
+      }
+    }
+    return answers;
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    metrics.close();
+  }
+}

@@ -1,0 +1,23 @@
+package dev.reprise.kafka;
+
+import dev.reprise.api.connect.Source.Cursor;
+import org.apache.kafka.common.record.internal.RecordBatch;
+
+/**
+ * Which log a cursor's offset belongs to.
+ *
+ * @param topicId empty in a partition that was found but not yet opened
+ * @param leaderEpoch that of the batch before the offset, or negative if none has been read
+ */
+record CursorNote(String topicId, int leaderEpoch) {
+  static CursorNote of(Cursor cursor) {
+    String[] words = cursor.note().split(" ", -1);
+    return new CursorNote(
+        words[0],
+        words.length > 1 ? Integer.parseInt(words[1]) : RecordBatch.NO_PARTITION_LEADER_EPOCH);
+  }
+
+  Cursor at(long offset) {
+    return new Cursor(offset, leaderEpoch < 0 ? topicId : topicId + " " + leaderEpoch);
+  }
+}

@@ -1,0 +1,34 @@
+package dev.reprise.kafka;
+
+import dev.reprise.api.Message;
+import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
+
+/**
+ * Gives each of a lane's records in an epoch its partition. It must give the same on any node and
+ * in any later version, because a count then says which records a partition holds.
+ */
+final class LanePartitioner {
+  /** Records with no key go to one partition after another, about this much to each. */
+  private static final int RUN_BYTES = 64 << 10;
+
+  private static final int RECORD_OVERHEAD = 64;
+
+  private final int partitions;
+  private long keylessBytes;
+
+  LanePartitioner(String lane, long epoch, int partitions) {
+    this.partitions = partitions;
+    keylessBytes = (long) Math.floorMod(lane.hashCode() + epoch, partitions) * RUN_BYTES;
+  }
+
+  int next(Message message) {
+    byte[] key = message.key();
+    if (key != null) {
+      return BuiltInPartitioner.partitionForKey(key, partitions);
+    }
+    int partition = (int) (keylessBytes / RUN_BYTES % partitions);
+    byte[] value = message.value();
+    keylessBytes += RECORD_OVERHEAD + (value == null ? 0 : value.length);
+    return partition;
+  }
+}

@@ -1,0 +1,110 @@
+package dev.reprise.replay;
+
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.BundleWriter;
+import dev.reprise.replay.bundle.Contents;
+import dev.reprise.store.Damaged;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The bundles of one operator each that a chain is made of. Any other bundle is its only part. */
+public final class ChainParts implements Closeable {
+  private final List<Bundle> all = new ArrayList<>();
+  private final List<Bundle> opened = new ArrayList<>();
+
+  private ChainParts() {}
+
+  /** {@code bundle} stays the caller's to close. */
+  public static ChainParts of(Bundle bundle, Scratch scratch) throws IOException {
+    if (bundle.contents().chain() == null) {
+      var parts = new ChainParts();
+      parts.all.add(bundle);
+      return parts;
+    }
+    ChainParts parts = open(bundle.unpack(() -> scratch.file(".bundle")));
+    if (parts.all.isEmpty() || parts.events() != bundle.contents().events()) {
+      parts.close();
+      throw new Damaged("the bundle ends before all that it says it holds");
+    }
+    return parts;
+  }
+
+  public static ChainParts open(List<Path> files) throws IOException {
+    var parts = new ChainParts();
+    try {
+      for (Path file : files) {
+        parts.opened.add(Bundle.open(file));
+      }
+    } catch (IOException | RuntimeException e) {
+      parts.close();
+      throw e;
+    }
+    parts.all.addAll(parts.opened);
+    return parts;
+  }
+
+  /** Writes a chain of {@code files}, in which each operator comes after those that feed it. */
+  public static Contents chain(
+      List<Path> files,
+      Contents.@Nullable Focus focus,
+      List<String> limits,
+      byte @Nullable [] jar,
+      Path file)
+      throws IOException {
+    try (ChainParts parts = open(files);
+        var out = new BundleWriter(file)) {
+      List<Contents> each = parts.all.stream().map(Bundle::contents).toList();
+      Contents last = each.getLast();
+      var contents =
+          new Contents(
+              last.pipeline(),
+              last.operator(),
+              last.task(),
+              each.stream().mapToLong(Contents::firstEpoch).min().orElseThrow(),
+              each.stream().mapToLong(Contents::lastEpoch).max().orElseThrow(),
+              null,
+              Contents.Cut.SOME_EVENTS,
+              parts.events(),
+              focus,
+              null,
+              new Contents.Chain(each.stream().map(Contents::operator).distinct().toList(), limits),
+              last.edits());
+      for (Path part : files) {
+        out.add(part);
+      }
+      out.commit(contents, jar);
+      return contents;
+    }
+  }
+
+  /** A bundle of {@code files} without code: a chain, unless there is only one. */
+  public static Path join(List<Path> files, Contents.@Nullable Focus focus, Scratch scratch)
+      throws IOException {
+    if (files.size() == 1) {
+      return files.getFirst();
+    }
+    Path file = scratch.file(".bundle");
+    chain(files, focus, List.of(), null, file);
+    return file;
+  }
+
+  /** Upstream first. */
+  public List<Bundle> all() {
+    return all;
+  }
+
+  public long events() {
+    return all.stream().mapToLong(part -> part.contents().events()).sum();
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Bundle part : opened) {
+      part.close();
+    }
+  }
+}

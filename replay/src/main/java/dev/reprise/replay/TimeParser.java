@@ -1,0 +1,94 @@
+package dev.reprise.replay;
+
+import java.time.Clock;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.time.temporal.ChronoField;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads times as people type them. */
+public final class TimeParser {
+  private static final Pattern AMOUNT =
+      Pattern.compile(
+          "(\\d{1,6}) ?(s(?:ec(?:ond)?s?)?|m(?:in(?:ute)?s?)?|h(?:(?:ou)?rs?)?|d(?:ays?)?) ?");
+  private static final Pattern AGO = Pattern.compile("(?:" + AMOUNT.pattern() + "){1,4}ago");
+  private static final Pattern CLOCK =
+      Pattern.compile(
+          "(?:(?<day>\\d{4}-\\d\\d-\\d\\d|today|yesterday)[T ])?(?<hour>\\d\\d?)(?=:\\d| ?[ap]m\\b)"
+              + "(?<rest>:\\d\\d(?::\\d\\d(?:\\.\\d+)?)?)?(?: ?(?<half>[ap])m\\b)? ?(?<zone>\\S+)?",
+          Pattern.CASE_INSENSITIVE);
+
+  private TimeParser() {}
+
+  /**
+   * Reads {@code now}, {@code 1h 20m ago}, or a time of day with an optional day before it and an
+   * optional zone after it. Without a day it is the last such time; without a zone, the clock's.
+   */
+  public static Instant parse(String typed, Clock clock) {
+    String text = typed.strip();
+    if (text.equals("now")) {
+      return clock.instant();
+    }
+    if (AGO.matcher(text).matches()) {
+      return clock
+          .instant()
+          .minus(
+              AMOUNT
+                  .matcher(text)
+                  .results()
+                  .map(it ->
+                      Duration.parse(
+                          (it.group(2).startsWith("d") ? "P" : "PT")
+                              + it.group(1)
+                              + it.group(2).charAt(0)))
+                  .reduce(Duration.ZERO, Duration::plus));
+    }
+    Matcher parts = CLOCK.matcher(text);
+    if (!parts.matches()) {
+      throw notATime(typed);
+    }
+    try {
+      ZonedDateTime now =
+          clock
+              .instant()
+              .atZone(
+                  parts.group("zone") == null ? clock.getZone() : ZoneId.of(parts.group("zone")));
+      LocalTime time = timeOfDay(parts);
+      LocalDate today = now.toLocalDate();
+      LocalDate day =
+          switch (Objects.toString(parts.group("day"), "").toLowerCase(Locale.ROOT)) {
+            case "" -> now.with(time).isAfter(now) ? today.minusDays(1) : today;
+            case "today" -> today;
+            case "yesterday" -> today.minusDays(1);
+            case String date -> LocalDate.parse(date);
+          };
+      return day.atTime(time).atZone(now.getZone()).toInstant();
+    } catch (DateTimeException e) {
+      throw notATime(typed);
+    }
+  }
+
+  private static LocalTime timeOfDay(Matcher parts) {
+    int hour = Integer.parseInt(parts.group("hour"));
+    if (parts.group("half") != null) {
+      hour =
+          ChronoField.CLOCK_HOUR_OF_AMPM.checkValidIntValue(hour) % 12
+              + (parts.group("half").equalsIgnoreCase("p") ? 12 : 0);
+    }
+    return LocalTime.parse("00" + Objects.toString(parts.group("rest"), ":00")).withHour(hour);
+  }
+
+  private static IllegalArgumentException notATime(String typed) {
+    return new IllegalArgumentException(
+        "'%s' is not a time; try 03:00, '03:00 Europe/London', '20m ago' or 2027-01-05T03:00:00Z"
+            .formatted(typed));
+  }
+}

@@ -1,0 +1,363 @@
+package dev.reprise.runtime;
+
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.LogEntry.Lines.Then;
+import dev.reprise.capture.log.LogHeader;
+import dev.reprise.capture.log.Readings.Answer;
+import dev.reprise.capture.log.Readings.Question;
+import dev.reprise.data.batch.Rows;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.bytes.Malformed;
+import dev.reprise.data.record.Keys;
+import dev.reprise.data.record.Records;
+import dev.reprise.engine.effects.DeclaredLookup;
+import dev.reprise.engine.effects.DraftState;
+import dev.reprise.engine.effects.LiveOutside;
+import dev.reprise.engine.effects.Outside;
+import dev.reprise.engine.effects.Pending;
+import dev.reprise.engine.task.EventFailed;
+import dev.reprise.engine.task.Task;
+import dev.reprise.state.KeyedState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a task's lookups overlap while its events stay in order. It tries the events that are
+ * waiting on a second task, whose state is a {@link DraftState} and whose outputs go nowhere. A try
+ * that asks something new starts the call and is abandoned, to be repeated once the answer is in if
+ * more may come of that; meanwhile other keys go on. The real task takes a cause when all its tries
+ * have ended.
+ *
+ * <p>Nothing that it does is recorded or need be right. If the real event asks something else, it
+ * makes that call itself, and waits.
+ */
+public final class LookupScout {
+  /** The tries of one cause, and the calls that they started. */
+  public static final class Survey {
+    private final Map<Question, CompletableFuture<Answer>> calls = new HashMap<>();
+    private final List<Lane> lanes = new ArrayList<>();
+    private int unfinished;
+
+    public boolean finished() {
+      return unfinished == 0;
+    }
+  }
+
+  private static final class Try {
+    final Survey survey;
+    final LogEntry.Cause event;
+    @Nullable Question guessed;
+    boolean waited;
+
+    Try(Survey survey, LogEntry.Cause event) {
+      this.survey = survey;
+      this.event = event;
+    }
+  }
+
+  /** Tries that must be made in order: one key's, or else a single one. */
+  private static final class Lane {
+    final @Nullable Bytes key;
+    final Queue<Try> tries = new ArrayDeque<>(2);
+    final Queue<Try> unguessed = new ArrayDeque<>(2);
+    final Map<Bytes, DraftState.Copy> state = new HashMap<>(2);
+    int events;
+
+    /** Whether its only try has its answer, and is repeated only if another event follows. */
+    boolean resting;
+
+    Lane(@Nullable Bytes key) {
+      this.key = key;
+    }
+  }
+
+  private static final double GUESSES_A_WAIT = 0.01;
+  private static final int MOST_GUESSES = 1024;
+
+  /** Of the tries that could be left unrepeated, the first so many are not, and then one in 16. */
+  private static final int FIRST_REPEATS = 64;
+
+  private final LiveOutside live;
+  private final @Nullable KeyedState real;
+  private final @Nullable DraftState draft;
+  private final Task task;
+  private final Runnable wake;
+  private final Trying outside = new Trying();
+  private final Map<Bytes, Lane> lanes = new HashMap<>();
+  private final Queue<Lane> runnable = new ConcurrentLinkedQueue<>();
+  private int events;
+
+  /** How many calls may yet be started on a guess. */
+  private double guesses = 8;
+
+  /** Whether an event has ever asked what its first try did not. */
+  private boolean asksAgain;
+
+  private long answered;
+
+  /**
+   * Makes a task's scout.
+   *
+   * @param real null for a source
+   * @param tasks makes a task like the real one, with functions of its own
+   * @param wake is called from any thread when {@link #advance} has more to do
+   */
+  public LookupScout(
+      LiveOutside live,
+      LogHeader header,
+      @Nullable KeyedState real,
+      Function<@Nullable KeyedState, Task> tasks,
+      Runnable wake) {
+    this.live = live;
+    this.real = real;
+    this.draft = real == null ? null : new DraftState(real);
+    this.task = tasks.apply(draft);
+    this.wake = wake;
+    task.outbox().beginEpoch(false);
+    outside.begin(header);
+  }
+
+  /** How many events have been surveyed, and not yet handed over. */
+  public int events() {
+    return events;
+  }
+
+  public Survey survey(LogEntry.Lines chunk) {
+    var survey = new Survey();
+    Bytes lines = chunk.lines();
+    for (int from = lines.from(), to = from; to < lines.to(); from = to) {
+      while (to < lines.to() && lines.array()[to++] != '\n') {}
+      var line = new Bytes(lines.array(), from, to);
+      add(
+          survey,
+          new Lane(null),
+          new LogEntry.Lines(0, "ahead", 0, 1, Then.MORE, chunk.context(), line));
+    }
+    return survey;
+  }
+
+  public Survey survey(int channel, Bytes sent, long watermark) {
+    Bytes batch = Rows.canonical(sent);
+    var survey = new Survey();
+    for (var all = new Records().reset(batch.array(), batch.from(), batch.to()); all.next(); ) {
+      var key = new Bytes(all.array(), all.keyOffset(), all.keyOffset() + all.keyLength());
+      var record = new Bytes(all.array(), all.start(), all.end());
+      add(
+          survey,
+          lanes.computeIfAbsent(Bytes.of(key.toArray()), Lane::new),
+          new LogEntry.Input(channel, watermark, watermark, record));
+    }
+    return survey;
+  }
+
+  public Survey survey(LogEntry.Alarms alarms) {
+    var survey = new Survey();
+    Bytes keys = alarms.keys();
+    for (var all = new Records().reset(keys.array(), keys.from(), keys.to()); all.next(); ) {
+      add(
+          survey,
+          new Lane(null),
+          new LogEntry.Alarms(new Bytes(all.array(), all.start(), all.end())));
+    }
+    return survey;
+  }
+
+  /**
+   * The state shows only its first timer, so each is cleared to see the next, and then set again.
+   */
+  public Survey surveyTimers(long watermark, int limit) {
+    var survey = new Survey();
+    Map<Bytes, Long> due = new LinkedHashMap<>();
+    var key = new ByteWriter();
+    for (long time;
+        real != null
+            && due.size() < limit
+            && (time = real.firstDue(watermark, key)) != KeyedState.NO_WAKE; ) {
+      due.put(Bytes.of(key.toArray()), time);
+      setWake(real, key.toArray(), KeyedState.NO_WAKE);
+    }
+    for (var timer : due.entrySet()) {
+      setWake(real, timer.getKey().array(), timer.getValue());
+      add(
+          survey,
+          new Lane(null),
+          new LogEntry.Timers(timer.getValue(), timer.getKey(), Bytes.EMPTY));
+    }
+    return survey;
+  }
+
+  private static void setWake(@Nullable KeyedState state, byte[] key, long time) {
+    if (state != null) {
+      state.select(key, 0, key.length, Keys.hash(key, 0, key.length));
+      state.wake(time);
+    }
+  }
+
+  private void add(Survey survey, Lane lane, LogEntry.Cause event) {
+    if (lane.tries.isEmpty()) {
+      runnable.add(lane);
+    } else if (lane.resting) {
+      lane.resting = false;
+      lane.tries.element().survey.unfinished++;
+      runnable.add(lane);
+    }
+    var next = new Try(survey, event);
+    lane.tries.add(next);
+    lane.unguessed.add(next);
+    lane.events++;
+    survey.lanes.add(lane);
+    survey.unfinished++;
+    events++;
+  }
+
+  /** Makes the tries that can be made now. */
+  public void advance() {
+    asksAgain |= live.surprised;
+    for (Lane lane; (lane = runnable.poll()) != null; ) {
+      advance(lane);
+    }
+  }
+
+  private void advance(Lane lane) {
+    for (Try next; (next = lane.tries.peek()) != null; lane.tries.remove().survey.unfinished--) {
+      if (next.equals(lane.unguessed.peek())) {
+        lane.unguessed.remove();
+      }
+      if (next.waited && lane.tries.size() == 1 && !mustRepeat()) {
+        lane.resting = true;
+        next.survey.unfinished--;
+        return;
+      }
+      CompletableFuture<Answer> awaited = run(lane, next, false);
+      if (awaited != null) {
+        asksAgain |= next.waited;
+        next.waited = true;
+        var _ =
+            awaited.whenComplete((_, _) -> {
+              runnable.add(lane);
+              wake.run();
+            });
+        guess(lane);
+        return;
+      }
+    }
+  }
+
+  /** With no event behind it, repeating a try serves only to find a further question. */
+  private boolean mustRepeat() {
+    return asksAgain || ++answered <= FIRST_REPEATS || answered % 16 == 0;
+  }
+
+  /**
+   * Tries the events behind one that waits, on the state from before it, so that a busy key is not
+   * held to one call at a time. Each call that this starts must be earned by an earlier right
+   * guess, so questions that depend on the state waste few.
+   */
+  private void guess(Lane lane) {
+    guesses = Math.min(guesses + GUESSES_A_WAIT, MOST_GUESSES);
+    while (guesses >= 1 && !lane.unguessed.isEmpty()) {
+      Try next = lane.unguessed.remove();
+      if (run(lane, next, true) != null) {
+        next.guessed = outside.question;
+        guesses--;
+      }
+    }
+  }
+
+  /** Returns the call that the event waits for, if it does. */
+  private @Nullable CompletableFuture<Answer> run(Lane lane, Try next, boolean guessing) {
+    if (draft != null) {
+      draft.use(lane.state, next.event instanceof LogEntry.Timers timer ? timer.key() : null);
+      draft.frozen = guessing;
+    }
+    outside.trying = next;
+    outside.awaited = null;
+    outside.enter();
+    try {
+      task.apply(next.event);
+    } catch (Pending | EventFailed | Malformed | IllegalStateException _) {
+      // If it is not the draft's doing, the real event will fail too.
+    } finally {
+      outside.leave();
+    }
+    if (draft != null) {
+      draft.checkReads();
+    }
+    for (int route = 0; route < task.outbox().routes().size(); route++) {
+      task.outbox().buffer(route).clear();
+    }
+    return outside.awaited;
+  }
+
+  /** Gives a finished survey's calls to the real task, and returns how many events it had. */
+  public int handOver(Survey survey) {
+    live.prepared(survey.calls);
+    events -= survey.lanes.size();
+    for (Lane lane : survey.lanes) {
+      if (--lane.events == 0 && lane.key != null) {
+        lanes.remove(lane.key);
+      }
+    }
+    return survey.lanes.size();
+  }
+
+  private final class Trying extends Outside {
+    @SuppressWarnings("NullAway.Init") // It is set before each try.
+    Try trying;
+
+    @Nullable Question question;
+    @Nullable CompletableFuture<Answer> awaited;
+
+    @Override
+    protected long event() {
+      return -1;
+    }
+
+    @Override
+    protected long millis() {
+      return System.currentTimeMillis();
+    }
+
+    @Override
+    protected void expect(DeclaredLookup<?, ?> lookup, List<Question> questions) {
+      for (Question question : questions) {
+        var _ = call(lookup, question);
+      }
+    }
+
+    private CompletableFuture<Answer> call(DeclaredLookup<?, ?> lookup, Question question) {
+      if (awaited != null) {
+        throw new Pending();
+      }
+      if (question.equals(trying.guessed)) {
+        trying.guessed = null;
+        guesses += 2;
+      }
+      return trying.survey.calls.computeIfAbsent(question, _ -> live.calls.start(lookup, question));
+    }
+
+    @Override
+    protected Answer answer(DeclaredLookup<?, ?> lookup, Question question) {
+      CompletableFuture<Answer> call = call(lookup, question);
+      if (call.isDone()) {
+        return call.join();
+      }
+      awaited = call;
+      this.question = question;
+      if (draft != null) {
+        draft.frozen = true;
+      }
+      throw new Pending();
+    }
+  }
+}
