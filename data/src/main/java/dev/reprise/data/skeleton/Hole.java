@@ -32,7 +32,7 @@ sealed interface Hole {
   record Constant(Names names, int firstWord) implements Hole {}
 
   /** The rest of a string, which is worth looking for among the words if it {@code recurs}. */
-  record Text(boolean recurs) implements Hole {}
+  record Text(boolean recurs, Alphabet alphabet) implements Hole {}
 
   /** Any JSON at all, which is packed as it is. */
   record Any() implements Hole {}

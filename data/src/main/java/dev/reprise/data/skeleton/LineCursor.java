@@ -2,6 +2,7 @@ package dev.reprise.data.skeleton;
 
 import static dev.reprise.data.bytes.Digits.NIBBLES;
 import static dev.reprise.data.bytes.LittleEndian.ONES;
+import static dev.reprise.data.bytes.LittleEndian.lowBytes;
 import static dev.reprise.data.bytes.Unchecked.getByte;
 import static dev.reprise.data.bytes.Unchecked.getInt;
 import static dev.reprise.data.bytes.Unchecked.getLong;
@@ -54,6 +55,7 @@ final class LineCursor {
   private boolean plain;
 
   private String decoded = "";
+  private char[] chars = {};
   private final long[] nibbles = new long[MAX_HEX_BYTES / 8];
 
   byte[] rows = {};
@@ -136,6 +138,12 @@ final class LineCursor {
   /** The string that {@link #matchText} found, from its opening quote to after its closing one. */
   String matchedText(byte[] line, int from, int to) {
     return plain ? Making.ofPlain(line, from, to) : decoded;
+  }
+
+  /** The string that fits a template with text that is not ASCII, from its opening quote. */
+  String matchedWide(byte[] line, int from, WideString template) {
+    chars = chars.length < template.length() ? new char[template.length()] : chars;
+    return template.fill(line, from, chars);
   }
 
   /** Any value at all. It throws rather than return {@link Matching#NO}. */
@@ -302,9 +310,13 @@ final class LineCursor {
     return at + template.packedBytes;
   }
 
-  int packText(int at, byte[] line, int from, int to) {
+  int packText(int at, byte[] line, int from, int to, Alphabet alphabet) {
     int length = to - from;
-    int next = Varints.put(2L * length + 1, rows, at);
+    int next = Varints.put(4L * length + 3, rows, at);
+    if (alphabet != Alphabet.ANY && narrow(line, from, length, alphabet, next)) {
+      return next + ((3 * length + 3) >>> 2);
+    }
+    putByte(rows, at, getByte(rows, at) ^ 2);
     if (length > 32) {
       System.arraycopy(line, from, rows, next, length);
     } else {
@@ -316,9 +328,27 @@ final class LineCursor {
     return next + length;
   }
 
+  /** Packs six bits a character, and returns whether the alphabet has them all. */
+  private boolean narrow(byte[] line, int from, int length, Alphabet alphabet, int at) {
+    long wrong = 0;
+    // Three words at a time, so that how often it goes round is easy to predict.
+    for (int done = 0, to = at; done < length; done += 24, to += 18) {
+      wrong |= narrow(getLong(line, (long) from + done), length - done, alphabet, to);
+      wrong |= narrow(getLong(line, from + 8L + done), length - done - 8, alphabet, to + 6);
+      wrong |= narrow(getLong(line, from + 16L + done), length - done - 16, alphabet, to + 12);
+    }
+    return wrong == 0;
+  }
+
+  private long narrow(long word, int count, Alphabet alphabet, int at) {
+    long mask = lowBytes(-1, Math.max(0, count));
+    putLong(rows, at, Long.compress(word & mask, Alphabet.KEPT));
+    return (alphabet.restore(word & Alphabet.KEPT) ^ word) & mask;
+  }
+
   /** As {@link #packText}, for a string that may be one of the words. */
-  int packWord(int at, byte[] line, int from, int to, Vocabulary words) {
+  int packWord(int at, byte[] line, int from, int to, Alphabet alphabet, Vocabulary words) {
     int word = words.find(line, from, to - from);
-    return word < 0 ? packText(at, line, from, to) : Packing.word(this, at, word);
+    return word < 0 ? packText(at, line, from, to, alphabet) : Packing.word(this, at, word);
   }
 }

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * between those. Lines in other formats have no such reader.
  */
 public final class LinePacker {
-  /** What one piece may write beyond the bytes that it stands for. */
-  private static final int PIECE_SLACK = 4 << 10;
+  /** What the pieces that have started may yet write, beyond the bytes that they stand for. */
+  private static final int PIECE_SLACK = 16 << 10;
 
   final LineCursor cursor = new LineCursor();
   private final ByteWriter rows = new ByteWriter();

@@ -25,15 +25,19 @@ public final class LineUnpacker {
   private static final int TRUSTED_BYTES = 1 << 20;
   private static final long FIRST_DAY = LocalDate.of(0, 1, 1).toEpochDay();
   private static final long LAST_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
-  private static final Template BLANK = new Template("");
+  private static final Template NO_TEXT = new Template("");
+  private static final Alphabet[] ALPHABETS = Alphabet.values();
+  private static final int NO_HOLE = -1;
 
-  private record Blank(int kind, int slot, Template template) {}
+  /** Some text, and then a hole. {@code detail} is its slot or its alphabet. */
+  private record Blank(Template template, int hole, int detail) {}
 
   private Blank[] @Nullable [] pieces = {};
   private byte[] @Nullable [] words = {};
   private final long[] slots = new long[PackedLines.SLOTS];
   private final long[] message = new long[2];
   private final ByteReader in = new ByteReader();
+  private int length;
   private ByteWriter out = new ByteWriter(0);
 
   /**
@@ -42,7 +46,7 @@ public final class LineUnpacker {
    * @throws Malformed if they are not lines of the stated length
    */
   public Bytes unpack(ByteReader head, Bytes rows) {
-    int length = below(head.readVarint(), PackedLines.MAX_BYTES + 1);
+    length = below(head.readVarint(), PackedLines.MAX_BYTES + 1);
     for (long number = head.readVarint(); number != 0; number = head.readVarint()) {
       define(below(number, PackedLines.MAX_DEFINITIONS), head);
     }
@@ -56,12 +60,7 @@ public final class LineUnpacker {
         case PackedLines.VERBATIM -> copy(in.readVarint());
         case PackedLines.FORGET -> Arrays.fill(slots, 0);
         case PackedLines.MESSAGE -> message();
-        default -> {
-          for (Blank blank : defined(pieces, code - PackedLines.FIRST_PIECE)) {
-            fill(blank);
-            check(out.size() <= length);
-          }
-        }
+        default -> piece(code, 0);
       }
     }
     check(out.size() == length);
@@ -84,41 +83,76 @@ public final class LineUnpacker {
   private static Blank[] blanks(ByteReader holes) {
     List<Blank> blanks = new ArrayList<>();
     while (holes.remaining() > 0) {
-      int kind = below(holes.readByte(), PackedLines.TIME + 1);
-      boolean hasSlot = kind == PackedLines.DELTA || kind == PackedLines.TIME;
-      int slot = hasSlot ? below(holes.readByte(), PackedLines.SLOTS) : 0;
-      Template template = BLANK;
-      if (kind == PackedLines.TEMPLATE) {
+      int hole = below(holes.readByte(), PackedLines.CLOSE + 1);
+      if (hole == PackedLines.TEMPLATE) {
         int from = holes.skip(holes.readVarint());
-        template =
-            new Template(new String(holes.array(), from, holes.position() - from, ISO_8859_1));
-        check(template.length > 0);
+        check(holes.position() > from);
+        String text = new String(holes.array(), from, holes.position() - from, ISO_8859_1);
+        blanks.add(new Blank(new Template(text), NO_HOLE, 0));
+        continue;
       }
-      blanks.add(new Blank(kind, slot, template));
+      int detail =
+          switch (hole) {
+            case PackedLines.DELTA, PackedLines.TIME -> below(holes.readByte(), PackedLines.SLOTS);
+            case PackedLines.TEXT -> below(holes.readByte(), ALPHABETS.length);
+            default -> 0;
+          };
+      boolean afterText = !blanks.isEmpty() && blanks.getLast().hole == NO_HOLE;
+      blanks.add(new Blank(afterText ? blanks.removeLast().template : NO_TEXT, hole, detail));
     }
     return blanks.toArray(Blank[]::new);
   }
 
-  private void fill(Blank blank) {
-    switch (blank.kind) {
-      case PackedLines.TEMPLATE -> template(blank.template);
-      case PackedLines.UNSIGNED -> Decimal.write(in.readVarint(), out);
-      case PackedLines.SIGNED -> Decimal.write(in.readZigzag(), out);
-      case PackedLines.DELTA -> Decimal.write(next(slots, blank.slot), out);
-      case PackedLines.DECIMAL -> decimal();
-      case PackedLines.FLAG -> {
-        boolean flag = below(in.readByte(), 2) == 1;
-        out.writeLowBytes(flag ? Matching.TRUE : Matching.FALSE, flag ? 4 : 5);
+  /** Returns whether the piece closes its object or array. */
+  private boolean piece(int code, int depth) {
+    check(code >= PackedLines.FIRST_PIECE && depth <= PackedLines.MAX_DEPTH);
+    for (Blank blank : defined(pieces, code - PackedLines.FIRST_PIECE)) {
+      template(blank.template);
+      switch (blank.hole) {
+        case PackedLines.UNSIGNED -> Decimal.write(in.readVarint(), out);
+        case PackedLines.SIGNED -> Decimal.write(in.readZigzag(), out);
+        case PackedLines.DELTA -> Decimal.write(next(slots, blank.detail), out);
+        case PackedLines.DECIMAL -> decimal();
+        case PackedLines.FLAG -> flag();
+        case PackedLines.TEXT -> text(ALPHABETS[blank.detail]);
+        case PackedLines.TIME -> time(blank.detail);
+        case PackedLines.NESTED -> nested(depth + 1);
+        default -> {}
       }
-      case PackedLines.TEXT -> {
-        long head = in.readVarint();
-        if ((head & 1) == 0) {
-          out.write(defined(words, below(head >>> 1, PackedLines.MAX_DEFINITIONS)));
-        } else {
-          copy(head >>> 1);
-        }
+      check(out.size() <= length);
+      if (blank.hole == PackedLines.CLOSE) {
+        return true;
       }
-      default -> time(blank.slot);
+    }
+    return false;
+  }
+
+  private void nested(int depth) {
+    for (boolean closed = false; !closed; ) {
+      closed = piece(below(in.readVarint(), PackedLines.MAX_DEFINITIONS), depth);
+    }
+  }
+
+  private void flag() {
+    boolean flag = below(in.readByte(), 2) == 1;
+    out.writeLowBytes(flag ? Matching.TRUE : Matching.FALSE, flag ? 4 : 5);
+  }
+
+  private void text(Alphabet alphabet) {
+    long head = in.readVarint();
+    if ((head & 1) == 0) {
+      out.write(defined(words, below(head >>> 1, PackedLines.MAX_DEFINITIONS)));
+    } else if ((head & 2) == 0) {
+      copy(head >>> 2);
+    } else {
+      int count = below(head >>> 2, length + 1);
+      int from = in.skip((3 * count + 3) >>> 2);
+      byte[] to = out.reserve(count + 8);
+      for (int at = 0; at < count; at += 8, from += 6) {
+        long kept = Long.expand(LittleEndian.getLong(in.array(), from), Alphabet.KEPT);
+        LittleEndian.putLong(to, out.size() + at, alphabet.restore(kept));
+      }
+      out.size(out.size() + count);
     }
   }
 
@@ -127,24 +161,25 @@ public final class LineUnpacker {
     return last[slot];
   }
 
-  private void copy(long length) {
-    out.writeFew(in.array(), in.skip(length), (int) length);
+  private void copy(long count) {
+    out.writeFew(in.array(), in.skip(count), (int) count);
   }
 
   private void template(Template template) {
-    long bit = 8L * in.skip(template.packedBytes);
-    byte[] to = out.reserve(template.length + 8);
-    for (int i = 0; i < template.fixed.length; i++) {
-      long word = template.fixed[i];
-      long marks = template.marks[i];
-      if (marks != 0) {
-        long nibbles = LittleEndian.getLong(in.array(), (int) (bit >>> 3)) >>> (bit & 7);
-        word |= Digits.hex(Long.expand(nibbles, marks & NIBBLES), template.letters) & marks;
-        bit += Long.bitCount(marks) >>> 1;
-      }
-      LittleEndian.putLong(to, out.size() + 8 * i, word);
+    int start = out.size();
+    out.writeFew(template.bytes, 0, template.length);
+    if (template.packedBytes == 0) {
+      return;
     }
-    out.size(out.size() + template.length);
+    long bit = 8L * in.skip(template.packedBytes);
+    byte[] to = out.reserve(8);
+    for (int word : template.marked) {
+      long marks = template.marks[word];
+      long nibbles = LittleEndian.getLong(in.array(), (int) (bit >>> 3)) >>> (bit & 7);
+      long digits = Digits.hex(Long.expand(nibbles, marks & NIBBLES), template.letters);
+      LittleEndian.putLong(to, start + 8 * word, template.fixed[word] | (digits & marks));
+      bit += Long.bitCount(marks) >>> 1;
+    }
   }
 
   private void decimal() {

@@ -84,10 +84,6 @@ final class Making {
         : Ascii.string(line, from + 1, length);
   }
 
-  static String ofWide(LineCursor cursor, byte[] line, int from) {
-    return cursor.general.string(line, from);
-  }
-
   static @Nullable Object ofAny(LineCursor cursor, byte[] line, int at, JsonValues.OfType type) {
     return cursor.general.read(line, at, type);
   }

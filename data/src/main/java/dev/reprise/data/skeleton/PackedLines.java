@@ -24,11 +24,14 @@ package dev.reprise.data.skeleton;
  * SIGNED                       a zigzag varint
  * DELTA      slot              d
  * DECIMAL                      2 * scale + 1 if negative | the digits, as a varint
- * TEXT                         2 * word, or 2 * length + 1 | bytes
+ * TEXT       alphabet          2 * word, or 4 * length + 1 | bytes,
+ *                              or 4 * length + 3 | six bits a character; see {@link Alphabet}
  * FLAG                         1 for true, 0 for false
  * TIME       slot              fraction's digits + 16 * zone + 64 if a space stands for the T
  *                              | local seconds: d | fraction, if any | offset's minutes, if any
  *                              zones: none, Z, +, -
+ * NESTED                       (piece | what it takes)..., up to one that has CLOSE
+ * CLOSE                        nothing
  * </pre>
  *
  * Numbers are varints. A {@code d} is a zigzag varint, less the last value in its slot; slots start
@@ -64,6 +67,11 @@ final class PackedLines {
   static final int TEXT = 5;
   static final int FLAG = 6;
   static final int TIME = 7;
+  static final int NESTED = 8;
+  static final int CLOSE = 9;
+
+  /** The most objects and arrays that are packed one inside another. */
+  static final int MAX_DEPTH = 12;
 
   // A template's marks, which JSON has no use for. A digit is any byte from 0x30 to 0x3F.
   static final char DIGIT = 0;

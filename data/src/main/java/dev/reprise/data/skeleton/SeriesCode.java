@@ -14,13 +14,12 @@ import dev.reprise.data.skeleton.Form.Item;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
 import java.lang.classfile.TypeKind;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * Generates the code for a series of members, and defines the pieces that it packs. The fixed text
+ * Generates the code for a series of members, and defines the piece that it packs. The fixed text
  * between two holes is compared at once, whichever members it belongs to.
  *
  * <p>Until it has kept its first value, the code has changed nothing that matters, and on a
@@ -71,7 +70,12 @@ final class SeriesCode {
     code.iload(form.size).istore(size);
     series.forEach(this::item);
     settle();
-    endPiece();
+    if (packs) {
+      if (series.getLast().closes()) {
+        define(PackedLines.CLOSE);
+      }
+      endPiece();
+    }
     spot.push(code);
     code.istore(form.at).iload(size).istore(form.size);
   }
@@ -217,14 +221,16 @@ final class SeriesCode {
         packed(LineCursor.class, "packHex");
       }
       case Hole.Constant it -> {
-        define(PackedLines.TEXT);
+        define(Alphabet.ANY);
         rows().loadConstant(it.firstWord());
         packed(Packing.class, "constant");
       }
       default -> {
-        define(PackedLines.TEXT);
+        Alphabet alphabet = hole instanceof Hole.Text text ? text.alphabet() : Alphabet.ANY;
+        define(alphabet);
         from.push(rows().aload(LINE));
         spot.push(code);
+        push(alphabet, Alphabet.class);
         boolean recurs = hole instanceof Hole.Text text && text.recurs();
         if (recurs) {
           push(form.all.words, Vocabulary.class);
@@ -255,8 +261,8 @@ final class SeriesCode {
     }
     settle();
     fail = form.miss;
-    endPiece();
     if (packs) {
+      define(PackedLines.NESTED);
       code.aload(CURSOR).iload(size).putfield(CURSOR_CLASS, "size", CD_int);
     }
     int value = code.allocateLocal(TypeKind.REFERENCE);
@@ -291,7 +297,13 @@ final class SeriesCode {
   private void define(Template template) {
     define(PackedLines.TEMPLATE);
     holes.writeVarint(template.length);
-    holes.write(template.text.getBytes(StandardCharsets.ISO_8859_1));
+    holes.write(template.bytes, 0, template.length);
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  private void define(Alphabet alphabet) {
+    define(PackedLines.TEXT);
+    holes.writeByte(alphabet.ordinal());
   }
 
   /** Adds a hole to the piece, which it starts if need be. */
@@ -307,11 +319,7 @@ final class SeriesCode {
   }
 
   private void endPiece() {
-    if (piece >= 0) {
-      call(code.aload(CURSOR).loadConstant(piece), Packing.class, "use");
-      form.all.pieces.set(piece, holes.toArray());
-      holes.clear();
-      piece = -1;
-    }
+    call(code.aload(CURSOR).loadConstant(piece), Packing.class, "use");
+    form.all.pieces.set(piece, holes.toArray());
   }
 }

@@ -4,6 +4,7 @@ import dev.reprise.data.bytes.Digits;
 import dev.reprise.data.bytes.LittleEndian;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Text of a fixed length in which some bytes are marks, each of which stands for a digit. It is
@@ -12,14 +13,19 @@ import java.util.Arrays;
  * <p>Here and in the learner, a string holds bytes, one to a character.
  */
 final class Template {
-  final String text;
   final int length;
+
+  /** Its text, with enough after it to be copied by the word. */
+  final byte[] bytes;
 
   /** For each word, its fixed bytes, a mask of those, and a mask of its marks. */
   final long[] fixed;
 
   final long[] fixedMask;
   final long[] marks;
+
+  /** The words that have marks. */
+  final int[] marked;
 
   /** As {@link Digits#hex} takes it; 0 for digits. */
   final int letters;
@@ -28,10 +34,9 @@ final class Template {
   final int packedBytes;
 
   Template(String text) {
-    this.text = text;
     length = text.length();
     int words = Math.ceilDiv(length, 8);
-    byte[] bytes = Arrays.copyOf(text.getBytes(StandardCharsets.ISO_8859_1), 8 * words);
+    bytes = Arrays.copyOf(text.getBytes(StandardCharsets.ISO_8859_1), Math.max(32, 8 * words));
     fixed = new long[words];
     fixedMask = new long[words];
     marks = new long[words];
@@ -41,6 +46,7 @@ final class Template {
     for (int word = 0; word < words; word++) {
       fixed[word] = LittleEndian.getLong(bytes, 8 * word) & fixedMask[word];
     }
+    marked = IntStream.range(0, words).filter(word -> marks[word] != 0).toArray();
     letters =
         text.indexOf(PackedLines.LOWER_HEX) >= 0
             ? Digits.LOWER_CASE

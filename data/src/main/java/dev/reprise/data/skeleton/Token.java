@@ -32,8 +32,6 @@ record Token(String lead, String name, Sort sort, String text, List<Token> insid
     END
   }
 
-  private static final int MAX_DEPTH = 12;
-
   /** A line without its line feed, or null unless it is an object with nothing before it. */
   static @Nullable Token of(byte[] text, LineCursor cursor) {
     byte[] line = Arrays.copyOf(text, text.length + 1 + LineCursor.PADDING);
@@ -51,7 +49,7 @@ record Token(String lead, String name, Sort sort, String text, List<Token> insid
   /** Leaves {@code cursor.end} after the value. */
   private static Token value(
       String lead, String name, byte[] line, int at, int depth, LineCursor cursor) {
-    if ((line[at] == '{' || line[at] == '[') && depth < MAX_DEPTH) {
+    if ((line[at] == '{' || line[at] == '[') && depth < PackedLines.MAX_DEPTH) {
       Sort sort = line[at] == '{' ? Sort.OBJECT : Sort.ARRAY;
       return new Token(lead, name, sort, "", inside(line, at, depth, cursor));
     }

@@ -99,7 +99,8 @@ record ValueCode(FormCode form, CodeBuilder code, Item item, Spot from, Spot to)
       call(code, Making.class, "ofPlain");
     } else {
       from.push(code.aload(CURSOR).aload(LINE));
-      call(code, Making.class, "ofWide");
+      form.maker.push(code, new WideString(item.before()), WideString.class);
+      call(code, LineCursor.class, "matchedWide");
     }
     return String.class;
   }

@@ -134,9 +134,21 @@ final class ValueLearner {
     if (recurring > 0.25) {
       counts.forEach(
           (text, n) -> recurrences.merge(text.substring(1, text.length() - 1), n, Integer::sum));
-      return Guess.quoted(new Hole.Text(true));
+      return Guess.quoted(new Hole.Text(true, alphabet(distinct, 1)));
     }
-    return new Guess(enough ? commonStart(distinct) : "\"", new Hole.Text(false), "\"");
+    String start = enough ? commonStart(distinct) : "\"";
+    return new Guess(start, new Hole.Text(false, alphabet(distinct, start.length())), "\"");
+  }
+
+  /** One that has most of the strings, from an index on. */
+  private static Alphabet alphabet(List<String> texts, int from) {
+    for (Alphabet alphabet : List.of(Alphabet.LOWER, Alphabet.UPPER)) {
+      long fitting = texts.stream().filter(it -> it.chars().skip(from).allMatch(alphabet::has)).count();
+      if (fitting * 10 >= texts.size() * 9L) {
+        return alphabet;
+      }
+    }
+    return Alphabet.ANY;
   }
 
   /** A guess that packs digits, if there is one that would be shorter than a word's number. */
