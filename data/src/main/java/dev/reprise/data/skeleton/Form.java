@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param caseName in quotes, as it is written; empty unless it is a sealed type's case
  * @param series its members, in the order in which they are tried. The members of a series have
  *     always followed one another, and a series that opens comes before all that do not.
+ * @param shuffled whether its members come in any order
  */
-record Form(@Nullable Target made, String opening, String caseName, List<List<Item>> series) {
+record Form(@Nullable Target made, String opening, String caseName, List<List<Item>> series, boolean shuffled) {
   /** The bit of the field that names a case, in a long that has one for each field. */
   static final int CASE_BIT = 63;
 

@@ -10,12 +10,14 @@ import dev.reprise.data.skeleton.Form.Item;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.instruction.SwitchCase;
 import java.lang.constant.ClassDesc;
 import java.lang.invoke.MethodHandles;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Generates a class for a form, which tries each of its series of members in turn.
@@ -130,29 +132,40 @@ final class FormCode {
 
   private void parse() {
     begin();
+    List<List<Item>> opening = form.series().stream().filter(it -> it.getFirst().opens()).toList();
+    List<List<Item>> later = form.series().subList(opening.size(), form.series().size());
     Label opened = code.newLabel();
-    boolean goesOn = false;
-    for (List<Item> series : form.series()) {
-      if (series.getFirst().opens()) {
-        Label other = series(series);
-        if (!series.getLast().closes()) {
-          code.goto_(opened);
-          goesOn = true;
-        }
-        code.labelBinding(other);
-      }
+    List<Label> starts = jump(opening);
+    for (int i = 0; i < opening.size(); i++) {
+      series(opening.get(i), starts.get(i), opened);
     }
-    if (goesOn) {
+    if (opening.stream().anyMatch(series -> !series.getLast().closes())) {
       int before = code.allocateLocal(TypeKind.INT);
       code.goto_(miss).labelBinding(opened).iload(at).istore(before);
-      for (List<Item> series : form.series()) {
-        if (!series.getFirst().opens()) {
-          code.labelBinding(series(series));
-        }
+      starts = jump(later);
+      for (int i = 0; i < later.size(); i++) {
+        series(later.get(i), starts.get(i), form.shuffled() ? opened : null);
       }
       code.iload(at).iload(before).if_icmpne(opened);
     }
     code.labelBinding(miss).aconst_null().areturn();
+  }
+
+  /**
+   * Returns a label for each series. Where the order says nothing, it also jumps to the first that
+   * may start with the next few bytes.
+   */
+  private List<Label> jump(List<List<Item>> all) {
+    List<Label> starts = all.stream().map(_ -> code.newLabel()).toList();
+    if (form.shuffled() && all.size() > 1) {
+      var leads = LeadTable.of(all.stream().map(List::getFirst).toList());
+      maker.push(code, leads, LeadTable.class);
+      call(code.aload(LINE).iload(at), LeadTable.class, "first");
+      code.tableswitch(
+          starts.getLast(),
+          IntStream.range(0, all.size()).mapToObj(i -> SwitchCase.of(i, starts.get(i))).toList());
+    }
+    return starts;
   }
 
   private void begin() {
@@ -183,14 +196,16 @@ final class FormCode {
     }
   }
 
-  /** Returns the label to which the code goes if the series does not start here. */
-  private Label series(List<Item> series) {
+  /** The code after this follows if the series does not fit, or if it has no {@code next}. */
+  private void series(List<Item> series, Label start, @Nullable Label next) {
     Label other = code.newLabel();
-    code.block(block -> new SeriesCode(this, block, other).generate(series));
+    code.labelBinding(start).block(block -> new SeriesCode(this, block, other).generate(series));
     if (series.getLast().closes()) {
       end();
+    } else if (next != null) {
+      code.goto_(next);
     }
-    return other;
+    code.labelBinding(other);
   }
 
   private void end() {

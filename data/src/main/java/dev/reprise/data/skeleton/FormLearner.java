@@ -182,7 +182,8 @@ final class FormLearner {
     }
     int own = series.stream().flatMap(List::stream).mapToInt(FormLearner::weightOf).sum();
     weight += own > MAX_FORM_WEIGHT ? MAX_WEIGHT + 1 : own;
-    return new Form(made, opening(series), caseName, series);
+    long openings = kept.stream().map(it -> it.first).filter(Token::opens).map(Token::lead).distinct().count();
+    return new Form(made, opening(series), caseName, series, openings > MAX_OPENINGS);
   }
 
   private static Key nameOf(Token token) {
