@@ -12,6 +12,7 @@ import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.format.Formats;
 import dev.reprise.data.format.Framing;
 import dev.reprise.data.record.MessageLines;
+import dev.reprise.data.record.SourceLines;
 import dev.reprise.engine.code.Reloaded;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.store.manifest.Encoding;
@@ -99,11 +100,8 @@ final class TestInput {
     if (lines.size() > 0 && lines.array()[lines.size() - 1] != '\n') {
       lines.writeByte('\n');
     }
-    for (int from = 0, at = 0; at < lines.size(); at++) {
-      if (lines.array()[at] == '\n') {
-        add(0, new Line(context, new Bytes(lines.array(), from, at + 1)));
-        from = at + 1;
-      }
+    for (Bytes line : SourceLines.split(Bytes.of(lines))) {
+      add(0, new Line(context, line));
     }
   }
 

@@ -10,6 +10,7 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.codec.Codec;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.record.Records;
+import dev.reprise.data.record.SourceLines;
 import dev.reprise.engine.effects.RecordedOutside;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Joined;
@@ -171,10 +172,7 @@ public final class DryRun {
     List<LogEntry.Cause> events = new ArrayList<>();
     for (LogEntry.Cause cause : causes) {
       if (cause instanceof LogEntry.Lines chunk) {
-        Bytes lines = chunk.lines();
-        for (int from = lines.from(), to = from; to < lines.to(); from = to) {
-          while (to < lines.to() && lines.array()[to++] != '\n') {}
-          var line = new Bytes(lines.array(), from, to);
+        for (Bytes line : SourceLines.split(chunk.lines())) {
           var more = LogEntry.Lines.Then.MORE;
           events.add(new LogEntry.Lines(0, "sample", 0, 1, more, chunk.context(), line));
         }

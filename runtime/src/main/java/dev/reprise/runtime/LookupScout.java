@@ -11,6 +11,7 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.record.Keys;
 import dev.reprise.data.record.Records;
+import dev.reprise.data.record.SourceLines;
 import dev.reprise.engine.effects.DeclaredLookup;
 import dev.reprise.engine.effects.DraftState;
 import dev.reprise.engine.effects.LiveOutside;
@@ -134,10 +135,7 @@ public final class LookupScout {
 
   public Survey survey(LogEntry.Lines chunk) {
     var survey = new Survey();
-    Bytes lines = chunk.lines();
-    for (int from = lines.from(), to = from; to < lines.to(); from = to) {
-      while (to < lines.to() && lines.array()[to++] != '\n') {}
-      var line = new Bytes(lines.array(), from, to);
+    for (Bytes line : SourceLines.split(chunk.lines())) {
       add(
           survey,
           new Lane(null),

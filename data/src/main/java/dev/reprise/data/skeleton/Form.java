@@ -7,14 +7,19 @@ import org.jspecify.annotations.Nullable;
  * One way in which an object or an array is written, such as one producer's for one case of a
  * sealed type.
  *
- * @param made the record or the list that it is read as, or null if it is only checked
+ * @param made the record, list or map that it is read as, or null if it is only checked
  * @param opening text that it always starts with
  * @param caseName in quotes, as it is written; empty unless it is a sealed type's case
  * @param series its members, in the order in which they are tried. The members of a series have
  *     always followed one another, and a series that opens comes before all that do not.
  * @param shuffled whether its members come in any order
  */
-record Form(@Nullable Target made, String opening, String caseName, List<List<Item>> series, boolean shuffled) {
+record Form(
+    @Nullable Target made,
+    String opening,
+    String caseName,
+    List<List<Item>> series,
+    boolean shuffled) {
   /** The bit of the field that names a case, in a long that has one for each field. */
   static final int CASE_BIT = 63;
 
@@ -28,6 +33,7 @@ record Form(@Nullable Target made, String opening, String caseName, List<List<It
    */
   record Item(
       String lead,
+      String name,
       Token.Sort sort,
       String before,
       Hole hole,

@@ -54,7 +54,7 @@ final class FormCode {
   private final List<Target> fields;
   private final int[] values;
 
-  /** A bit for each field that has come; or the list so far. */
+  /** A bit for each field that has come; or the list or map so far. */
   private final int gathered;
 
   private FormCode(Form form, ClassMaker maker, Skeleton.Compiled all, CodeBuilder code) {
@@ -170,8 +170,8 @@ final class FormCode {
 
   private void begin() {
     code.iload(START).istore(at).aload(CURSOR).getfield(CURSOR_CLASS, "size", CD_int).istore(size);
-    if (isList()) {
-      call(code, Making.class, "newList");
+    if (makes(Kind.LIST) || makes(Kind.MAP)) {
+      call(code, Making.class, makes(Kind.LIST) ? "newList" : "newMap");
       code.astore(gathered);
     } else {
       code.lconst_0().lstore(gathered);
@@ -216,8 +216,8 @@ final class FormCode {
     Target made = form.made();
     if (made == null) {
       maker.push(code, Skeleton.FITS, Object.class);
-    } else if (isList()) {
-      call(code.aload(gathered), Making.class, "ofList");
+    } else if (!makes(Kind.RECORD)) {
+      call(code.aload(gathered), Making.class, makes(Kind.LIST) ? "ofList" : "ofMap");
     } else {
       long required = form.caseName().isEmpty() ? 0 : 1L << Form.CASE_BIT;
       for (int i = 0; i < values.length; i++) {
@@ -231,8 +231,8 @@ final class FormCode {
     code.areturn();
   }
 
-  private boolean isList() {
-    return form.made() != null && form.made().kind() == Kind.LIST;
+  private boolean makes(Kind kind) {
+    return form.made() != null && form.made().kind() == kind;
   }
 
   /** How a member's value is kept until the end: as a primitive, or as an object. */
@@ -246,8 +246,11 @@ final class FormCode {
 
   /** Notes that a member has come, and keeps its value, which is on the stack if it has one. */
   void keep(CodeBuilder to, Item item) {
-    if (item.target() != null && isList()) {
+    if (item.target() != null && makes(Kind.LIST)) {
       call(to.aload(gathered), Making.class, "add");
+    } else if (item.target() != null && makes(Kind.MAP)) {
+      maker.push(to.aload(gathered), item.name(), String.class);
+      call(to, Making.class, "put");
     } else if (item.field() >= 0) {
       if (item.target() != null) {
         to.storeLocal(carrier(item.field()), values[item.field()]);

@@ -98,7 +98,10 @@ final class FormLearner {
     }
     Sort sort = byCase.values().iterator().next().getFirst().sort();
     if (sort == Sort.ARRAY || wanted.kind() != Kind.SEALED) {
-      boolean fits = sort == Sort.ARRAY ? wanted.kind() == Kind.LIST : isSmallRecord(wanted);
+      boolean fits =
+          sort == Sort.ARRAY
+              ? wanted.kind() == Kind.LIST
+              : isSmallRecord(wanted) || isMapByName(wanted, byCase.values().iterator().next());
       return fits ? Map.of("", wanted) : Map.of();
     }
     Map<String, Target> made = new HashMap<>();
@@ -114,6 +117,14 @@ final class FormLearner {
       }
     }
     return made;
+  }
+
+  private static boolean isMapByName(Target target, List<Token> objects) {
+    return target.kind() == Kind.MAP
+        && target.shape().key().kind() == Kind.STRING
+        && objects.stream()
+            .flatMap(object -> object.inside().stream())
+            .allMatch(token -> token.name().chars().allMatch(c -> c < Character.MIN_SURROGATE));
   }
 
   private static boolean isSmallRecord(Target target) {
@@ -182,7 +193,8 @@ final class FormLearner {
     }
     int own = series.stream().flatMap(List::stream).mapToInt(FormLearner::weightOf).sum();
     weight += own > MAX_FORM_WEIGHT ? MAX_WEIGHT + 1 : own;
-    long openings = kept.stream().map(it -> it.first).filter(Token::opens).map(Token::lead).distinct().count();
+    long openings =
+        kept.stream().map(it -> it.first).filter(Token::opens).map(Token::lead).distinct().count();
     return new Form(made, opening(series), caseName, series, openings > MAX_OPENINGS);
   }
 
@@ -247,11 +259,18 @@ final class FormLearner {
 
     Item item(Token token) {
       if (token.sort() == Sort.END) {
-        return new Item(token.lead(), Sort.END, "", new Hole.None(), "", -1, null);
+        return new Item(token.lead(), token.name(), Sort.END, "", new Hole.None(), "", -1, null);
       }
       if (!caseName.isEmpty() && token.name().equals(JsonLines.CASE_FIELD)) {
         return new Item(
-            token.lead(), token.sort(), caseName, new Hole.None(), "", Form.CASE_BIT, null);
+            token.lead(),
+            token.name(),
+            token.sort(),
+            caseName,
+            new Hole.None(),
+            "",
+            Form.CASE_BIT,
+            null);
       }
       int field = names == null ? -1 : names.find(token.name());
       field = names != null && field < 0 ? names.spelling().find(token.name()) : field;
@@ -264,7 +283,14 @@ final class FormLearner {
                   guess(
                       byName.getOrDefault(key, List.of()), target == null ? null : target.held()));
       return new Item(
-          token.lead(), token.sort(), guess.before(), guess.hole(), guess.after(), field, target);
+          token.lead(),
+          token.name(),
+          token.sort(),
+          guess.before(),
+          guess.hole(),
+          guess.after(),
+          field,
+          target);
     }
   }
 

@@ -43,7 +43,7 @@ public final class LinePacker {
     rows.clear();
     cursor.size = 0;
     cursor.limit = -1;
-    messages.reset();
+    messages.reset(end);
     Arrays.fill(cursor.slots, 0);
   }
 

@@ -32,6 +32,10 @@ public final class LineUnpacker {
   /** Some text, and then a hole. {@code detail} is its slot or its alphabet. */
   private record Blank(Template template, int hole, int detail) {}
 
+  /** Room that was left for text that comes again later. */
+  private record Repeat(int to, int from, int count) {}
+
+  private final List<Repeat> repeats = new ArrayList<>();
   private Blank[] @Nullable [] pieces = {};
   private byte[] @Nullable [] words = {};
   private final long[] slots = new long[PackedLines.SLOTS];
@@ -52,6 +56,7 @@ public final class LineUnpacker {
     }
     Arrays.fill(slots, 0);
     Arrays.fill(message, 0);
+    repeats.clear();
     in.reset(Arrays.copyOfRange(rows.array(), rows.from(), rows.to() + 8), 0, rows.length());
     out = new ByteWriter(Math.min(length, TRUSTED_BYTES) + 2 * LineCursor.PADDING);
     while (in.remaining() > 0) {
@@ -64,6 +69,9 @@ public final class LineUnpacker {
       }
     }
     check(out.size() == length);
+    for (Repeat repeat : repeats.reversed()) {
+      System.arraycopy(out.array(), repeat.from, out.array(), repeat.to, repeat.count);
+    }
     return Bytes.of(out);
   }
 
@@ -223,7 +231,8 @@ public final class LineUnpacker {
     while (true) {
       long head = in.readVarint();
       int kind = (int) head & 3;
-      if (kind != PackedLines.NULL_FIELD) {
+      boolean repeated = kind == PackedLines.NULL_FIELD && head >>> 3 != 0;
+      if (kind != PackedLines.NULL_FIELD || repeated) {
         out.writeByte(kind == PackedLines.BINARY_FIELD ? '#' : '=');
       }
       if (kind == PackedLines.OPEN_FIELD) {
@@ -232,6 +241,8 @@ public final class LineUnpacker {
       if (kind == PackedLines.BINARY_FIELD) {
         int from = in.skip(head >>> 3);
         out.write(Base64.getEncoder().encode(Arrays.copyOfRange(in.array(), from, in.position())));
+      } else if (repeated) {
+        leaveRoom(below(head >>> 3, length - out.size() + 1));
       } else {
         copy(head >>> 3);
       }
@@ -241,6 +252,13 @@ public final class LineUnpacker {
         return;
       }
     }
+  }
+
+  private void leaveRoom(int count) {
+    int distance = below(in.readVarint(), length - out.size() - 2 * count + 1);
+    repeats.add(new Repeat(out.size(), out.size() + count + distance, count));
+    out.reserve(count);
+    out.size(out.size() + count);
   }
 
   private static <T> T defined(@Nullable T[] all, int index) {

@@ -11,9 +11,12 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +105,25 @@ final class Making {
 
   static Object ofList(List<@Nullable Object> list) {
     return Collections.unmodifiableList(list);
+  }
+
+  static Map<String, @Nullable Object> newMap() {
+    return new TreeMap<>();
+  }
+
+  /** The key is copied, as the general parser gives no two records the same string. */
+  @SuppressWarnings("StringCopyConstructor")
+  static void put(@Nullable Object value, Map<String, @Nullable Object> map, String key) {
+    int size = map.size();
+    map.put(new String(key), value);
+    if (map.size() == size) {
+      throw new BadLine("a key appears twice");
+    }
+  }
+
+  /** Its keys are in the order of their code points, since none has a surrogate. */
+  static Object ofMap(Map<String, @Nullable Object> sorted) {
+    return Collections.unmodifiableMap(new LinkedHashMap<>(sorted));
   }
 
   static long once(long seen, long field) {

@@ -1,8 +1,10 @@
 package dev.reprise.data.skeleton;
 
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.record.MessageLines;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Base64;
 
 /**
@@ -13,12 +15,26 @@ final class MessagePacker {
   private static final int NO = -1;
   private static final int MAX_DIGITS = 18;
 
+  /** How far a key is sought, and for how many messages that stops each time it is not found. */
+  private static final int MAX_DISTANCE = 1000;
+
+  private static final int REST = 63;
+
   /** The last message's offset and timestamp, and those of the one in hand. */
   private final long[] last = new long[2];
 
   private final long[] numbers = new long[2];
 
-  void reset() {
+  /** How far beyond its end the last key came again, and for how many not to look. */
+  private int distance;
+
+  private int unsought;
+
+  /** Where the text of the read ends. */
+  private int limit;
+
+  void reset(int end) {
+    limit = end;
     last[0] = 0;
     last[1] = 0;
   }
@@ -58,6 +74,7 @@ final class MessagePacker {
       }
       rows.writeZigzag(numbers[i] - last[i]);
     }
+    int key = at;
     for (boolean ended = false; !ended; ) {
       int end = MessageLines.nextControl(text, at, to);
       if (end == to && at == to - 1 && text[at] == '=') {
@@ -66,7 +83,7 @@ final class MessagePacker {
         at = to;
       } else if (end < to
           && (text[end] == '\t' || text[end] == '\n')
-          && field(text, at, end, rows)) {
+          && field(text, at, end, at == key, rows)) {
         ended = text[end] == '\n';
         at = end + 1;
       } else {
@@ -90,11 +107,14 @@ final class MessagePacker {
     return plain && at < to && text[at] == '\t' ? at + 1 : NO;
   }
 
-  private static boolean field(byte[] text, int from, int end, ByteWriter rows) {
+  private boolean field(byte[] text, int from, int end, boolean key, ByteWriter rows) {
     int last = text[end] == '\n' ? PackedLines.LAST_FIELD : 0;
     int length = end - from - 1;
     if (from == end) {
       rows.writeByte(last + PackedLines.NULL_FIELD);
+    } else if (text[from] == '=' && key && last == 0 && comesAgain(text, from + 1, end)) {
+      rows.writeVarint(8L * length + PackedLines.NULL_FIELD);
+      rows.writeVarint(distance);
     } else if (text[from] == '=') {
       rows.writeVarint(8L * length + last + PackedLines.TEXT_FIELD);
       rows.write(text, from + 1, length);
@@ -110,6 +130,32 @@ final class MessagePacker {
       return false;
     }
     return true;
+  }
+
+  /** Looks for a key in the text after it, starting near where the last one was. */
+  private boolean comesAgain(byte[] text, int from, int end) {
+    int length = end - from;
+    int last = Math.min(limit - length, end + MAX_DISTANCE);
+    if (length < Long.BYTES || --unsought >= 0) {
+      return false;
+    }
+    int near = Math.max(end, end + distance - 2);
+    int found = find(text, from, length, near, Math.min(last, near + 4));
+    found = found == NO ? find(text, from, length, end, last) : found;
+    unsought = found == NO ? REST : 0;
+    distance = found == NO ? 0 : found - end;
+    return found != NO;
+  }
+
+  private static int find(byte[] text, int from, int length, int first, int last) {
+    long start = LittleEndian.getLong(text, from);
+    for (int at = first; at <= last; at++) {
+      if (LittleEndian.getLong(text, at) == start
+          && Arrays.equals(text, from, from + length, text, at, at + length)) {
+        return at;
+      }
+    }
+    return NO;
   }
 
   /** A decoder overlooks the bits that the last character before any padding has to spare. */

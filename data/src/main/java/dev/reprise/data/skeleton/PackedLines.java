@@ -17,6 +17,8 @@ package dev.reprise.data.skeleton;
  *
  * field      = 8 * length + 4 if it ends the line + its kind | bytes
  *              kinds: null, text, binary, or text that is in the pieces that follow
+ *              A null that has a length is text that comes again, as a key often does in its
+ *              value. In place of its bytes is how far beyond its end they start.
  *
  * hole       is defined by     and its value is
  * TEMPLATE   length, text      a nibble for each of the text's marks, low nibble first

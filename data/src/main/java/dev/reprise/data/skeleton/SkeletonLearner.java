@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides when one source's skeleton is learned, and from which lines. The source's tasks in one
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class SkeletonLearner {
   static final int MAX_LINE_BYTES = 32 << 10;
 
+  private static final Logger LOG = LoggerFactory.getLogger(SkeletonLearner.class);
   private static final int SAMPLE_LINES = 1500;
   private static final int SAMPLE_BYTES = 1 << 20;
   private static final int MOST_PATIENCE = 8_000_000;
@@ -73,12 +76,25 @@ public final class SkeletonLearner {
   }
 
   /** Takes the outcome of some lines, and a few of those that did not fit. It may learn at once. */
-  void report(int count, int missedCount, List<byte[]> sample) {
+  void report(int count, int missedCount, List<byte[]> sample, boolean packs) {
     List<byte[]> lesson = take(count, missedCount, sample);
     if (lesson != null) {
+      finish(learn(lesson, packs), lesson);
+    }
+  }
+
+  /** Lines read the same without a skeleton, so none that can't be learned may stop a pipeline. */
+  private @Nullable Skeleton learn(List<byte[]> lesson, boolean packs) {
+    try {
       var target = new Target(type, Shape.of(Codecs.of(type).schema()));
       Skeleton next = Skeleton.learn(lesson, Constructors.areRepeatable(target) ? target : null);
-      finish(next, lesson);
+      if (next != null) {
+        next.compiled(packs);
+      }
+      return next;
+    } catch (RuntimeException | LinkageError e) {
+      LOG.warn("Lines of {} will be parsed and logged without a new skeleton", type.getName(), e);
+      return null;
     }
   }
 

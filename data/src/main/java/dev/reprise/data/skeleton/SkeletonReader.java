@@ -3,8 +3,8 @@ package dev.reprise.data.skeleton;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.json.LineReader;
+import dev.reprise.data.record.SourceLines;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -43,10 +43,9 @@ public final class SkeletonReader<T> implements LineReader<T> {
   /** Precedes the lines of each read, and follows {@link LinePacker#begin}. */
   public void begin(Bytes lines) {
     array = lines.array();
-    padded = Math.min(lines.to(), array.length - LineCursor.PADDING);
-    while (padded > lines.from() && array[padded - 1] != '\n') {
-      padded--;
-    }
+    padded =
+        SourceLines.endOfWhole(
+            array, lines.from(), Math.min(lines.to(), array.length - LineCursor.PADDING));
     Skeleton skeleton = learner.skeleton();
     packs = packer.isPacking();
     makesRecords = skeleton != null && skeleton.makesRecords();
@@ -63,7 +62,7 @@ public final class SkeletonReader<T> implements LineReader<T> {
   /** Follows the lines of each read. */
   public void end() {
     if (count > 0 && (code != null || learner.skeleton() == null)) {
-      learner.report(count, missed, sample);
+      learner.report(count, missed, sample, packs);
     }
     sample.clear();
     count = 0;
@@ -103,8 +102,10 @@ public final class SkeletonReader<T> implements LineReader<T> {
   }
 
   private @Nullable Object parseCopy(Skeleton.Code fast, int start, int limit) {
-    int length = lineEnd(array, start, limit) + 1 - start;
-    if (start + length > limit || length > SkeletonLearner.MAX_LINE_BYTES) {
+    var rest = new SourceLines(new Bytes(array, start, limit));
+    boolean whole = rest.skip(1) == 1;
+    int length = rest.position() - start;
+    if (!whole || length > SkeletonLearner.MAX_LINE_BYTES) {
       return null;
     }
     if (copy.length < length + LineCursor.PADDING) {
@@ -119,19 +120,11 @@ public final class SkeletonReader<T> implements LineReader<T> {
   private @Nullable T misfit(ByteReader in) {
     missed++;
     if (sample.size() < SAMPLED_LINES && learner.wantsLines()) {
-      int end = lineEnd(in.array(), in.position(), in.limit());
-      if (end - in.position() <= SkeletonLearner.MAX_LINE_BYTES) {
-        sample.add(Arrays.copyOfRange(in.array(), in.position(), end));
+      Bytes line = new SourceLines(new Bytes(in.array(), in.position(), in.limit())).next();
+      if (line.length() <= SkeletonLearner.MAX_LINE_BYTES) {
+        sample.add(line.toArray());
       }
     }
     return general.read(in);
-  }
-
-  private static int lineEnd(byte[] array, int from, int limit) {
-    int end = from;
-    while (end < limit && array[end] != '\n') {
-      end++;
-    }
-    return end;
   }
 }

@@ -32,12 +32,12 @@ record Token(String lead, String name, Sort sort, String text, List<Token> insid
     END
   }
 
-  /** A line without its line feed, or null unless it is an object with nothing before it. */
+  /** Null unless the line has its line feed, and is an object with nothing before it. */
   static @Nullable Token of(byte[] text, LineCursor cursor) {
     byte[] line = Arrays.copyOf(text, text.length + 1 + LineCursor.PADDING);
     line[text.length] = '\n';
     try {
-      if (line[0] != '{' || skipSpace(line, cursor.matchAny(line, 0)) != text.length) {
+      if (line[0] != '{' || skipSpace(line, cursor.matchAny(line, 0)) != text.length - 1) {
         return null;
       }
     } catch (BadLine _) {

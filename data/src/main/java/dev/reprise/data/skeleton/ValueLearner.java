@@ -143,7 +143,8 @@ final class ValueLearner {
   /** One that has most of the strings, from an index on. */
   private static Alphabet alphabet(List<String> texts, int from) {
     for (Alphabet alphabet : List.of(Alphabet.LOWER, Alphabet.UPPER)) {
-      long fitting = texts.stream().filter(it -> it.chars().skip(from).allMatch(alphabet::has)).count();
+      long fitting =
+          texts.stream().filter(it -> it.chars().skip(from).allMatch(alphabet::has)).count();
       if (fitting * 10 >= texts.size() * 9L) {
         return alphabet;
       }

@@ -23,7 +23,8 @@ final class Vocabulary {
   private final char[] table;
 
   Vocabulary(List<String> texts) {
-    words = texts.stream().map(it -> it.getBytes(StandardCharsets.ISO_8859_1)).toArray(byte[][]::new);
+    words =
+        texts.stream().map(it -> it.getBytes(StandardCharsets.ISO_8859_1)).toArray(byte[][]::new);
     known = new long[STRIDE * words.length];
     table = new char[Integer.highestOneBit(words.length + 1) * 16];
     for (int number = 0; number < words.length; number++) {
@@ -34,7 +35,8 @@ final class Vocabulary {
       for (int part = 0; part < 4; part++) {
         known[at + 1 + part] = part(padded, 0, length, part);
       }
-      int slot = home(known[at + 1], known[at + 2], known[at + 3], known[at + 4], padded, 0, length);
+      int slot =
+          home(known[at + 1], known[at + 2], known[at + 3], known[at + 4], padded, 0, length);
       while (table[slot] != 0) {
         slot = (slot + 1) & (table.length - 1);
       }
@@ -56,16 +58,23 @@ final class Vocabulary {
     long b = part(line, from, length, 1);
     long c = part(line, from, length, 2);
     long d = part(line, from, length, 3);
-    for (int slot = home(a, b, c, d, line, from, length); ; slot = (slot + 1) & (table.length - 1)) {
+    for (int slot = home(a, b, c, d, line, from, length);
+        ;
+        slot = (slot + 1) & (table.length - 1)) {
       int number = table[slot] - 1;
       if (number < 0) {
         return number;
       }
       int at = STRIDE * number;
       long difference =
-          (known[at] ^ length) | (known[at + 1] ^ a) | (known[at + 2] ^ b) | (known[at + 3] ^ c) | (known[at + 4] ^ d);
+          (known[at] ^ length)
+              | (known[at + 1] ^ a)
+              | (known[at + 2] ^ b)
+              | (known[at + 3] ^ c)
+              | (known[at + 4] ^ d);
       if (difference == 0
-          && (length <= KNOWN_BYTES || Arrays.equals(words[number], 0, length, line, from, from + length))) {
+          && (length <= KNOWN_BYTES
+              || Arrays.equals(words[number], 0, length, line, from, from + length))) {
         return number;
       }
     }
@@ -74,7 +83,8 @@ final class Vocabulary {
   /** The parts overlap in a short word, so that no length takes a branch. */
   private static long part(byte[] line, int from, int length, int part) {
     int last = Math.max(0, length - 8);
-    return lowBytes(getLong(line, (long) from + (part == 3 ? last : Math.min(8 * part, last))), length);
+    return lowBytes(
+        getLong(line, (long) from + (part == 3 ? last : Math.min(8 * part, last))), length);
   }
 
   private int home(long a, long b, long c, long d, byte[] line, int from, int length) {

@@ -20,7 +20,10 @@ final class WideString {
   WideString(String template) {
     decoded = decode(template.replace(PackedLines.DIGIT, '0'));
     char[] other = decode(template.replace(PackedLines.DIGIT, '1'));
-    bytes = IntStream.range(0, template.length()).filter(i -> template.charAt(i) == PackedLines.DIGIT).toArray();
+    bytes =
+        IntStream.range(0, template.length())
+            .filter(i -> template.charAt(i) == PackedLines.DIGIT)
+            .toArray();
     chars = IntStream.range(0, decoded.length).filter(i -> decoded[i] != other[i]).toArray();
   }
 

@@ -204,7 +204,9 @@ final class RandomProducer {
     if (random.nextBoolean()) {
       Collections.shuffle(fields, random);
     }
-    boolean shuffles = (depth == 0 ? fields.size() < 12 : depth == 1 && fields.size() < 6) && random.nextInt(4) == 0;
+    boolean shuffles =
+        (depth == 0 ? fields.size() < 12 : depth == 1 && fields.size() < 6)
+            && random.nextInt(4) == 0;
     return () -> {
       if (shuffles) {
         Collections.shuffle(fields, random);

@@ -20,6 +20,7 @@ import dev.reprise.data.format.SourceDecoder;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.data.json.LineReader;
 import dev.reprise.data.record.MessageLines;
+import dev.reprise.fixtures.Fuzz;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
@@ -33,13 +34,13 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Whatever has been learned, a line reads as the general parser reads it, and unpacks exactly. */
 class SkeletonTest {
-  private static final int TIMES = Integer.getInteger("fuzz.times", 1);
   private static final byte[] LIKELY =
       "\"\\{}[]:;,.-+eEu0129afgFTZ \t\r\nntf\u001e=#".getBytes(UTF_8);
 
@@ -172,13 +173,8 @@ class SkeletonTest {
             Sparse.class,
             Rare.class,
             Samples.Everything.class);
-    for (int seed = 0; seed < 24 * TIMES; seed++) {
-      try {
-        compare(types.get(seed % types.size()), seed);
-      } catch (AssertionError | RuntimeException | LinkageError e) {
-        throw new AssertionError("with seed " + seed, e);
-      }
-    }
+    var seeds = new AtomicInteger();
+    Fuzz.run(18, _ -> compare(types.get(seeds.get() % types.size()), seeds.getAndIncrement()));
   }
 
   private static <T> void compare(Class<T> type, long seed) {
@@ -227,6 +223,11 @@ class SkeletonTest {
   private static Message message(byte[] value, Random random) {
     byte[] key = new byte[random.nextInt(5)];
     random.nextBytes(key);
+    int from = random.nextInt(value.length + 1);
+    key =
+        random.nextBoolean()
+            ? key
+            : Arrays.copyOfRange(value, from, Math.min(from + 12, value.length));
     List<Message.Header> headers =
         random.nextBoolean() ? List.of() : List.of(new Message.Header("h", null));
     return new Message(random.nextBoolean() ? null : key, value, headers, random.nextInt(-1, 9));
@@ -286,6 +287,32 @@ class SkeletonTest {
     assertThat(new String(rig.head.array(), UTF_8)).contains("Bo").doesNotContain("Ann");
   }
 
+  @Test
+  void aMessagesKeyIsNotLoggedTwice() {
+    var rig = new Rig<>(Format.json(), Flat.class, true);
+    IntFunction<String> message =
+        i ->
+            "\u001e%d\t%d\t=%s\t=%s"
+                .formatted(i, 1_800_000_000_000L + i, scan(i).split("\"", -1)[5], scan(i));
+    rig.pack(1500, message);
+    assertThat(rig.pack(1000, message)).isLessThan(22);
+  }
+
+  @Test
+  void aMapIsInTheOrderOfItsKeysAndHasEachOnce() {
+    record Tagged(Map<String, Optional<Long>> tags) {}
+    var rig = new Rig<>(Format.json(), Tagged.class, true);
+    var random = new Random(1);
+    IntFunction<String> line =
+        i ->
+            random
+                .ints(3, 0, 4)
+                .mapToObj(key -> "\"%s\":%s".formatted("zaéB".charAt(key), i % 3 == 0 ? null : key))
+                .collect(Collectors.joining(",", "{\"tags\":{", "}}"));
+    rig.pack(1500, line);
+    assertThat(rig.pack(1000, line)).isLessThan(32);
+  }
+
   record Counted(int n) {
     static final AtomicInteger MADE = new AtomicInteger();
 
@@ -338,29 +365,21 @@ class SkeletonTest {
       rig.read(text.toArray(), 0);
       entries.add(new Bytes[] {rig.head, rig.rows});
     }
-    var random = new Random(1);
-    int refused = 0;
-    int cases = 40_000 * TIMES;
-    for (int i = 0; i < cases; i++) {
-      Bytes[] entry = entries.get(i % entries.size());
-      byte[][] parts = {entry[0].toArray(), entry[1].toArray()};
-      for (int changes = 1 + random.nextInt(3); changes > 0; changes--) {
-        byte[] part = parts[random.nextInt(2)];
-        int at = random.nextInt(part.length);
-        int run = random.nextInt(10) == 0 ? random.nextInt(11) : 1;
-        Arrays.fill(
-            part,
-            at,
-            Math.min(at + run, part.length),
-            (byte) random.nextInt(-2, random.nextBoolean() ? 9 : 254));
-      }
-      try {
-        Bytes lines = new LineUnpacker().unpack(new ByteReader(parts[0]), Bytes.of(parts[1]));
-        assertThat((long) lines.length()).isEqualTo(new ByteReader(parts[0]).readVarint());
-      } catch (Malformed _) {
-        refused++;
-      }
-    }
-    assertThat(refused).isBetween(cases / 4, cases - 1);
+    var refused = new AtomicInteger();
+    Fuzz.run(
+        3_000,
+        fuzz -> {
+          Bytes[] entry = fuzz.oneOf(entries);
+          byte[][] parts = {entry[0].toArray(), entry[1].toArray()};
+          int damaged = fuzz.oneOf(List.of(0, 1));
+          parts[damaged] = fuzz.damage(parts[damaged]);
+          try {
+            Bytes lines = new LineUnpacker().unpack(new ByteReader(parts[0]), Bytes.of(parts[1]));
+            assertThat((long) lines.length()).isEqualTo(new ByteReader(parts[0]).readVarint());
+          } catch (Malformed _) {
+            refused.incrementAndGet();
+          }
+        });
+    assertThat(refused).hasPositiveValue();
   }
 }

@@ -1,15 +1,12 @@
 package dev.reprise.replay.bundle;
 
 import dev.reprise.data.bytes.Bytes;
-import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.record.Records;
+import dev.reprise.data.record.SourceLines;
 
 /** A cursor that takes whole lines, or whole keyed records, from the front of some bytes. */
 public final class ItemCursor {
-  private static final long LOW_BITS = 0x7F7F7F7F7F7F7F7FL;
-  private static final long LINE_FEEDS = 0x0A0A0A0A0A0A0A0AL;
-
   private final Records records = new Records();
   private final Bytes bytes;
   private final boolean lines;
@@ -54,22 +51,9 @@ public final class ItemCursor {
   }
 
   private long skipLines(long count) {
-    byte[] array = bytes.array();
-    int end = bytes.to();
-    int at = position;
-    long passed = 0;
-    for (; at + Long.BYTES <= end; at += Long.BYTES) {
-      long word = LittleEndian.getLong(array, at) ^ LINE_FEEDS;
-      int feeds = Long.bitCount(~(((word & LOW_BITS) + LOW_BITS) | word | LOW_BITS));
-      if (passed + feeds >= count) {
-        break;
-      }
-      passed += feeds;
-    }
-    while (at < end && passed < count) {
-      passed += array[at++] == '\n' ? 1 : 0;
-    }
-    position = at;
+    var rest = new SourceLines(new Bytes(bytes.array(), position, bytes.to()));
+    long passed = rest.skip(count);
+    position = rest.position();
     return passed;
   }
 }
