@@ -18,6 +18,13 @@ public final class RowWriter extends Rows {
   /** Where the pieces of the last whole row end. */
   private int piecesEnd;
 
+  private int pieceStart;
+
+  /** Kept here too, because a load from the new row would wait for its cache line. */
+  private long firstKeyWord;
+
+  private long secondKeyWord;
+
   public RowWriter(RowCodec<?> codec) {
     layout = codec.layout();
     stride = layout.rowBytes();
@@ -27,15 +34,18 @@ public final class RowWriter extends Rows {
   /** Starts a row, in place of any that was started but did not {@link #end}. */
   public void begin(long time, InlineBytes inlineKey) {
     put(TIME, time);
-    put(KEY, inlineKey.low);
-    put(KEY + 8, inlineKey.secondWord());
+    firstKeyWord = inlineKey.low;
+    secondKeyWord = inlineKey.secondWord();
+    putKey(KEY);
   }
 
   /** Likewise with the canonical bytes of any key. */
   public void begin(long time, ByteWriter key) {
     put(TIME, time);
-    beginPiece(KEY).writeFew(key.array(), 0, key.size());
-    endPiece(KEY);
+    firstKeyWord = InlineBytes.place(pieces.size(), key.size());
+    secondKeyWord = InlineBytes.ELSEWHERE;
+    beginPiece().writeFew(key.array(), 0, key.size());
+    putKey(KEY);
   }
 
   /**
@@ -89,15 +99,14 @@ public final class RowWriter extends Rows {
   }
 
   /** Returns where the piece for {@link #endPiece} is to be written. */
-  ByteWriter beginPiece(int cell) {
+  ByteWriter beginPiece() {
     limit = 0;
-    put(cell, pieces.size());
+    pieceStart = pieces.size();
     return pieces;
   }
 
   void endPiece(int cell) {
-    int offset = (int) word(cell);
-    putElsewhere(cell, offset, pieces.size() - offset);
+    putElsewhere(cell, pieceStart, pieces.size() - pieceStart);
   }
 
   void putString(int cell, String value) {
@@ -112,7 +121,7 @@ public final class RowWriter extends Rows {
   }
 
   private void putStringElsewhere(int cell, String value) {
-    Scalars.writeString(value, beginPiece(cell));
+    Scalars.writeString(value, beginPiece());
     endPiece(cell);
   }
 
@@ -123,14 +132,14 @@ public final class RowWriter extends Rows {
       put(cell, word);
       put(cell + 8, (long) Decimals.width(word) << 56);
     } else {
-      Scalars.write(Kind.DECIMAL, value, beginPiece(cell));
+      Scalars.write(Kind.DECIMAL, value, beginPiece());
       endPiece(cell);
     }
   }
 
   /** Gives a column the key's piece, which a packed batch then holds once. */
   void putKey(int cell) {
-    put(cell, word(KEY));
-    put(cell + 8, word(KEY + 8));
+    put(cell, firstKeyWord);
+    put(cell + 8, secondKeyWord);
   }
 }

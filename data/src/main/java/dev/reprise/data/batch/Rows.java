@@ -137,6 +137,27 @@ public sealed class Rows permits RowWriter {
     return Keys.hash(keys(), keyOffset(), keyLength());
   }
 
+  /**
+   * Gives the offset in {@link #keys}, length and hash of so many rows' keys, from the cursor on.
+   */
+  public final void readKeys(int rows, int[] offsets, int[] lengths, long[] hashes) {
+    byte[] from = words;
+    long next = at + KEY;
+    for (int i = 0, step = stride; i < rows; i++, next += step) {
+      long first = Unchecked.getLong(from, next);
+      long second = Unchecked.getLong(from, next + 8);
+      if (second >= 0) {
+        offsets[i] = (int) next;
+        lengths[i] = InlineBytes.inlineLength(second);
+        hashes[i] = Keys.hash(first, second << 8 >>> 8, InlineBytes.inlineLength(second));
+      } else {
+        offsets[i] = InlineBytes.offset(first);
+        lengths[i] = InlineBytes.length(first);
+        hashes[i] = Keys.hash(pieces.array(), InlineBytes.offset(first), InlineBytes.length(first));
+      }
+    }
+  }
+
   /** The canonical bytes of the row's value, until the next call. */
   public final ByteReader value() {
     if (isWhole()) {

@@ -154,7 +154,7 @@ final class SplitRows {
       call(code, RowWriter.class, ClassMaker.directName("put", field.component));
     } else {
       maker.push(code, Coders.of(field.component, field.shape), Coder.class);
-      call(code.aload(value).aload(ROWS).loadConstant(field.offset), RowWriter.class, "beginPiece");
+      call(code.aload(value).aload(ROWS), RowWriter.class, "beginPiece");
       call(code.loadConstant(1), Coder.class, "write");
       call(code.aload(ROWS).loadConstant(field.offset), RowWriter.class, "endPiece");
     }

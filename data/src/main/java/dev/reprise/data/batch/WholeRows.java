@@ -11,7 +11,7 @@ record WholeRows<T>(Codec<T> codec) implements RowCodec<T> {
 
   @Override
   public void write(T value, Object key, RowWriter to) {
-    codec.write(value, to.beginPiece(Rows.VALUE));
+    codec.write(value, to.beginPiece());
     to.endPiece(Rows.VALUE);
   }
 

@@ -19,16 +19,6 @@ final class JsonOutput {
   private static final long EIGHT_DIGITS = 100_000_000;
   private static final long[] POWERS = LongStream.iterate(1, x -> x * 10).limit(19).toArray();
 
-  /** The four digits of each number below 10,000, as values and not yet as characters. */
-  private static final byte[] FOURS = new byte[4 * 10_000];
-
-  static {
-    for (int i = 0; i < 10_000; i++) {
-      LittleEndian.putInt(
-          FOURS, 4 * i, (i / 1000) | (i / 100 % 10) << 8 | (i / 10 % 10) << 16 | (i % 10) << 24);
-    }
-  }
-
   private JsonOutput() {}
 
   /** Puts the lowest {@code count} bytes of a word. */
@@ -122,11 +112,17 @@ final class JsonOutput {
     return putText(0x30303AL | time >>> 32 << 8, 3, to, at + 16);
   }
 
-  /** Splits a number below 10^8 into a digit a byte. */
+  /**
+   * Splits a number below 10^8 into a digit a byte, by halves, pairs and then digits. A table of
+   * fours takes fewer instructions, but misses the cache.
+   */
   private static long digits(long value) {
-    int high = (int) ((value * 109_951_163) >>> 40); // value / 10,000
-    int low = (int) value - high * 10_000;
-    return Unchecked.getInt(FOURS, 4L * high) | (long) Unchecked.getInt(FOURS, 4L * low) << 32;
+    long high = (value * 109_951_163) >>> 40; // value / 10,000
+    long fours = high | (value - high * 10_000) << 32;
+    long hundreds = ((fours * 10_486) >>> 20) & 0x7F_0000_007FL;
+    long pairs = hundreds | (fours - hundreds * 100) << 16;
+    long tens = ((pairs * 103) >>> 10) & 0x000F_000F_000F_000FL;
+    return tens | (pairs - tens * 10) << 8;
   }
 
   static int putFloat(float value, byte[] to, int at) {

@@ -82,6 +82,9 @@ class RowsTest {
         assertThat(read.count()).isEqualTo(values.size());
         for (int row = 0; row < values.size(); row++) {
           read.moveTo(row);
+          long[] hash = new long[1];
+          read.readKeys(1, new int[1], new int[1], hash);
+          assertThat(hash).containsExactly(read.keyHash());
           assertThat(read.time()).isEqualTo(times.apply(row));
           assertThat(Samples.encode(type, codec.read(read)))
               .isEqualTo(Samples.encode(type, values.get(row)));

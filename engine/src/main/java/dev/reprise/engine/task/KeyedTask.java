@@ -158,7 +158,8 @@ public final class KeyedTask implements Task {
     rows.load(input.records(), inputCodec);
     for (int first = 0; first < rows.count(); first += AHEAD) {
       int count = Math.min(AHEAD, rows.count() - first);
-      readAhead(first, count);
+      rows.moveTo(first);
+      rows.readKeys(count, keyOffsets, keyLengths, hashes);
       noteKeys(count);
       state.prefetch(rows.keys(), keyOffsets, keyLengths, hashes, count);
       try {
@@ -166,15 +167,6 @@ public final class KeyedTask implements Task {
       } catch (RowFailed e) {
         throw recordFailed(input.channel(), e.thrown);
       }
-    }
-  }
-
-  private void readAhead(int first, int count) {
-    for (int i = 0; i < count; i++) {
-      rows.moveTo(first + i);
-      keyOffsets[i] = rows.keyOffset();
-      keyLengths[i] = rows.keyLength();
-      hashes[i] = rows.keyHash();
     }
   }
 
