@@ -1,5 +1,6 @@
 package dev.reprise.capture.log;
 
+import dev.reprise.state.memory.OpenValue;
 import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.bytes.Unchecked;
 import java.util.Arrays;
@@ -8,7 +9,7 @@ import java.util.Arrays;
  * Hashes of the state that events leave, and their running digest. Logs hold them, so they can't
  * change without a new format. Each 16 bytes take one full multiplication, as in wyhash.
  */
-final class StateHash {
+public final class StateHash {
   private static final long GOLDEN = 0x9E3779B97F4A7C15L;
   private static final long SECRET = 0xE7037ED1A0B428DBL;
   private static final int PAIR = 16;
@@ -39,6 +40,21 @@ final class StateHash {
         Unchecked.getLong(array, last + 8) & Unchecked.getLong(KEEP, keep + 8));
   }
 
+  /** The same for a value that is not empty, where it lies. */
+  public static long ofValue(OpenValue value) {
+    int length = value.length();
+    long sum = seed(length);
+    int last = (length - 1) & -PAIR;
+    for (int at = 0; at != last; at += PAIR) {
+      sum = mix(sum, value.word(at), value.word(at + 8));
+    }
+    long keep = -length & (PAIR - 1L);
+    return mix(
+        sum,
+        value.word(last) & Unchecked.getLong(KEEP, keep),
+        value.word((length - 1) & -8) & Unchecked.getLong(KEEP, keep + 8));
+  }
+
   /** The same for a value that is empty, or ends near the end of its array. */
   private static long ofAnyValue(byte[] array, int from, int to) {
     long sum = seed(to - from);
@@ -64,7 +80,7 @@ final class StateHash {
     return (a * b) ^ Math.unsignedMultiplyHigh(a, b);
   }
 
-  static long ofState(long keyHash, long valueHash, long wake) {
+  public static long ofState(long keyHash, long valueHash, long wake) {
     return (keyHash ^ valueHash) + wake * GOLDEN;
   }
 

@@ -23,7 +23,7 @@ public final class Varints {
 
   /** Puts a signed number as Avro does, with no branch on its size for the CPU to mispredict. */
   public static int putZigzag(long value, byte[] to, int at) {
-    return putWord((value << 1) ^ (value >> 63), to, at);
+    return putWord(zigzag(value), to, at);
   }
 
   /** The bytes of an unsigned number below 2^56, as a word whose other bytes are zero. */
@@ -54,6 +54,10 @@ public final class Varints {
   public static long take(long word) {
     long stops = ~word & HIGH_BITS;
     return Long.compress(word & (stops ^ (stops - 1)), ~HIGH_BITS);
+  }
+
+  public static long zigzag(long value) {
+    return (value << 1) ^ (value >> 63);
   }
 
   public static long unzigzag(long value) {

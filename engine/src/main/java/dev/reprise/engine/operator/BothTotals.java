@@ -15,9 +15,9 @@ final class BothTotals<T> implements TotalBytes<T> {
   }
 
   @Override
-  public void add(T record, @Nullable ByteReader before, ByteWriter to) {
-    first.add(record, before, to);
-    others.add(record, before, to);
+  public boolean add(T record, @Nullable ByteReader before, ByteWriter to) {
+    boolean changed = first.add(record, before, to);
+    return others.add(record, before, to) || changed;
   }
 
   @Override

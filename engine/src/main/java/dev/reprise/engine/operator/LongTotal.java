@@ -17,9 +17,10 @@ final class LongTotal<T> implements TotalBytes<T> {
   }
 
   @Override
-  public void add(T record, @Nullable ByteReader before, ByteWriter to) {
+  public boolean add(T record, @Nullable ByteReader before, ByteWriter to) {
     long one = ofOne.applyAsLong(record);
     to.writeZigzag(before == null ? one : merge.applyAsLong(before.readZigzag(), one));
+    return true;
   }
 
   @Override

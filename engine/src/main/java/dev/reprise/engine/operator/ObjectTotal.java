@@ -24,9 +24,22 @@ final class ObjectTotal<T, A> implements TotalBytes<T> {
   }
 
   @Override
-  public void add(T record, @Nullable ByteReader before, ByteWriter to) {
+  @SuppressWarnings("ReferenceEquality") // A record of numbers can't have been changed.
+  public boolean add(T record, @Nullable ByteReader before, ByteWriter to) {
     A one = ofOne.apply(record);
-    codec.write(before == null ? one : merge.apply(codec.read(before), one), to);
+    if (before == null) {
+      codec.write(one, to);
+      return true;
+    }
+    int start = before.position();
+    A earlier = codec.read(before);
+    A total = merge.apply(earlier, one);
+    if (varints > 0 && total == earlier) { // As most records leave a highest or a first.
+      to.writeFew(before.array(), start, before.position() - start);
+      return false;
+    }
+    codec.write(total, to);
+    return true;
   }
 
   @Override

@@ -2,6 +2,8 @@ package dev.reprise.engine.operator;
 
 import static dev.reprise.state.KeyedState.NO_WAKE;
 
+import dev.reprise.state.memory.OpenValue;
+import dev.reprise.data.bytes.Varints;
 import dev.reprise.api.Emitter;
 import dev.reprise.api.Window;
 import dev.reprise.data.batch.RowCodec;
@@ -23,11 +25,12 @@ import java.util.function.ToLongFunction;
  * <p>Nothing marks a session as having fired: all have whose last instant is before the key's timer
  * and not after the watermark.
  */
-public final class SessionLogic<K, T, R> implements KeyedLogic {
+public final class SessionLogic<K, T, R> implements InPlaceLogic {
   private final Sessions<K, T, R> logic;
   private final ToLongFunction<? super T> gapMillis;
   private final long lateness;
   private final TotalBytes<T> totalBytes;
+  private final TotalsInPlace<T> inPlace;
   private final Totals<T> totals;
   private final OpenSessions open;
   private final Codec<K> keyCodec;
@@ -37,10 +40,14 @@ public final class SessionLogic<K, T, R> implements KeyedLogic {
   private final Emitter<R> out;
   private final Emitter<T> late;
 
+  /** Where the session ends that the last record was added to in place. */
+  private long resizedEnd;
+
   @SuppressWarnings({"unchecked", "rawtypes"})
   SessionLogic(
       Sessions<K, T, R> logic,
       TotalBytes<T> totalBytes,
+      TotalsInPlace<T> inPlace,
       RowCodec<T> inputCodec,
       Slot slot,
       Outbox outbox,
@@ -50,6 +57,7 @@ public final class SessionLogic<K, T, R> implements KeyedLogic {
     this.gapMillis = logic.gapMillis();
     this.lateness = logic.latenessMillis();
     this.totalBytes = totalBytes;
+    this.inPlace = inPlace;
     this.totals = new Totals<>(logic.aggregates());
     this.open = new OpenSessions(totals, slot);
     this.keyCodec = Codecs.of(logic.keyType());
@@ -58,6 +66,55 @@ public final class SessionLogic<K, T, R> implements KeyedLogic {
     this.outbox = outbox;
     this.out = out;
     this.late = late;
+  }
+
+  @Override
+  public boolean worksInPlace() {
+    return inPlace.varints() > 0;
+  }
+
+  /** Takes a punctual record that falls in its key's only session, whose timer is at its end. */
+  @Override
+  public Outcome tryInPlace(Rows row, OpenValue value) {
+    long time = EventTimes.checked(row.time());
+    long startWord = value.word(0);
+    if (time <= slot.watermark || !Varints.endsIn(startWord)) {
+      return Outcome.DECLINED;
+    }
+    int endAt = Varints.width(startWord);
+    long endWord = value.word(endAt);
+    int endBytes = Varints.width(endWord);
+    long end = Varints.unzigzag(Varints.take(endWord));
+    if (!Varints.endsIn(endWord)
+        || time < Varints.unzigzag(Varints.take(startWord))
+        || time >= end
+        || value.wake() != end - 1
+        || value.afterVarints(endAt + endBytes, inPlace.varints()) != value.length() - 1) {
+      return Outcome.DECLINED;
+    }
+    T record = inputCodec.read(row);
+    resizedEnd = Math.max(end, time + gapMillis.applyAsLong(record));
+    long zigzag = Varints.zigzag(resizedEnd);
+    long newWord = Varints.word(zigzag);
+    boolean fits = zigzag >>> 56 == 0 && Varints.width(newWord) == endBytes;
+    if (!inPlace.add(record, value, endAt + endBytes, fits)) {
+      return Outcome.RESIZES;
+    }
+    if (resizedEnd != end) {
+      value.word(endAt, (value.word(endAt) & ~(-1L >>> (-8 * endBytes))) | newWord);
+      value.postponeWake(resizedEnd - 1);
+    }
+    return Outcome.DONE;
+  }
+
+  @Override
+  public void resize() {
+    ByteWriter to = slot.replace();
+    to.writeZigzag(slot.stored().readZigzag());
+    to.writeZigzag(resizedEnd);
+    to.writeFew(inPlace.resized().array(), 0, inPlace.resized().size());
+    to.writeByte(0);
+    slot.wake = resizedEnd - 1;
   }
 
   @Override

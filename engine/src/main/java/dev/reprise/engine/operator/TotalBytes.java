@@ -10,8 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds records to aggregates' encoded totals. */
 public interface TotalBytes<T> {
-  /** Writes the total of the record and of what {@code before} has at its cursor, if anything. */
-  void add(T record, @Nullable ByteReader before, ByteWriter to);
+  /**
+   * Writes the total of the record and of what {@code before} has at its cursor, if anything. It
+   * returns false only if that is as before.
+   */
+  boolean add(T record, @Nullable ByteReader before, ByteWriter to);
 
   void skip(ByteReader total);
 
@@ -22,6 +25,11 @@ public interface TotalBytes<T> {
         ? first
         : specialized.create(
             BothTotals.class, first, of(aggregates.subList(1, aggregates.size()), specialized));
+  }
+
+  static boolean isOfLongs(Aggregate<?, ?> aggregate) {
+    return aggregate.ofOne() instanceof Aggregate.LongOf
+        && aggregate.merge() instanceof Aggregate.LongMerge;
   }
 
   private static <T, A> TotalBytes<T> of(Aggregate<T, A> aggregate, Specialized specialized) {

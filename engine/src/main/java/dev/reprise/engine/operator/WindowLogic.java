@@ -2,6 +2,8 @@ package dev.reprise.engine.operator;
 
 import static dev.reprise.engine.operator.PaneTree.NO_PANE;
 
+import dev.reprise.state.memory.OpenValue;
+import dev.reprise.data.bytes.Varints;
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Emitter;
 import dev.reprise.api.Window;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * until it has so many that they move to a {@link PaneTree}; its timer is the last instant of its
  * first window that has yet to fire. With an allowed lateness, panes linger for some slides more.
  */
-public final class WindowLogic<K, T, R> implements KeyedLogic {
+public final class WindowLogic<K, T, R> implements InPlaceLogic {
   private static final int MOST_INLINE_PANES = 24;
 
   private final Windows windows;
@@ -38,6 +40,8 @@ public final class WindowLogic<K, T, R> implements KeyedLogic {
   private final long slide;
   private final long paneSize;
   private final TotalBytes<T> totalBytes;
+  private final TotalsInPlace<T> inPlace;
+  private final int paneVarints;
   private final BinaryOperator<Object>[] merge;
   private final Codec<Object>[] totalCodecs;
   private final WindowedFlow.Result<K, List<Object>, R> result;
@@ -54,10 +58,17 @@ public final class WindowLogic<K, T, R> implements KeyedLogic {
   private long paneStart = Long.MAX_VALUE;
   private long paneFirstEnd;
 
+  /** That pane's start as it is stored, if that fits a word. */
+  private long paneWord;
+
+  /** Where the totals are that the last record was added to in place. */
+  private int totalsAt;
+
   @SuppressWarnings({"unchecked", "rawtypes"})
   WindowLogic(
       Logic.Windowed<K, T, R> windowed,
       TotalBytes<T> totalBytes,
+      TotalsInPlace<T> inPlace,
       RowCodec<T> inputCodec,
       Slot slot,
       Outbox outbox,
@@ -71,6 +82,8 @@ public final class WindowLogic<K, T, R> implements KeyedLogic {
     this.paneSize = BigInteger.valueOf(size).gcd(BigInteger.valueOf(slide)).longValue();
     int count = windowed.aggregates().size();
     this.totalBytes = totalBytes;
+    this.inPlace = inPlace;
+    this.paneVarints = 1 + inPlace.varints();
     this.merge = new BinaryOperator[count];
     this.totalCodecs = new Codec[count];
     for (int i = 0; i < count; i++) {
@@ -87,14 +100,58 @@ public final class WindowLogic<K, T, R> implements KeyedLogic {
     this.aggregates = windowed.aggregates();
   }
 
+  private void moveToPaneOf(long time) {
+    if (time < paneStart || time >= paneStart + paneSize) {
+      paneStart = Math.floorDiv(EventTimes.checked(time), paneSize) * paneSize;
+      paneFirstEnd = paneSize == slide ? paneStart + slide : firstEndAfter(time);
+      long zigzag = Varints.zigzag(paneStart);
+      paneWord = zigzag >>> 56 == 0 ? Varints.word(zigzag) : -1;
+    }
+  }
+
+  @Override
+  public boolean worksInPlace() {
+    return inPlace.varints() > 0;
+  }
+
+  /** A punctual record for a pane that its key already has leaves the timer as it is. */
+  @Override
+  public Outcome tryInPlace(Rows row, OpenValue value) {
+    moveToPaneOf(row.time());
+    int count = ((int) value.word(0) & 0xFF) >>> 1;
+    if (paneFirstEnd - 1 <= slot.watermark
+        || paneFirstEnd - 1 < value.wake()
+        || count > MOST_INLINE_PANES
+        || paneWord == -1) {
+      return Outcome.DECLINED;
+    }
+    int startBytes = Varints.width(paneWord);
+    for (int at = 1; count != 0; count--, at = value.afterVarints(at, paneVarints)) {
+      if ((value.word(at) ^ paneWord) << (-8 * startBytes) == 0) {
+        totalsAt = at + startBytes;
+        return inPlace.add(inputCodec.read(row), value, totalsAt, true)
+            ? Outcome.DONE
+            : Outcome.RESIZES;
+      }
+    }
+    return Outcome.DECLINED;
+  }
+
+  @Override
+  public void resize() {
+    ByteReader panes = slot.stored();
+    ByteWriter to = slot.replace();
+    to.writeFew(panes.array(), panes.skip(totalsAt), totalsAt);
+    to.writeFew(inPlace.resized().array(), 0, inPlace.resized().size());
+    totalBytes.skip(panes);
+    to.writeFew(panes.array(), panes.position(), panes.remaining());
+  }
+
   @Override
   public void onRecord(Rows row) {
     T record = inputCodec.read(row);
     long time = outbox.time();
-    if (time < paneStart || time >= paneStart + paneSize) {
-      paneStart = Math.floorDiv(EventTimes.checked(time), paneSize) * paneSize;
-      paneFirstEnd = firstEndAfter(time);
-    }
+    moveToPaneOf(time);
     ByteReader panes = slot.hadValue() ? slot.stored() : null;
     if (paneFirstEnd - 1 <= slot.watermark) {
       onLate(record, time, panes);

@@ -2,6 +2,8 @@ package dev.reprise.engine.task;
 
 import static dev.reprise.state.KeyedState.NO_WAKE;
 
+import dev.reprise.engine.operator.TotalsInPlace;
+import dev.reprise.engine.operator.InPlaceLogic;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.TraceWriter;
@@ -91,7 +93,10 @@ public final class KeyedTask implements Task {
     this.keySchema = Codecs.of(keyed.keyType()).schema();
     this.inputCodec = keyed.input().rows(keyed.keyType(), inputSchema);
     this.logic = link(chain, keyed, inputCodec);
-    this.loop = chain.specialized.create(RowLoop.class, logic, slot, outbox);
+    this.loop = 
+        logic instanceof InPlaceLogic it && it.worksInPlace() && !start.hasOldRules()
+            ? chain.specialized.create(InPlaceLoop.class, it, state.prefetched(), slot, outbox)
+            : chain.specialized.create(RowLoop.class, logic, slot, outbox);
     ClockTimers clockTimers = logic.clockTimers();
     this.movedAlarms = clockTimers == null ? new ByteWriter() : clockTimers.moved;
     this.tables =
@@ -112,6 +117,7 @@ public final class KeyedTask implements Task {
               WindowLogic.class,
               windowed,
               TotalBytes.of(windowed.aggregates(), chain.specialized),
+              TotalsInPlace.of(windowed.aggregates(), chain.specialized),
               input,
               slot,
               outbox,
@@ -122,6 +128,7 @@ public final class KeyedTask implements Task {
               SessionLogic.class,
               sessions,
               TotalBytes.of(sessions.aggregates(), chain.specialized),
+              TotalsInPlace.of(sessions.aggregates(), chain.specialized),
               input,
               slot,
               outbox,

@@ -89,6 +89,12 @@ final class Entry {
     return (layout & (shape << 32 | (0xFFFFFFFFL - SHORT_BYTES))) == (long) keyLength << 32;
   }
 
+  /** Likewise, with a value of any length. */
+  static boolean isLiveWithValue(long layout, int keyLength) {
+    long shape = DEAD | ((1 << KEY_BITS) - 1);
+    return (layout & (shape << 32 | 1L << 31)) == (long) keyLength << 32;
+  }
+
   /** The longest value that fits. */
   static int capacity(long layout) {
     return Math.max(valueLength(layout), 0) + ((int) (layout >>> (32 + KEY_BITS)) & MAX_SPARE);

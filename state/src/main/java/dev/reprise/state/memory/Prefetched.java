@@ -1,5 +1,6 @@
 package dev.reprise.state.memory;
 
+import java.util.function.LongUnaryOperator;
 import dev.reprise.data.bytes.ByteReader;
 import java.util.Arrays;
 
@@ -13,11 +14,20 @@ public final class Prefetched {
   long[] places = new long[0];
 
   private final byte[] scratch = new byte[Entry.SHORT_BYTES + 32];
+  private final OpenValue inPlace = new OpenValue();
+  private final LongUnaryOperator locate;
   private long entry;
   private long valueAddress;
 
   /** Starts with no keys, and so declines everything. */
-  public Prefetched() {}
+  public Prefetched() {
+    this(_ -> 0);
+  }
+
+  /** {@code locate} gives the place that a hash has now. */
+  Prefetched(LongUnaryOperator locate) {
+    this.locate = locate;
+  }
 
   /** Entries are about to be moved or frozen. One that is merely replaced says so itself. */
   void forget() {
@@ -43,6 +53,35 @@ public final class Prefetched {
     Native.readWords(valueAddress, scratch, 0, Entry.valueLength(layout));
     value.reset(scratch, 0, Entry.valueLength(layout));
     return true;
+  }
+
+  /** What {@link #openInPlace} opens. It is always the same object. */
+  public OpenValue inPlace() {
+    return inPlace;
+  }
+
+  /**
+   * Opens the value of the batch's {@code index}th key where it lies, whatever its length. An earlier
+   * event of the batch may have made or moved the entry, so a miss is looked up once more.
+   */
+  public boolean openInPlace(int index, byte[] key, int offset, int length, long hash) {
+    if (index >= places.length) {
+      return false;
+    }
+    if (!isLive(places[index], length)) {
+      places[index] = locate.applyAsLong(hash);
+      if (!isLive(places[index], length)) {
+        return false;
+      }
+    }
+    long at = EntryLog.addressOf(places[index]);
+    inPlace.open(at, length, Entry.valueLength(Entry.layout(at)));
+    return Entry.hash(at) == hash && Native.matches(at + Entry.HEADER_BYTES, key, offset, length);
+  }
+
+  private static boolean isLive(long place, int keyLength) {
+    return EntryLog.isDirtyAt(place)
+        && Entry.isLiveWithValue(Entry.layout(EntryLog.addressOf(place)), keyLength);
   }
 
   /** The wake time of the key that has just been opened. */

@@ -34,7 +34,7 @@ public final class Table {
   private final EntryLog log;
   private final ArrayDeque<Page> sparse = new ArrayDeque<>();
   private byte[] scratch = new byte[64];
-  private final Prefetched prefetched = new Prefetched();
+  private final Prefetched prefetched = new Prefetched(this::placeOf);
   private long[] touchedPlaces = new long[0];
   private long nextSurvey;
 
@@ -84,7 +84,7 @@ public final class Table {
     boolean large = index.size() >= CACHED_ENTRIES;
     long sum = large ? index.touch(hashes, count) : 0;
     for (int i = 0; i < count; i++) {
-      places[i] = log.locate(index.first((int) hashes[i]));
+      places[i] = placeOf(hashes[i]);
     }
     for (int i = 0; large && i < count; i++) {
       sum += Entry.touch(EntryLog.addressOf(places[i]));
@@ -94,6 +94,10 @@ public final class Table {
     }
     touched = sum;
     return places;
+  }
+
+  private long placeOf(long hash) {
+    return log.locate(index.first((int) hash));
   }
 
   public int find(byte[] key, int offset, int length, long hash) {

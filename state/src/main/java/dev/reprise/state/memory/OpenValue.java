@@ -1,0 +1,82 @@
+package dev.reprise.state.memory;
+
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.LittleEndian;
+import dev.reprise.data.bytes.Malformed;
+
+/**
+ * A key's value where it lies, to be read and overwritten a word at a time with no copy. It is
+ * valid until the state is next called. A word may start anywhere in the value, and its bytes
+ * beyond the end mean nothing.
+ */
+public final class OpenValue {
+  private long entry;
+  private long address;
+  private int length;
+
+  OpenValue() {}
+
+  void open(long newEntry, int keyLength, int valueLength) {
+    entry = newEntry;
+    address = newEntry + Entry.valueOffset(keyLength);
+    length = valueLength;
+  }
+
+  public int length() {
+    return length;
+  }
+
+  public long word(int at) {
+    return Native.getLong(address + checked(at));
+  }
+
+  /** Writes a word back, whose bytes beyond the value's end must be as they were read. */
+  public void word(int at, long word) {
+    Native.putLong(address + checked(at), word);
+  }
+
+  /** Nothing checks an address, and the value may have come from a damaged file. */
+  private long checked(int at) {
+    if (Integer.compareUnsigned(at, length) >= 0) {
+      throw new Malformed("a key's state ends too soon");
+    }
+    return at;
+  }
+
+  /** Where one or more varints end, which start at an offset. */
+  public int afterVarints(int from, int count) {
+    for (int at = from, left = count; ; at += Long.BYTES) {
+      long stops = ~word(at) & LittleEndian.HIGH_BITS;
+      if (Long.bitCount(stops) >= left) {
+        return at + (Long.numberOfTrailingZeros(Long.expand(1L << (left - 1), stops)) >>> 3) + 1;
+      }
+      left -= Long.bitCount(stops);
+    }
+  }
+
+  /** Appends a range of the value, which is not empty. */
+  public void copyTo(ByteWriter out, int from, int to) {
+    int bytes = (int) (checked(to - 1) + 1 - checked(from));
+    Native.readWords(address + from, out.reserve(bytes + 32), out.size(), bytes);
+    out.size(out.size() + bytes);
+  }
+
+  /** Puts bytes in the place of as many. */
+  public void overwrite(int from, ByteWriter bytes) {
+    byte[] array = bytes.reserve(Long.BYTES);
+    checked(from + bytes.size() - 1);
+    for (int at = 0; at < bytes.size(); at += Long.BYTES) {
+      long own = -1L >>> (Byte.SIZE * Math.max(0, at + Long.BYTES - bytes.size()));
+      word(from + at, (word(from + at) & ~own) | (LittleEndian.getLong(array, at) & own));
+    }
+  }
+
+  public long wake() {
+    return Entry.wake(entry);
+  }
+
+  /** A timer that moves later needs no new place in the queue. */
+  public void postponeWake(long time) {
+    Entry.wake(entry, Math.max(time, wake()));
+  }
+}
