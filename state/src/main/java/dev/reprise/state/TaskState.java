@@ -239,7 +239,7 @@ final class TaskState implements KeyedState {
       int found = table.firstToWake(itsHash);
       long wake = found == Table.NONE ? NO_WAKE : table.wake(found);
       if (wake <= time) {
-        table.appendKey(found, out);
+        table.takeDue(found, out);
         hash = itsHash;
         return wake;
       }

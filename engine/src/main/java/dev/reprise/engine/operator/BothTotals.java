@@ -21,6 +21,18 @@ final class BothTotals<T> implements TotalBytes<T> {
   }
 
   @Override
+  public void gather(ByteReader total, boolean latest) {
+    first.gather(total, latest);
+    others.gather(total, latest);
+  }
+
+  @Override
+  public void gathered(Object[] totals, int at) {
+    first.gathered(totals, at);
+    others.gathered(totals, at + 1);
+  }
+
+  @Override
   public void skip(ByteReader total) {
     first.skip(total);
     others.skip(total);

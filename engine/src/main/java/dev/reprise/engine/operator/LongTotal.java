@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class LongTotal<T> implements TotalBytes<T> {
   private final ToLongFunction<T> ofOne;
   private final LongBinaryOperator merge;
+  private long gathered;
 
   LongTotal(ToLongFunction<T> ofOne, LongBinaryOperator merge) {
     this.ofOne = ofOne;
@@ -21,6 +22,17 @@ final class LongTotal<T> implements TotalBytes<T> {
     long one = ofOne.applyAsLong(record);
     to.writeZigzag(before == null ? one : merge.applyAsLong(before.readZigzag(), one));
     return true;
+  }
+
+  @Override
+  public void gather(ByteReader total, boolean latest) {
+    long earlier = total.readZigzag();
+    gathered = latest ? earlier : merge.applyAsLong(earlier, gathered);
+  }
+
+  @Override
+  public void gathered(Object[] totals, int at) {
+    totals[at] = gathered;
   }
 
   @Override

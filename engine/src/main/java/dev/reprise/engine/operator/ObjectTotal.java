@@ -1,5 +1,6 @@
 package dev.reprise.engine.operator;
 
+import java.util.Objects;
 import dev.reprise.api.Aggregate;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
@@ -15,6 +16,7 @@ final class ObjectTotal<T, A> implements TotalBytes<T> {
   private final BinaryOperator<A> merge;
   private final Codec<A> codec;
   private final int varints;
+  private @Nullable A gathered;
 
   ObjectTotal(Aggregate<T, A> aggregate, Codec<A> codec) {
     this.ofOne = aggregate.ofOne();
@@ -40,6 +42,18 @@ final class ObjectTotal<T, A> implements TotalBytes<T> {
     }
     codec.write(total, to);
     return true;
+  }
+
+  @Override
+  public void gather(ByteReader total, boolean latest) {
+    A earlier = codec.read(total);
+    gathered = latest ? earlier : merge.apply(earlier, Objects.requireNonNull(gathered));
+  }
+
+  @Override
+  public void gathered(Object[] totals, int at) {
+    totals[at] = Objects.requireNonNull(gathered, "an aggregate's merge gave null");
+    gathered = null;
   }
 
   @Override

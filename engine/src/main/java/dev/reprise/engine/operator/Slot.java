@@ -73,6 +73,19 @@ public final class Slot {
       openInState(keys, offset, length, hash);
       return;
     }
+    beginPrefetched(keys, offset, length, hash);
+  }
+
+  /** Opens the key that the state has just found due. */
+  public void openDue(byte[] key, int length, long hash) {
+    if (prefetched.openDue(key, length, hash, stored)) {
+      beginPrefetched(key, 0, length, hash);
+    } else {
+      openInState(key, 0, length, hash);
+    }
+  }
+
+  private void beginPrefetched(byte[] keys, int offset, int length, long hash) {
     begin(keys, offset, length, hash);
     present = wasPresent = true;
     wake = storedWake = prefetched.wake();

@@ -18,6 +18,12 @@ public interface TotalBytes<T> {
 
   void skip(ByteReader total);
 
+  /** Reads a total, and merges it into the later ones read since the {@code latest}. */
+  void gather(ByteReader total, boolean latest);
+
+  /** Puts what has been gathered in a place for each aggregate, from {@code at} on. */
+  void gathered(Object[] totals, int at);
+
   /** The totals of one or more aggregates, end to end. */
   static <T> TotalBytes<T> of(List<Aggregate<T, ?>> aggregates, Specialized specialized) {
     TotalBytes<T> first = of(aggregates.getFirst(), specialized);

@@ -21,7 +21,6 @@ import dev.reprise.state.KeyedState;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +41,6 @@ public final class WindowLogic<K, T, R> implements InPlaceLogic {
   private final TotalBytes<T> totalBytes;
   private final TotalsInPlace<T> inPlace;
   private final int paneVarints;
-  private final BinaryOperator<Object>[] merge;
-  private final Codec<Object>[] totalCodecs;
   private final WindowedFlow.Result<K, List<Object>, R> result;
   private final Codec<K> keyCodec;
   private final RowCodec<T> inputCodec;
@@ -64,7 +61,6 @@ public final class WindowLogic<K, T, R> implements InPlaceLogic {
   /** Where the totals are that the last record was added to in place. */
   private int totalsAt;
 
-  @SuppressWarnings({"unchecked", "rawtypes"})
   WindowLogic(
       Logic.Windowed<K, T, R> windowed,
       TotalBytes<T> totalBytes,
@@ -80,16 +76,9 @@ public final class WindowLogic<K, T, R> implements InPlaceLogic {
     this.lateness = windowed.latenessMillis();
     this.linger = Math.ceilDiv(lateness, slide) * slide;
     this.paneSize = BigInteger.valueOf(size).gcd(BigInteger.valueOf(slide)).longValue();
-    int count = windowed.aggregates().size();
     this.totalBytes = totalBytes;
     this.inPlace = inPlace;
     this.paneVarints = 1 + inPlace.varints();
-    this.merge = new BinaryOperator[count];
-    this.totalCodecs = new Codec[count];
-    for (int i = 0; i < count; i++) {
-      merge[i] = (BinaryOperator) windowed.aggregates().get(i).merge();
-      totalCodecs[i] = (Codec) Codecs.of(windowed.aggregates().get(i).type());
-    }
     this.result = windowed.result();
     this.keyCodec = Codecs.of(windowed.keyType());
     this.inputCodec = inputCodec;
@@ -272,17 +261,17 @@ public final class WindowLogic<K, T, R> implements InPlaceLogic {
       return fire(end, tree(count, panes));
     }
     int first = panes.position();
-    Object[] totals = new Object[merge.length];
+    boolean empty = true;
     int keptEnd = first;
     long kept = 0;
     long oldestToCome = NO_PANE;
     for (long i = 0; i < count; i++) {
       long start = panes.readZigzag();
-      for (int t = 0; t < totals.length; t++) {
-        Object earlier = totalCodecs[t].read(panes);
-        if (start < end && start >= end - size) {
-          totals[t] = totals[t] == null ? earlier : merge[t].apply(earlier, totals[t]);
-        }
+      if (start < end && start >= end - size) {
+        totalBytes.gather(panes, empty);
+        empty = false;
+      } else {
+        totalBytes.skip(panes);
       }
       if (start >= end - size + slide - linger) {
         kept++;
@@ -290,7 +279,11 @@ public final class WindowLogic<K, T, R> implements InPlaceLogic {
         oldestToCome = start >= end - size + slide ? start : oldestToCome;
       }
     }
-    emit(end, totals[0] == null ? null : totals);
+    if (!empty) {
+      var totals = new Object[aggregates.size()];
+      totalBytes.gathered(totals, 0);
+      emit(end, totals);
+    }
     if (kept == 0) {
       clear();
       return null;
@@ -332,7 +325,7 @@ public final class WindowLogic<K, T, R> implements InPlaceLogic {
     slot.wake =
         oldestToCome == NO_PANE
             ? firedEnd + linger - 1
-            : Math.max(firedEnd + slide, firstEndAfter(oldestToCome)) - 1;
+            : (oldestToCome < firedEnd + slide ? firedEnd + slide : firstEndAfter(oldestToCome)) - 1;
     return slot.replace();
   }
 

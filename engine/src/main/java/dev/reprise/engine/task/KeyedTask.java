@@ -222,7 +222,7 @@ public final class KeyedTask implements Task {
     }
     hashes[0] = hash;
     noteKeys(1);
-    slot.openInState(dueKey.array(), 0, dueKey.size(), hash);
+    slot.openDue(dueKey.array(), dueKey.size(), hash);
     slot.wake = NO_WAKE;
     outbox.time(time);
     try {

@@ -25,7 +25,7 @@ final class TimerCursor {
     time = newTime;
     hash = newHash;
     key.clear();
-    key.write(newKey.array(), 0, newKey.size());
+    key.writeFew(newKey.array(), 0, newKey.size());
   }
 
   boolean isBefore(long otherTime, long otherHash, ByteWriter otherKey) {

@@ -13,6 +13,9 @@ public final class Prefetched {
   /** For each key, what {@link EntryLog#locate} gives for the entry that is probably its own. */
   long[] places = new long[0];
 
+  /** The same for the key that was last found due. */
+  long due;
+
   private final byte[] scratch = new byte[Entry.SHORT_BYTES + 32];
   private final OpenValue inPlace = new OpenValue();
   private final LongUnaryOperator locate;
@@ -32,12 +35,21 @@ public final class Prefetched {
   /** Entries are about to be moved or frozen. One that is merely replaced says so itself. */
   void forget() {
     Arrays.fill(places, 0);
+    due = 0;
     entry = 0;
   }
 
   /** Points {@code value} at a copy of the value of the batch's {@code index}th key. */
   public boolean open(int index, byte[] key, int offset, int length, long hash, ByteReader value) {
-    long place = index < places.length ? places[index] : 0;
+    return openAt(index < places.length ? places[index] : 0, key, offset, length, hash, value);
+  }
+
+  /** Likewise for the key whose timer has just been found due. */
+  public boolean openDue(byte[] key, int length, long hash, ByteReader value) {
+    return openAt(due, key, 0, length, hash, value);
+  }
+
+  private boolean openAt(long place, byte[] key, int offset, int length, long hash, ByteReader value) {
     if (!EntryLog.isDirtyAt(place)) {
       return false;
     }

@@ -139,7 +139,9 @@ public final class Table {
         : Arrays.compareUnsigned(Entry.key(entry), Entry.key(other)) < 0;
   }
 
-  public void appendKey(int reference, ByteWriter out) {
+  /** Gives the key of an entry whose timer is about to fire, and notes where that entry is. */
+  public void takeDue(int reference, ByteWriter out) {
+    prefetched.due = log.locate(reference);
     Entry.appendKey(log.address(reference), out);
   }
 

@@ -20,6 +20,10 @@ public final class TimerWheel {
   private static final int DIGITS = 11;
   private static final int LEVELS = 2 * DIGITS;
   private static final int SORTED_BUCKET = 24;
+
+  /** So many timers of one time are sorted in one go. */
+  private static final int SPREAD_BUCKET = 512;
+
   private static final int LOOK_AHEAD = 192;
 
   /** A chunk is the address of the one before it, 8 unused bytes, and then timers of 16. */
@@ -50,6 +54,8 @@ public final class TimerWheel {
   private long[] times = new long[0];
 
   private long[] hashes = new long[0];
+  private long[] unsorted = new long[0];
+  private int[] starts = new int[0];
   private int head;
   private int end;
 
@@ -217,8 +223,13 @@ public final class TimerWheel {
         occupiedLevels &= ~(1 << level);
       }
       long latest = level < DIGITS ? earliest : earliest | ((1L << (6 * (level - DIGITS))) - 1);
-      if (level == 0 || (buckets[bucket + 1] <= SORTED_BUCKET && latest <= upTo)) {
-        drain(buckets[bucket], true);
+      long count = buckets[bucket + 1];
+      if (level == 0 || (count <= (level < DIGITS ? SPREAD_BUCKET : SORTED_BUCKET) && latest <= upTo)) {
+        if (level > 1 && count > SORTED_BUCKET) {
+          spread(buckets[bucket], (int) count, earliest, 6 * level);
+        } else {
+          drain(buckets[bucket], true);
+        }
         baseTime = times[end - 1];
         baseHash = hashes[end - 1];
       } else {
@@ -247,6 +258,49 @@ public final class TimerWheel {
     }
   }
 
+  /**
+   * Sorts timers of one time, whose hashes differ only below bit {@code bits}. Counting them by the
+   * next bits leaves each within a place or two of its own.
+   */
+  private void spread(long lastEnd, int count, long time, int bits) {
+    if (unsorted.length == 0) {
+      unsorted = new long[SPREAD_BUCKET];
+      starts = new int[SPREAD_BUCKET + 1];
+    }
+    int ranges = Math.min(2 * Integer.highestOneBit(count), SPREAD_BUCKET);
+    int shift = bits - Integer.numberOfTrailingZeros(ranges);
+    Arrays.fill(starts, 0, ranges + 1, 0);
+    int taken = 0;
+    for (long chunkEnd = lastEnd; chunkEnd != 0; ) {
+      long chunk = (chunkEnd - 1) & -CHUNK_BYTES;
+      for (long at = chunk + 16; at < chunkEnd; at += 16) {
+        long hash = Native.getLong(at + 8);
+        unsorted[taken++] = hash;
+        starts[1 + ((int) (hash >>> shift) & (ranges - 1))]++;
+      }
+      chunkEnd = Native.getLong(chunk);
+      free(chunk);
+    }
+    for (int range = 0; range < ranges; range++) {
+      starts[range + 1] += starts[range];
+    }
+    int first = end;
+    reserve(count);
+    for (int i = 0; i < count; i++) {
+      hashes[first + starts[(int) (unsorted[i] >>> shift) & (ranges - 1)]++] = unsorted[i];
+    }
+    for (int i = 0; i < count; i++) {
+      insert(time, hashes[first + i]);
+    }
+  }
+
+  private void reserve(int more) {
+    if (end + more > times.length) {
+      times = Arrays.copyOf(times, Math.max(2 * end + more, 32));
+      hashes = Arrays.copyOf(hashes, times.length);
+    }
+  }
+
   /** A chunk was written long ago. This lets the misses of its lines overlap. */
   private void touch(long chunk) {
     long sum = 0;
@@ -257,10 +311,7 @@ public final class TimerWheel {
   }
 
   private void insert(long time, long hash) {
-    if (end == times.length) {
-      times = Arrays.copyOf(times, Math.max(2 * end, 32));
-      hashes = Arrays.copyOf(hashes, times.length);
-    }
+    reserve(1);
     int at = end++;
     for (; at > 0 && compare(time, hash, times[at - 1], hashes[at - 1]) < 0; at--) {
       times[at] = times[at - 1];
