@@ -1,8 +1,8 @@
 package dev.reprise.capture.log;
 
-import dev.reprise.state.memory.OpenValue;
 import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.bytes.Unchecked;
+import dev.reprise.state.memory.OpenValue;
 import java.util.Arrays;
 
 /**

@@ -4,9 +4,9 @@ import dev.reprise.data.batch.Rows;
 import dev.reprise.state.memory.OpenValue;
 
 /**
- * Logic whose usual record changes a few bytes of its key's value, and emits nothing. Whether a value
- * can be opened in place depends on the memory that it is in, so both ways must leave the same bytes,
- * and call the pipeline's functions the same number of times.
+ * Logic whose usual record changes a few bytes of its key's value, and emits nothing. Whether a
+ * value can be opened in place depends on the memory that it is in, so both ways must leave the
+ * same bytes, and call the pipeline's functions the same number of times.
  */
 public interface InPlaceLogic extends KeyedLogic {
   /** What came of trying a record in place. */

@@ -1,11 +1,11 @@
 package dev.reprise.engine.operator;
 
-import java.util.Objects;
 import dev.reprise.api.Aggregate;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.AvroSkip;
 import dev.reprise.data.codec.Codec;
+import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

@@ -2,19 +2,19 @@ package dev.reprise.engine.operator;
 
 import static dev.reprise.state.KeyedState.NO_WAKE;
 
-import dev.reprise.state.memory.OpenValue;
-import dev.reprise.data.bytes.Varints;
 import dev.reprise.api.Emitter;
 import dev.reprise.api.Window;
 import dev.reprise.data.batch.RowCodec;
 import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Varints;
 import dev.reprise.data.codec.Codec;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.engine.graph.Sessions;
 import dev.reprise.engine.operator.OpenSessions.Session;
 import dev.reprise.engine.output.Outbox;
+import dev.reprise.state.memory.OpenValue;
 import java.util.Arrays;
 import java.util.function.ToLongFunction;
 

@@ -2,8 +2,6 @@ package dev.reprise.engine.operator;
 
 import static dev.reprise.engine.operator.PaneTree.NO_PANE;
 
-import dev.reprise.state.memory.OpenValue;
-import dev.reprise.data.bytes.Varints;
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Emitter;
 import dev.reprise.api.Window;
@@ -13,11 +11,13 @@ import dev.reprise.data.batch.RowCodec;
 import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Varints;
 import dev.reprise.data.codec.Codec;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.state.KeyedState;
+import dev.reprise.state.memory.OpenValue;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
@@ -325,7 +325,8 @@ public final class WindowLogic<K, T, R> implements InPlaceLogic {
     slot.wake =
         oldestToCome == NO_PANE
             ? firedEnd + linger - 1
-            : (oldestToCome < firedEnd + slide ? firedEnd + slide : firstEndAfter(oldestToCome)) - 1;
+            : (oldestToCome < firedEnd + slide ? firedEnd + slide : firstEndAfter(oldestToCome))
+                - 1;
     return slot.replace();
   }
 

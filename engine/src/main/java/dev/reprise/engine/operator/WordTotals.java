@@ -46,9 +46,11 @@ final class WordTotals<T> implements TotalsInPlace<T> {
     long firstBits = (stops ^ (stops - 1)) & ~HIGH_BITS;
     long lastBits = (lastStops ^ (lastStops - 1)) & ~HIGH_BITS & ~firstBits;
     long first = firstMerge.applyAsLong(take(word, firstBits), firstOfOne.applyAsLong(record));
-    long last = two ? lastMerge.applyAsLong(take(word, lastBits), lastOfOne.applyAsLong(record)) : 0;
+    long last =
+        two ? lastMerge.applyAsLong(take(word, lastBits), lastOfOne.applyAsLong(record)) : 0;
     if (mayOverwrite && fills(first, firstBits) && (!two || fills(last, lastBits))) {
-      value.word(at, (word & ~(firstBits | lastBits)) | put(first, firstBits) | put(last, lastBits));
+      value.word(
+          at, (word & ~(firstBits | lastBits)) | put(first, firstBits) | put(last, lastBits));
       return true;
     }
     resize(first, last);

@@ -1,10 +1,10 @@
 package dev.reprise.engine.task;
 
-import dev.reprise.data.bytes.ByteReader;
-import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.capture.log.StateHash;
 import dev.reprise.capture.log.TraceWriter;
 import dev.reprise.data.batch.Rows;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.engine.operator.InPlaceLogic;
 import dev.reprise.engine.operator.InPlaceLogic.Outcome;
 import dev.reprise.engine.operator.Slot;
@@ -14,7 +14,8 @@ import dev.reprise.state.memory.Prefetched;
 
 /**
  * The loop over a batch's rows for a window or a session. Most rows are added to their totals where
- * those lie, with no copy of the key's value. Any other row goes through the {@link Slot}, in order.
+ * those lie, with no copy of the key's value. Any other row goes through the {@link Slot}, in
+ * order.
  */
 final class InPlaceLoop implements KeyedTask.RowHandler {
   private final InPlaceLogic logic;

@@ -2,8 +2,6 @@ package dev.reprise.engine.task;
 
 import static dev.reprise.state.KeyedState.NO_WAKE;
 
-import dev.reprise.engine.operator.TotalsInPlace;
-import dev.reprise.engine.operator.InPlaceLogic;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.TraceWriter;
@@ -24,6 +22,7 @@ import dev.reprise.engine.graph.Sessions;
 import dev.reprise.engine.graph.Table;
 import dev.reprise.engine.operator.ClockTimers;
 import dev.reprise.engine.operator.FieldsLogic;
+import dev.reprise.engine.operator.InPlaceLogic;
 import dev.reprise.engine.operator.JoinLogic;
 import dev.reprise.engine.operator.KeyedLogic;
 import dev.reprise.engine.operator.ProcessLogic;
@@ -31,6 +30,7 @@ import dev.reprise.engine.operator.SessionLogic;
 import dev.reprise.engine.operator.Slot;
 import dev.reprise.engine.operator.TableLogic;
 import dev.reprise.engine.operator.TotalBytes;
+import dev.reprise.engine.operator.TotalsInPlace;
 import dev.reprise.engine.operator.WindowLogic;
 import dev.reprise.engine.output.Chain;
 import dev.reprise.engine.output.Outbox;
@@ -93,7 +93,7 @@ public final class KeyedTask implements Task {
     this.keySchema = Codecs.of(keyed.keyType()).schema();
     this.inputCodec = keyed.input().rows(keyed.keyType(), inputSchema);
     this.logic = link(chain, keyed, inputCodec);
-    this.loop = 
+    this.loop =
         logic instanceof InPlaceLogic it && it.worksInPlace() && !start.hasOldRules()
             ? chain.specialized.create(InPlaceLoop.class, it, state.prefetched(), slot, outbox)
             : chain.specialized.create(RowLoop.class, logic, slot, outbox);

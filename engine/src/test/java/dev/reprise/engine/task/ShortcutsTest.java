@@ -35,8 +35,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Whether state can be changed where it lies depends on memory, so a replay may go the other way. Both
- * must give the same outputs and state after every event, and call the pipeline's code as often.
+ * Whether state can be changed where it lies depends on memory, so a replay may go the other way.
+ * Both must give the same outputs and state after every event, and call the pipeline's code as
+ * often.
  */
 class ShortcutsTest {
   record Event(long key, long time, long n) {}
@@ -49,7 +50,7 @@ class ShortcutsTest {
 
   private static PipelineDefinition code(long seed, AtomicLong calls) {
     var random = new SplittableRandom(seed);
-    long span = 1 + random.nextInt(40);
+    long span = 1L + random.nextInt(40);
     long lateness = random.nextInt(3) * 20L;
     List<Aggregate<Event, ?>> all =
         List.of(
@@ -67,7 +68,10 @@ class ShortcutsTest {
     int kind = random.nextInt(3);
     return pipeline -> {
       var keyed =
-          pipeline.read("in", Event.class).eventTime(Event::time, ZERO).keyBy(Long.class, Event::key);
+          pipeline
+              .read("in", Event.class)
+              .eventTime(Event::time, ZERO)
+              .keyBy(Long.class, Event::key);
       WindowedFlow<Long, Event> windows =
           kind == 0
               ? keyed.sessions(it -> ofMillis(span + calls.incrementAndGet() % 3))
@@ -75,7 +79,8 @@ class ShortcutsTest {
       windows = windows.allowLateness(ofMillis(lateness));
       (second == null
               ? windows.aggregate("op", String.class, first, (k, w, a) -> k + " " + w + a)
-              : windows.aggregate("op", String.class, first, second, (k, w, a, b) -> k + " " + w + a + b))
+              : windows.aggregate(
+                  "op", String.class, first, second, (k, w, a, b) -> k + " " + w + a + b))
           .writeTo("out");
     };
   }
@@ -111,8 +116,20 @@ class ShortcutsTest {
     Dataflow dataflow = Dataflow.of(code(seed, calls), Map.of());
     var start =
         new LogHeader(
-            "test", 1, 1, "op", 0, new StoredObject("none", 0, 0), Map.of(), Long.MIN_VALUE,
-            Long.MIN_VALUE, List.of(), Set.of(), Map.of(), null, LogHeader.RULES);
+            "test",
+            1,
+            1,
+            "op",
+            0,
+            new StoredObject("none", 0, 0),
+            Map.of(),
+            Long.MIN_VALUE,
+            Long.MIN_VALUE,
+            List.of(),
+            Set.of(),
+            Map.of(),
+            null,
+            LogHeader.RULES);
     var store = new MemoryStore();
     var random = new SplittableRandom(seed);
     List<Object> seen = new ArrayList<>();
@@ -121,9 +138,11 @@ class ShortcutsTest {
         var uploads = queue.open();
         KeyedState state =
             engine.open(
-                new StateSpec(1024, 0, 1023, List.of(), uploads, _ -> UUID.randomUUID().toString()))) {
+                new StateSpec(
+                    1024, 0, 1023, List.of(), uploads, _ -> UUID.randomUUID().toString()))) {
       var task =
-          new KeyedTask(dataflow, dataflow.plan(1, Map.of()), start, shortcuts ? state : plain(state));
+          new KeyedTask(
+              dataflow, dataflow.plan(1, Map.of()), start, shortcuts ? state : plain(state));
       for (LogEntry.Input batch : batches(seed)) {
         task.apply(batch);
         while (task.timersDue() && (batch.records().length() == 0 || random.nextInt(4) > 0)) {

@@ -1,8 +1,8 @@
 package dev.reprise.state.memory;
 
-import java.util.function.LongUnaryOperator;
 import dev.reprise.data.bytes.ByteReader;
 import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Where the entries of a batch's keys were when it was prefetched. Most events change a short value
@@ -49,7 +49,8 @@ public final class Prefetched {
     return openAt(due, key, 0, length, hash, value);
   }
 
-  private boolean openAt(long place, byte[] key, int offset, int length, long hash, ByteReader value) {
+  private boolean openAt(
+      long place, byte[] key, int offset, int length, long hash, ByteReader value) {
     if (!EntryLog.isDirtyAt(place)) {
       return false;
     }
@@ -73,8 +74,8 @@ public final class Prefetched {
   }
 
   /**
-   * Opens the value of the batch's {@code index}th key where it lies, whatever its length. An earlier
-   * event of the batch may have made or moved the entry, so a miss is looked up once more.
+   * Opens the value of the batch's {@code index}th key where it lies, whatever its length. An
+   * earlier event of the batch may have made or moved the entry, so a miss is looked up once more.
    */
   public boolean openInPlace(int index, byte[] key, int offset, int length, long hash) {
     if (index >= places.length) {

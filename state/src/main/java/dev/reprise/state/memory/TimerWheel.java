@@ -224,7 +224,8 @@ public final class TimerWheel {
       }
       long latest = level < DIGITS ? earliest : earliest | ((1L << (6 * (level - DIGITS))) - 1);
       long count = buckets[bucket + 1];
-      if (level == 0 || (count <= (level < DIGITS ? SPREAD_BUCKET : SORTED_BUCKET) && latest <= upTo)) {
+      if (level == 0
+          || (count <= (level < DIGITS ? SPREAD_BUCKET : SORTED_BUCKET) && latest <= upTo)) {
         if (level > 1 && count > SORTED_BUCKET) {
           spread(buckets[bucket], (int) count, earliest, 6 * level);
         } else {
