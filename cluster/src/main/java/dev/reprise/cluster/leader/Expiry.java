@@ -45,6 +45,11 @@ final class Expiry {
         0);
   }
 
+  /** What one round of eviction leaves of so many bytes of captures. */
+  static long afterEviction(long bytes) {
+    return bytes / 4 * 3;
+  }
+
   /** An upper bound on what would be deleted if every capture expired. */
   static long captureBytes(History history) {
     long bytes = 0;

@@ -32,6 +32,8 @@ final class Housekeeper {
   private final PendingCaptures captures;
   private final Sweeper sweeper;
   private final Job reserver;
+  private final EvictionBrake brake = new EvictionBrake();
+  private boolean braked;
   private boolean reserved;
   private boolean writeRefused;
   private long consideredAt;
@@ -71,9 +73,14 @@ final class Housekeeper {
     long now = draft.nowMillis();
     History base = draft.history();
     Retention retention = base.version().submission().retention();
+    if (full()) {
+      brake.sawFull(context.now());
+    }
     // One round of eviction must be swept, and have had time to help, before the next.
-    boolean makeRoom =
+    boolean due =
         full() && evictionsSwept(base) && sweeper.millisSinceEviction() >= FULL_ECHO_MILLIS;
+    boolean makeRoom = due && brake.allows(base, context.now());
+    braked = due && !makeRoom;
     long patience = base.ended() ? Math.clamp(retention.millis() / 100, 1_000, 60_000) : 60_000;
     if (!writing && !makeRoom && context.now() - Math.max(wroteAt, consideredAt) < patience) {
       return;
@@ -82,7 +89,7 @@ final class Housekeeper {
     Expiry.byAge(base, now).forEach(draft::add);
     long bytes = Expiry.captureBytes(draft.history());
     if (makeRoom || bytes > retention.budgetBytes()) {
-      long target = makeRoom ? bytes / 4 * 3 : retention.budgetBytes() / 10 * 9;
+      long target = makeRoom ? Expiry.afterEviction(bytes) : retention.budgetBytes() / 10 * 9;
       Expiry.downTo(draft.history(), now, target).forEach(draft::add);
     }
     List<Long> collected = sweeper.unrecorded(base);
@@ -131,7 +138,7 @@ final class Housekeeper {
   /** Once no capture can be expired, the logs being uploaded are all that can make room. */
   private Set<Long> forfeit(History history, @Nullable Attempt attempt) {
     boolean desperate =
-        full() && (writeRefused || Expiry.downTo(history, context.env.wallMillis(), 0).isEmpty());
+        full() && (writeRefused || braked || Expiry.downTo(history, context.env.wallMillis(), 0).isEmpty());
     long open = attempt != null && attempt.number() == history.attempt() ? attempt.openEpoch() : 0;
     return desperate ? captures.forfeit(history.attempt(), open) : Set.of();
   }

@@ -61,6 +61,40 @@ class StorageTest {
   }
 
   @Test
+  void capturesAreNotAllDeletedForRoomThatNeverComes() {
+    Ledger ledger = rig.start("p", 3);
+    rig.time.run(400_000);
+    long listed = rig.status("p").listed();
+    takeAllButCrumbs(300_000);
+    long kept = rig.status("p").listed();
+    assertThat(kept).as(rig.time::story).isBetween(listed / 2, listed * 3 / 4);
+
+    world.shared.capacityBytes = Long.MAX_VALUE;
+    long epoch = ledger.history().lastEpoch();
+    rig.time.run(10 * EPOCH_MILLIS);
+    assertThat(ledger.history().epoch(epoch + 5).orElseThrow().status())
+        .isEqualTo(Epoch.Status.LISTED);
+  }
+
+  @Test
+  void aStoreThatIsFarTooFullGetsMoreRoomInTime() {
+    rig.start("p", 3);
+    rig.time.run(400_000);
+    takeAllButCrumbs(300_000);
+    long kept = rig.status("p").listed();
+    takeAllButCrumbs(350_000);
+    assertThat(rig.status("p").listed()).isBetween(kept * 2 / 3, kept * 4 / 5);
+  }
+
+  /** Something else takes the space that is freed, so a manifest's change fits but no capture does. */
+  private void takeAllButCrumbs(long millis) {
+    world.everFull = true;
+    for (long end = rig.time.now() + millis; rig.time.now() < end; rig.time.run(5)) {
+      world.shared.capacityBytes = world.shared.usedBytes() + 2L * ModelRoom.LOG.length - 1;
+    }
+  }
+
+  @Test
   void aStoreTooFullForTheControllersPulseRollsNothingBack() {
     rig.start("p", 3);
     world.everFull = true;
