@@ -1,5 +1,7 @@
 package dev.reprise.runtime;
 
+import dev.reprise.api.Format;
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -81,6 +83,23 @@ class ChangedInputTest {
       }
 
       assertThat(run.start(1).await(Report.Failed.class).exception()).contains("has changed");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,34,1", "false,34,1", "true,'',2", "false,'',2"})
+  void halfALineAtSubmissionIsNoRecord(boolean csv, String rest, int whole) throws Exception {
+    PipelineDefinition numbers =
+        pipeline ->
+            (csv
+                    ? pipeline.read("in", Line.class, Format.csv()).untimed()
+                    : pipeline.read("in", Integer.class).untimed().map(Line.class, Line::new))
+                .writeTo("out");
+    Path file = Files.writeString(in.resolve("day"), (csv ? "n\n" : "") + "11\n12");
+    try (var run = new LocalPipeline(numbers, in.toString())) {
+      run.oncePlanned = () -> Files.writeString(file, rest + "\n5\n", APPEND);
+      run.start(1).finish();
+      assertThat(run.committed.get("out")).isEqualTo(lines(11, whole));
     }
   }
 

@@ -25,12 +25,17 @@ import java.util.concurrent.TimeUnit;
 
 /** Plays the leader to one worker, for a pipeline whose only input is called "in". */
 final class LocalPipeline implements AutoCloseable {
+  interface Interlude {
+    void run() throws IOException;
+  }
+
   final Store store;
   final List<Report.Recorded> recordings = new ArrayList<>();
   final Map<String, List<String>> committed = new HashMap<>();
   List<TaskSnapshot> snapshots = List.of();
   long late;
   String input;
+  Interlude oncePlanned = () -> {};
 
   private final Worker worker;
   private final PipelineDefinition definition;
@@ -64,6 +69,7 @@ final class LocalPipeline implements AutoCloseable {
         .forEach(port -> outputs.put(port.target(), "unused"));
     Map<String, String> inputs = Map.of("in", input);
     Plan plan = Planner.plan(() -> definition, Map.of(), inputs, outputs, parallelism);
+    oncePlanned.run();
     var code = new StoredObject("none", 0, 0);
     var submission = new Submission("test", code, Map.of(), inputs, outputs, 1, List.of(captured));
     Set<Integer> tasks = plan.tasks().stream().map(Plan.Task::id).collect(toSet());

@@ -238,17 +238,21 @@ final class FileReader implements Source.Reader {
       int wanted = (int) Math.min(ask, left);
       byte[] buffer = source.buffer(START + wanted);
       int got = fill(buffer, wanted);
+      boolean endsHere = got == left && !(got > 0 && lineGoesOn(buffer[START + got - 1]));
       int end =
           framed != null
               ? framed.cut(
                   new Bytes(buffer, START, START + got),
                   read.offset(),
-                  source.follow ? Long.MAX_VALUE : length,
+                  source.follow || (got == left && !endsHere) ? Long.MAX_VALUE : length,
                   maxLines)
               : maxLines < got ? endOfLines(buffer, got, maxLines) : 0;
       boolean limited = end > 0 && end < got;
       if (end == 0 && framed == null) {
-        end = got == left ? got : endOfLastLine(buffer, got);
+        end = endsHere ? got : endOfLastLine(buffer, got);
+      }
+      if (end == 0 && got == left && !endsHere) {
+        return Status.ENDED;
       }
       if (end > 0 || got < wanted || left == 0) {
         lengthSeen = got < wanted && !limited ? read.offset() + got : -1;
@@ -272,6 +276,18 @@ final class FileReader implements Source.Reader {
       }
       ask = Math.min(ask * 4, Records.MAX_BYTES);
     }
+  }
+
+  /**
+   * Whether a bounded file was submitted with half of its last line written. That half is no
+   * record, though it may read as one: 12 in place of 1234.
+   */
+  private boolean lineGoesOn(byte last) throws IOException {
+    if (last == '\n' || (framed != null && !framed.framing.isLines())) {
+      return false;
+    }
+    var next = ByteBuffer.allocate(1);
+    return folder.read(name, length, next) > 0 && next.get(0) != '\n' && next.get(0) != '\r';
   }
 
   /** Has the task fail on a line that fills the buffer, and moves past it once it has an end. */
