@@ -206,6 +206,38 @@ class UpgradeTest {
         "its key");
   }
 
+  record Widened(double total, String gone) {}
+
+  record MadeNullable(long n, @Nullable String note) {}
+
+  @ParameterizedTest
+  @ValueSource(classes = {Widened.class, MadeNullable.class})
+  void aFieldThatChangesBothItsNameAndItsTypeIsNotEmptied(Class<?> type) {
+    String[] words = {type.getSimpleName(), "of a like type is gone", "@JsonName"};
+    refuses(holding(Old.class), holding(type), words);
+    refuses(
+        keeping(StateField.list("seen", Old.class)), keeping(StateField.list("seen", type)), words);
+  }
+
+  private static Supplier<PipelineDefinition> holding(Class<?> state) {
+    return () -> pipeline -> events(pipeline).process("op", state, Long.class, (_, _, _) -> {});
+  }
+
+  @Test
+  void expiryThatCouldNeverHappenIsRefused() {
+    PipelineDefinition untimed =
+        pipeline ->
+            pipeline
+                .read("in", Event.class)
+                .untimed()
+                .operator("before")
+                .keyBy(Event::key)
+                .expireAfter(ofMillis(1))
+                .process("op", Long.class, Long.class, (_, _, _) -> {});
+    assertThatThrownBy(() -> TestPipeline.of(() -> untimed).run())
+        .hasMessageContaining("the state of op would never expire");
+  }
+
   private static void refusesOnceItHasState(
       Supplier<PipelineDefinition> was, Supplier<PipelineDefinition> is, String... words) {
     try (var test = TestPipeline.of(was)) {

@@ -90,7 +90,10 @@ public final class Succession {
   }
 
   private static void check(Plan.Operator before, Plan.Operator after) {
-    StateUpgrade.between(before, after, 0);
+    StateUpgrade upgrade = StateUpgrade.between(before, after, 0);
+    if (upgrade != null) {
+      upgrade.refuseRenames();
+    }
     if (!Objects.equals(before.stateSchema(), after.stateSchema())) {
       String was = StateUpgrade.parse(before.stateSchema()).getDoc();
       String is = StateUpgrade.parse(after.stateSchema()).getDoc();

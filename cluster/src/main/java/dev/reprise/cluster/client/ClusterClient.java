@@ -103,6 +103,7 @@ public final class ClusterClient implements AutoCloseable {
 
   private Request.Submit prepare(Job job) throws IOException {
     checkJar(job.jar());
+    Urls.refuseCredentials(job.parameters());
     Folders.checkPlaces(job, store);
     int parallelism = job.parallelism() > 0 ? job.parallelism() : defaultParallelism();
     Plan plan = plan(job, parallelism, () -> storeJar(job, ""), Map.of());

@@ -73,6 +73,7 @@ final class Upgrader {
         Start.of(
             store, history, change.fromEpoch() > 0 ? change.fromEpoch() : history.lastEpoch() + 1);
     ClusterClient.checkJar(jar);
+    Urls.refuseCredentials(change.parameters());
     Job job = job(jar, start.version());
     checkRepublishing(job, start);
     Folders.checkPlaces(job, store);

@@ -27,7 +27,33 @@ final class Urls {
               + "(\\s|%20)*(=|%3D)(?!(\\s|[\"']|%2[027])*\\$\\{)",
           Pattern.CASE_INSENSITIVE);
 
+  private static final Pattern PASSWORD_BEFORE_HOST =
+      Pattern.compile("://[^/?&@:]*:(?!\\$\\{)[^/@]+@");
+
+  private static final Pattern CREDENTIALS_NAME =
+      Pattern.compile(
+          "(?!reprise\\.).*(passw(or)?d|secret|(api|secret|access|private).?key|(api|access|auth|bearer).?token)",
+          Pattern.CASE_INSENSITIVE);
+
   private Urls() {}
+
+  /** Parameters are in every log, and so in bundles and in the tests that are kept from them. */
+  static void refuseCredentials(Map<String, String> parameters) {
+    parameters.forEach((name, value) -> {
+      boolean inUrl =
+          value.contains("://")
+              && (PASSWORD_BEFORE_HOST.matcher(value).find() || CREDENTIAL.matcher(value).find());
+      boolean bare =
+          CREDENTIALS_NAME.matcher(name).matches()
+              && !value.isEmpty()
+              && !Secrets.isReferredTo(value);
+      if (inUrl || bare) {
+        throw new IllegalArgumentException(
+            "the parameter '%s' holds a credential, which would be stored in every capture, bundle and kept test; give ${secret:NAME} in its place, and resolve that in the lookup's client%s"
+                .formatted(name, inUrl ? "" : ". If it is no credential, give it another name"));
+      }
+    });
+  }
 
   static Map<String, String> forNodes(String role, Map<String, String> urls) {
     Map<String, String> fit = new TreeMap<>();

@@ -1,5 +1,7 @@
 package dev.reprise.cluster.client;
 
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -68,5 +70,27 @@ class JobTest {
         1,
         Duration.ofSeconds(1),
         null);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "db, jdbc:postgresql://db/orders?user=me&password=hunter2",
+    "db, jdbc:sqlserver://db;user=me;password=hunter2",
+    "url, https://me:hunter2@host/ratings",
+    "db.password, hunter2",
+    "ratingsApiKey, hunter2"
+  })
+  void aCredentialInAParameterIsRefusedButASecretsNameIsNot(String name, String value) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Urls.refuseCredentials(Map.of(name, value)))
+        .withMessageContaining("'" + name + "' holds a credential")
+        .withMessageNotContaining("hunter2");
+    Urls.refuseCredentials(Map.of(name, value.replace("hunter2", "${secret:db}")));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"token, ETH", "key, parcel", "url, http://host:80/to/me@home", "secret-days, 5"})
+  void otherParametersAreLeftAlone(String name, String value) {
+    assertThatNoException().isThrownBy(() -> Urls.refuseCredentials(Map.of(name, value)));
   }
 }

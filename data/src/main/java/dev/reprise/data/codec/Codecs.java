@@ -75,6 +75,16 @@ public final class Codecs {
     };
   }
 
+  /**
+   * Refuses what {@link #upgrade} would take for one field removed and another added, but may be a
+   * field that has changed both its name and its type.
+   *
+   * @throws IllegalArgumentException naming the field
+   */
+  public static void refuseRenames(Schema was, Schema now) {
+    Resolver.refuseRenames(Shape.of(was), Shape.of(now), now.getName());
+  }
+
   /** Most keys are strings. */
   private record Strings(Schema schema) implements Codec<String> {
     @Override

@@ -21,10 +21,19 @@ final class Resolver {
 
   private final Map<List<Shape>, Copier> records = new HashMap<>();
 
-  private Resolver() {}
+  /** Whether a field that is gone may pass for one of a like type, and not only of the same. */
+  private final boolean wary;
+
+  private Resolver(boolean wary) {
+    this.wary = wary;
+  }
 
   static Copier resolve(Shape was, Shape now, String where) {
-    return new Resolver().step(was, now, where);
+    return new Resolver(false).step(was, now, where);
+  }
+
+  static void refuseRenames(Shape was, Shape now, String where) {
+    new Resolver(true).step(was, now, where);
   }
 
   private Copier step(Shape was, Shape now, String where) {
@@ -163,14 +172,15 @@ final class Resolver {
     }
   }
 
-  private static void checkGained(Member gained, List<Member> lost, String where) {
+  private void checkGained(Member gained, List<Member> lost, String where) {
     for (Member old : lost) {
-      if (old.shape().toString().equals(gained.shape().toString())) {
+      boolean same = old.shape().toString().equals(gained.shape().toString());
+      if (same || (wary && family(old.shape()).equals(family(gained.shape())))) {
         throw refusal(
             where,
             "it is new, and "
                 + old.name()
-                + " of the same type is gone. If you renamed it, keep its values with @JsonName(\""
+                + (same ? " of the same type" : " of a like type") + " is gone. If you renamed it, keep its values with @JsonName(\""
                 + old.jsonName()
                 + "\"); if not, add and remove the fields in separate versions");
       }
@@ -180,6 +190,19 @@ final class Resolver {
           throw refusal(where, "it is new, and has no empty value. Make it @Nullable or Optional");
       default -> {}
     }
+  }
+
+  /** What the types have in common that one field may be given in turn. */
+  private static String family(Shape shape) {
+    return switch (shape.kind()) {
+      case NULLABLE -> family(shape.element());
+      case BYTE, SHORT, INT, LONG, FLOAT, DOUBLE, DECIMAL, INSTANT, DURATION -> "number";
+      case STRING, BYTES, UUID, ENUM -> "text";
+      case RECORD, SEALED -> "record";
+      case LIST, SET -> "collection of " + family(shape.element());
+      case MAP -> "map of " + family(shape.element());
+      default -> shape.toString();
+    };
   }
 
   private static int surviving(Member old, Shape now, String where) {

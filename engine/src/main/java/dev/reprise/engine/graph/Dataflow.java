@@ -56,6 +56,22 @@ public final class Dataflow {
       }
     }
     Revisions.check(this);
+    Plan plan = plan(1, Map.of());
+    for (Stage stage : stages) {
+      if (stage.logic() instanceof Logic.Processed<?, ?, ?, ?> it
+          && it.lifetimeMillis() != 0
+          && !hasEventTime(plan, stage.name())) {
+        throw new IllegalArgumentException(
+            "the state of %s would never expire, since expireAfter goes by event time and its input is untimed. Give the input an eventTime, or remove the state from a clock timer"
+                .formatted(stage.name()));
+      }
+    }
+  }
+
+  private boolean hasEventTime(Plan plan, String operator) {
+    return stage(operator).logic() instanceof Logic.Source<?> source
+        ? source.eventTime() != null
+        : plan.feeding(operator).stream().anyMatch(it -> hasEventTime(plan, it.name()));
   }
 
   public Class<?> definedBy() {

@@ -32,6 +32,8 @@ public final class StateUpgrade implements UnaryOperator<Cell> {
   private final boolean unwraps;
   private final long watermark;
   private final TreeUpgrade trees;
+  private final Schema valueWas;
+  private final Schema valueNow;
   private final UnaryOperator<byte[]> values;
 
   private StateUpgrade(Schema was, Schema now, long watermark) {
@@ -41,8 +43,9 @@ public final class StateUpgrade implements UnaryOperator<Cell> {
     Schema from = wraps ? TreeSchemas.withFields(was, List.of()) : was;
     Schema to = unwraps ? TreeSchemas.withFields(now, List.of()) : now;
     this.trees = new TreeUpgrade(from, to);
-    this.values =
-        Codecs.upgrade(TreeUpgrade.withoutEntryTypes(from), TreeUpgrade.withoutEntryTypes(to));
+    this.valueWas = TreeUpgrade.withoutEntryTypes(from);
+    this.valueNow = TreeUpgrade.withoutEntryTypes(to);
+    this.values = Codecs.upgrade(valueWas, valueNow);
   }
 
   /**
@@ -71,6 +74,15 @@ public final class StateUpgrade implements UnaryOperator<Cell> {
             && SameBytes.test(
                 TreeUpgrade.withoutEntryTypes(before), TreeUpgrade.withoutEntryTypes(after));
     return same ? null : upgrade;
+  }
+
+  /**
+   * See {@link Codecs#refuseRenames}. Only a new upgrade is asked, so that those already made
+   * replay as they ran.
+   */
+  public void refuseRenames() {
+    trees.refuseRenames();
+    Codecs.refuseRenames(valueWas, valueNow);
   }
 
   public static Schema parse(@Nullable String schema) {

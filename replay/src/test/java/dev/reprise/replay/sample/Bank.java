@@ -203,7 +203,7 @@ public class Bank implements PipelineDefinition {
     }
   }
 
-  /** Gives other output each time that it runs. */
+  /** Writes a file as it runs. */
   public static final class Journaling extends Bank {
     public static final Path FILE = Path.of("target", "journaling.txt");
 
@@ -218,6 +218,7 @@ public class Bank implements PipelineDefinition {
     }
   }
 
+  /** Gives other output each time that it runs. */
   public static final class Unrepeatable extends Bank {
     @Override
     protected long add(long total, Posted entry) {

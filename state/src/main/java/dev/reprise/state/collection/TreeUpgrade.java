@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * behind.
  */
 public final class TreeUpgrade {
-  private record Column(Schema was, UnaryOperator<byte[]> upgrade) {}
+  private record Column(Schema was, Schema now, UnaryOperator<byte[]> upgrade) {}
 
   private final Schema was;
 
@@ -112,7 +112,7 @@ public final class TreeUpgrade {
     boolean same = true;
     for (int i = 0; i < before.size(); i++) {
       try {
-        columns.add(new Column(before.get(i), Codecs.upgrade(before.get(i), after.get(i))));
+        columns.add(new Column(before.get(i), after.get(i), Codecs.upgrade(before.get(i), after.get(i))));
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException("in " + label(name) + ": " + e.getMessage(), e);
       }
@@ -129,6 +129,11 @@ public final class TreeUpgrade {
 
   private static Schema parse(String schema) {
     return new Schema.Parser().parse(schema);
+  }
+
+  /** See {@link Codecs#refuseRenames}. */
+  public void refuseRenames() {
+    trees.values().forEach(all -> all.forEach(it -> Codecs.refuseRenames(it.was, it.now)));
   }
 
   /** Whether every tree that stays keeps its bytes. */
