@@ -154,11 +154,17 @@ public final class Manifest {
       throws IOException {
     var change = new Change(base.change() + 1, fence, nowMillis, entries);
     History next = base.after(change);
-    if (store.create(changeName(change.number()), Envelope.seal(change))
-        && boundary(base.change()) < change.number()) {
+    long number = change.number();
+    boolean created = store.create(changeName(number), Envelope.seal(change));
+    if (created && boundary(base.change()) < number) {
       return new Appended(next, true);
     }
-    return new Appended(refresh(base), false);
+    History latest = refresh(base);
+    // It may have re-created a trimmed change, and a pipeline at rest is trimmed no more.
+    if (created && !changesUsed(latest).contains(number)) {
+      store.delete(changeName(number));
+    }
+    return new Appended(latest, false);
   }
 
   /** Stores {@code history}, so that readers need only the changes after it. */
@@ -177,11 +183,7 @@ public final class Manifest {
     Marks now = marks();
     delete(now.names().stream().filter(name -> numberOf(name) < Math.max(summary, now.boundary())));
     List<String> unused = new ArrayList<>();
-    Set<Long> used = new HashSet<>();
-    for (Epoch epoch : latest.epochs()) {
-      used.add(epoch.commitChange());
-      used.add(epoch.listChange());
-    }
+    Set<Long> used = changesUsed(latest);
     for (Store.Listed change : store.list(changes, "")) {
       long number = numberOf(change.name());
       if (number <= summary && !used.contains(number)) {
@@ -190,6 +192,15 @@ public final class Manifest {
     }
     delete(unused.stream().filter(name -> numberOf(name) == 1));
     delete(unused.stream().filter(name -> numberOf(name) != 1));
+  }
+
+  private static Set<Long> changesUsed(History history) {
+    Set<Long> used = new HashSet<>();
+    for (Epoch epoch : history.epochs()) {
+      used.add(epoch.commitChange());
+      used.add(epoch.listChange());
+    }
+    return used;
   }
 
   private void delete(Stream<String> names) throws IOException {

@@ -92,9 +92,17 @@ class ManifestTest {
 
     Manifest.Appended forged = manifest.append(stalled, FIRST, 0, List.of(commit(1, 1)));
 
-    assertThat(store.list("pipelines/p/manifest/changes/", "")).hasSize(1);
+    assertThat(store.list("pipelines/p/manifest/changes/", "")).isEmpty();
     assertThat(forged.written()).isFalse();
+    forgeAndDie(stalled);
     assertThat(forged.history()).isEqualTo(manifest.refresh(stalled)).isEqualTo(history);
+  }
+
+  /** Re-creates the change after {@code stalled}, and leaves it there. */
+  private void forgeAndDie(History stalled) throws IOException {
+    Store undeleting = intercepted((method, _) -> method.getName().equals("delete") ? true : null);
+    new Manifest(undeleting, "p").append(stalled, FIRST, 0, List.of(commit(1, 1)));
+    assertThat(store.list("pipelines/p/manifest/changes/", "")).hasSize(1);
   }
 
   @Test
@@ -107,6 +115,7 @@ class ManifestTest {
     var racing = new Manifest(missingMarks(misses), "p");
 
     assertThat(racing.append(stalled, FIRST, 0, List.of(commit(1, 1))).written()).isFalse();
+    forgeAndDie(stalled);
     misses.set(2);
     assertThat(racing.refresh(stalled)).isEqualTo(history);
   }
