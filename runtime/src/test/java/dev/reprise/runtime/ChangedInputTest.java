@@ -1,12 +1,11 @@
 package dev.reprise.runtime;
 
-import dev.reprise.api.Format;
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.api.Format;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.store.manifest.Position;
 import java.nio.ByteBuffer;
@@ -20,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A position in a file means nothing once the file has been rewritten. */

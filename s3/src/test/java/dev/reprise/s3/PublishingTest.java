@@ -71,7 +71,9 @@ class PublishingTest {
     for (int call = 0; ; call++) {
       taken.clear();
       try (Store folder =
-          servers == 1 ? newFolder() : new ShardedStore("several", servers, _ -> newFolder())) {
+          servers == 1
+              ? newFolder()
+              : new ShardedStore("several" + call, servers, _ -> newFolder())) {
         var callsLeft = new AtomicInteger(call);
         Store stalling =
             interrupted(

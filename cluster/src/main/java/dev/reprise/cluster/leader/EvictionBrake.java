@@ -38,7 +38,8 @@ final class EvictionBrake {
     if (!inSpell || newestListed(history) > epochAtStart) {
       inSpell = true;
       epochAtStart = history.lastEpoch();
-      floorBytes = Math.min(Expiry.afterEviction(Expiry.afterEviction(bytes)), bytes - need(history));
+      floorBytes =
+          Math.min(Expiry.afterEviction(Expiry.afterEviction(bytes)), bytes - need(history));
       waitMillis = FIRST_WAIT_MILLIS;
     } else if (bytes <= floorBytes && now - allowedAt >= waitMillis) {
       floorBytes = Expiry.afterEviction(bytes);

@@ -138,7 +138,10 @@ final class Housekeeper {
   /** Once no capture can be expired, the logs being uploaded are all that can make room. */
   private Set<Long> forfeit(History history, @Nullable Attempt attempt) {
     boolean desperate =
-        full() && (writeRefused || braked || Expiry.downTo(history, context.env.wallMillis(), 0).isEmpty());
+        full()
+            && (writeRefused
+                || braked
+                || Expiry.downTo(history, context.env.wallMillis(), 0).isEmpty());
     long open = attempt != null && attempt.number() == history.attempt() ? attempt.openEpoch() : 0;
     return desperate ? captures.forfeit(history.attempt(), open) : Set.of();
   }

@@ -180,6 +180,9 @@ final class Sweeper {
             for (Store.Listed jar : store.list(Layout.pipeline(submission.name()) + "code/", "")) {
               store.delete(jar.name());
             }
+            for (Store.Listed note : store.list(Layout.folders(submission.name()), "")) {
+              store.delete(note.name());
+            }
             store.delete(Layout.reserve(submission.name()));
           }
           return epochs;

@@ -86,7 +86,9 @@ class StorageTest {
     assertThat(rig.status("p").listed()).isBetween(kept * 2 / 3, kept * 4 / 5);
   }
 
-  /** Something else takes the space that is freed, so a manifest's change fits but no capture does. */
+  /**
+   * Something else takes the space that is freed, so a manifest's change fits but no capture does.
+   */
   private void takeAllButCrumbs(long millis) {
     world.everFull = true;
     for (long end = rig.time.now() + millis; rig.time.now() < end; rig.time.run(5)) {

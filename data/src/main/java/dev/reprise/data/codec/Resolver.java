@@ -180,7 +180,8 @@ final class Resolver {
             where,
             "it is new, and "
                 + old.name()
-                + (same ? " of the same type" : " of a like type") + " is gone. If you renamed it, keep its values with @JsonName(\""
+                + (same ? " of the same type" : " of a like type")
+                + " is gone. If you renamed it, keep its values with @JsonName(\""
                 + old.jsonName()
                 + "\"); if not, add and remove the fields in separate versions");
       }

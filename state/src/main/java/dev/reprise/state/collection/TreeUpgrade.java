@@ -112,7 +112,8 @@ public final class TreeUpgrade {
     boolean same = true;
     for (int i = 0; i < before.size(); i++) {
       try {
-        columns.add(new Column(before.get(i), after.get(i), Codecs.upgrade(before.get(i), after.get(i))));
+        columns.add(
+            new Column(before.get(i), after.get(i), Codecs.upgrade(before.get(i), after.get(i))));
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException("in " + label(name) + ": " + e.getMessage(), e);
       }

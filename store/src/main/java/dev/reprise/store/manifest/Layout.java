@@ -34,6 +34,11 @@ public final class Layout {
     return pipeline(pipeline) + "code/" + sha256 + ".jar";
   }
 
+  /** Holds an object for each output folder that the pipeline has published to. */
+  public static String folders(String pipeline) {
+    return pipeline(pipeline) + "folders/";
+  }
+
   /** Padding, which a leader deletes to get a change into a full store. */
   public static String reserve(String pipeline) {
     return pipeline(pipeline) + "manifest/reserve";

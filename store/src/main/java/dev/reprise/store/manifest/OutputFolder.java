@@ -9,8 +9,10 @@ import dev.reprise.store.Json;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Renaming;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoreFull;
 import dev.reprise.store.Stores;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
@@ -35,8 +37,13 @@ import org.jspecify.annotations.Nullable;
  * <p>Any node may write a hidden copy of a file at any time, even before its epoch commits, and
  * gets a ticket that no other copy has. The mark, which only one leader can create, names a ticket
  * for each file. Showing a copy uses its ticket up, so each file appears once however many try.
+ *
+ * <p>A path can come to lead elsewhere, as when a mount drops. So the store notes each folder that
+ * has been published to, and from then on only one that has the owner's object will do.
  */
 public final class OutputFolder {
+  private final Store store;
+  private final String pipeline;
   private final Store folder;
   private final Hiding hiding;
   private final String marks;
@@ -44,7 +51,12 @@ public final class OutputFolder {
   /** Whether this instance's own mark counted last time, so that no other try is likely. */
   private boolean alone;
 
-  private OutputFolder(String pipeline, String output, Store folder) throws IOException {
+  private boolean noted;
+
+  private OutputFolder(Store store, String pipeline, String output, Store folder)
+      throws IOException {
+    this.store = store;
+    this.pipeline = pipeline;
     this.folder = folder;
     marks = hidden(pipeline) + output + "/.";
     hiding =
@@ -113,10 +125,17 @@ public final class OutputFolder {
   /** Takes the folder for the pipeline of that name in {@code store}. It may be repeated. */
   public static OutputFolder claim(Store store, String pipeline, String output, Store folder)
       throws IOException {
-    var claimed = new OutputFolder(pipeline, output, folder);
+    var claimed = new OutputFolder(store, pipeline, output, folder);
+    boolean known = store.has(claimed.note());
+    if (known) {
+      claimed.checkThere();
+    }
     String probe = hidden(pipeline) + ".probe-" + UUID.randomUUID();
     Stores.probeCreate(folder, probe, "publish an epoch");
     claimed.hiding.probe(probe);
+    if (known) {
+      return join(store, pipeline, output, folder);
+    }
     if (!folder.create(owner(pipeline), Identity.of(store).getBytes(UTF_8))) {
       throw new Taken(folder, pipeline);
     }
@@ -129,7 +148,7 @@ public final class OutputFolder {
     if (!new String(folder.read(owner(pipeline)), UTF_8).equals(Identity.of(store))) {
       throw new Taken(folder, pipeline);
     }
-    return new OutputFolder(pipeline, output, folder);
+    return new OutputFolder(store, pipeline, output, folder);
   }
 
   /** Whether anything has been published here, even if it has been moved away. */
@@ -171,6 +190,10 @@ public final class OutputFolder {
       Helpers helpers,
       Executor threads)
       throws IOException {
+    noteUse();
+    if (hiding.isAPath()) {
+      checkThere();
+    }
     String mark = mark(epoch);
     List<String> notes = notes();
     String newest = newestMark(notes);
@@ -209,6 +232,9 @@ public final class OutputFolder {
       show(epoch, named.madeMillis(), left, threads);
       hiding.shown(mark, named);
     }
+    if (hiding.isAPath()) {
+      checkThere();
+    }
     alone = own != null && counts;
     if (!(wasAlone && alone && allHelped)) {
       hiding.discardOthers(files.keySet(), threads);
@@ -218,6 +244,29 @@ public final class OutputFolder {
       if (name.compareTo(newest) < 0 || (name.startsWith(mark + "-") && !used.contains(name))) {
         folder.delete(name);
       }
+    }
+  }
+
+  private String note() {
+    return Layout.folders(pipeline) + UUID.nameUUIDFromBytes(folder.url().getBytes(UTF_8));
+  }
+
+  private void noteUse() throws IOException {
+    try {
+      if (!noted) {
+        store.put(note(), ByteBuffer.wrap(folder.url().getBytes(UTF_8)));
+        noted = true;
+      }
+    } catch (StoreFull _) {
+      // Publishing is what frees staged output, so the note waits for a later epoch.
+    }
+  }
+
+  private void checkThere() throws IOException {
+    if (!folder.has(owner(pipeline))) {
+      throw new IOException(
+          "%s lacks %s, so it is not the folder that this pipeline has published to, as when a mount drops or the nodes do not share it. Put it back. If it was emptied on purpose, delete %s in the store"
+              .formatted(folder.url(), owner(pipeline), note()));
     }
   }
 

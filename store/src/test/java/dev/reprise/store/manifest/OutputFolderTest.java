@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -117,6 +118,52 @@ class OutputFolderTest {
     publish(folder, "b", 1);
     takeFiles(folder);
     assertThat(taken).containsExactly("p-a-1-0", "p-a-1-1", "p-b-1-0", "p-b-1-1");
+  }
+
+  @Test
+  void aFolderThatGoesAwayAtAnyMomentLosesNoFile(@TempDir Path dir) throws IOException {
+    for (int call = 0; call < 60; call++) {
+      Path path = dir.resolve("out" + call);
+      Path away = dir.resolve("away" + call);
+      Store folder = new DirectoryStore(path);
+      publish(folder, "out", 1);
+      try {
+        publish(interrupted(folder, call, () -> Files.move(path, away)), "out", 2);
+      } catch (IOException _) {
+        assertThatIOException()
+            .isThrownBy(() -> publish(folder, "out", 2))
+            .withMessageContaining("not the folder that this pipeline has published to");
+        putBack(away, path);
+        publish(folder, "out", 2);
+      }
+      if (Files.exists(away)) {
+        putBack(away, path);
+      }
+      taken.clear();
+      takeFiles(folder);
+      assertThat(taken).containsExactly("p-out-1-0", "p-out-1-1", "p-out-2-0", "p-out-2-1");
+    }
+  }
+
+  /** As a mount that returns, and covers whatever was written beneath it. */
+  private static void putBack(Path away, Path path) throws IOException {
+    if (Files.exists(path)) {
+      Files.move(path, path.resolveSibling("covered-" + path.getFileName()));
+    }
+    Files.move(away, path);
+  }
+
+  @Test
+  void aFolderThatWasEmptiedOnPurposeIsUsedOnceSomeoneSaysSo(@TempDir Path dir) throws IOException {
+    Store folder = new DirectoryStore(dir.resolve("out"));
+    publish(folder, "out", 1);
+    Files.move(dir.resolve("out"), dir.resolve("old"));
+    String note = store.list(Layout.folders("p"), "").getFirst().name();
+    assertThatIOException().isThrownBy(() -> publish(folder, "out", 2)).withMessageContaining(note);
+    store.delete(note);
+    publish(folder, "out", 2);
+    takeFiles(folder);
+    assertThat(taken).containsExactly("p-out-2-0", "p-out-2-1");
   }
 
   @Test
