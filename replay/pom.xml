@@ -27,6 +27,14 @@
     <!-- Mutation testing of the code that gives verdicts. It is too slow for CI. -->
     <profile>
       <id>mutation</id>
+      <!-- PIT mutates only a module's direct dependencies. -->
+      <dependencies>
+        <dependency>
+          <groupId>dev.reprise</groupId>
+          <artifactId>reprise-capture</artifactId>
+          <version>${project.version}</version>
+        </dependency>
+      </dependencies>
       <build>
         <plugins>
           <plugin>
@@ -62,7 +70,7 @@
               </targetClasses>
               <targetTests>
                 <param>dev.reprise.replay.audit.*</param>
-                <param>dev.reprise.replay.verify.*Check*</param>
+                <param>dev.reprise.replay.*CheckTest</param>
                 <param>dev.reprise.replay.verify.ReplayTest</param>
               </targetTests>
               <!-- Each condition is forced both ways, which is how a check gets switched off. -->
@@ -71,6 +79,21 @@
                 <mutator>VOID_METHOD_CALLS</mutator>
                 <mutator>RETURNS</mutator>
               </mutators>
+              <!-- These only word a verdict, print, prefetch or cut bundles. -->
+              <excludedMethods>
+                <param>toString</param>
+                <param>print</param>
+                <param>*withStack*</param>
+                <param>*environment*</param>
+                <param>compared</param>
+                <param>totals</param>
+                <param>fired</param>
+                <param>expect</param>
+                <param>singly</param>
+                <param>has</param>
+                <param>position</param>
+              </excludedMethods>
+              <mutationUnitSize>12</mutationUnitSize>
               <threads>6</threads>
               <timeoutConstant>20000</timeoutConstant>
               <outputFormats>

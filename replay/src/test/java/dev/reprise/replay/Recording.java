@@ -89,7 +89,7 @@ public final class Recording implements AutoCloseable {
   }
 
   /** Has the next attempt run this code, with these inputs beside the folder. */
-  Recording use(Class<? extends Bank> definition, Map<String, String> moreInputs)
+  public Recording use(Class<? extends Bank> definition, Map<String, String> moreInputs)
       throws IOException {
     if (deployment != null) {
       deployment.close();

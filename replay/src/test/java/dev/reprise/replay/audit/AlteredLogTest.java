@@ -1,32 +1,43 @@
 package dev.reprise.replay.audit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.capture.log.LogEncoder;
 import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.LogIndex;
 import dev.reprise.capture.log.LogReader;
 import dev.reprise.capture.log.StoredLog;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Recording;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.describe.Divergence.Kind;
+import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.verify.Verdict;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Extent;
+import dev.reprise.store.Json;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.TaskLog;
+import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One thing in one log is not what the code did, and every checksum is right. */
 class AlteredLogTest {
@@ -74,10 +85,7 @@ class AlteredLogTest {
 
   /** The audit and the sample must each find this, and nothing else. */
   private void assertOnlyDivergence(String operator, Kind kind) throws Exception {
-    List<Verdict> verdicts = new ArrayList<>();
-    assertThat(Auditor.audit(run.store, Recording.NAME, verdicts::add).exitCode()).isEqualTo(1);
-    assertThat(verdicts)
-        .filteredOn(it -> it.verdict() != Verdict.Outcome.IDENTICAL)
+    assertThat(notIdentical())
         .extracting(it -> it.divergence().task() + it.divergence().kind())
         .containsExactly(operator + "[0]" + kind);
 
@@ -104,6 +112,89 @@ class AlteredLogTest {
         });
 
     assertOnlyDivergence("ledger", Kind.OUTPUT);
+  }
+
+  @Test
+  void aLineOfOutputThatNoStateDependsOn() throws Exception {
+    alter(
+        "branches",
+        entry -> {
+          if (!(entry instanceof LogEntry.Input input) || input.records().length() == 0) {
+            return entry;
+          }
+          Bytes records = Bytes.of(input.records().toArray());
+          records.array()[Event.first(records).valueOffset()] ^= 2; // The id, which it only copies.
+          return new LogEntry.Input(
+              input.channel(), input.channelWatermark(), input.watermark(), records);
+        });
+
+    assertThat(notIdentical())
+        .extracting(it -> it.divergence().task() + it.divergence().kind())
+        .containsExactly("ledger[0]OUTPUT", "branches[0]OUTPUT");
+  }
+
+  private List<Verdict> notIdentical() throws CannotVerify {
+    List<Verdict> verdicts = new ArrayList<>();
+    assertThat(Auditor.audit(run.store, Recording.NAME, verdicts::add).exitCode()).isNotZero();
+    return verdicts.stream().filter(it -> it.verdict() != Verdict.Outcome.IDENTICAL).toList();
+  }
+
+  private static <T> T changed(T record, Class<T> type, String from, String to) {
+    try {
+      return Json.parse(
+          new String(Json.bytes(record), UTF_8).replaceFirst(from, to).getBytes(UTF_8), type);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"attempt", "epoch", "task", "operator"})
+  void aLogThatSaysItIsAnothers(String field) throws Exception {
+    String other = field.equals("operator") ? "\"ledger\"" : "2";
+    alter(
+        "turnover",
+        entry ->
+            entry instanceof LogEntry.Header(LogHeader it)
+                ? new LogEntry.Header(
+                    changed(it, LogHeader.class, "(\"" + field + "\":)[^,]*", "$1" + other))
+                : entry);
+
+    assertThat(notIdentical())
+        .extracting(Verdict::detail)
+        .anyMatch(it -> it.contains("is another's"));
+  }
+
+  @Test
+  void aSecondReplayThatMatchesDoesNotUndoTheFirst() throws Exception {
+    var epoch = run.history.epoch(1).orElseThrow();
+    List<TaskSnapshot> miscounted =
+        run.manifest.snapshots(epoch).stream()
+            .map(it ->
+                it.operator().equals("branches")
+                    ? changed(it, TaskSnapshot.class, "\"events\":", "\"events\":1")
+                    : it)
+            .toList();
+    run.rewriteManifest(new Entry.EpochCommitted(1, 1, 0, miscounted), run.manifest.capture(epoch));
+
+    assertThat(notIdentical())
+        .singleElement()
+        .asString()
+        .contains("one replay matched and another did not");
+  }
+
+  @Test
+  void anEarlyEpochWithoutItsJarAmongManyThatMatch() throws Exception {
+    String jar = run.history.version().submission().code().name();
+    run.use(Bank.Fixed.class, Map.of()).start(1, Set.of("in"));
+    for (int epoch = 2; epoch <= 5; epoch++) {
+      run.feed(1, 5).commit();
+    }
+    run.stop().store.delete(jar);
+
+    Auditor.Summary summary = Auditor.audit(run.store, Recording.NAME, _ -> {});
+    assertThat(summary.exitCode()).isEqualTo(3);
+    assertThat(List.of(summary.identical(), summary.unverified())).containsExactly(4L, 1L);
   }
 
   @Test

@@ -1,12 +1,20 @@
 package dev.reprise.replay.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import dev.reprise.api.Aggregate;
 import dev.reprise.api.Emitter;
+import dev.reprise.api.Flow;
 import dev.reprise.api.KeyState;
+import dev.reprise.api.KeyedFlow;
+import dev.reprise.api.Lookup;
+import dev.reprise.api.Pipeline;
+import dev.reprise.api.Windows;
 import dev.reprise.capture.log.Fingerprint;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Recording;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.Selection;
@@ -25,10 +33,14 @@ import dev.reprise.state.Cell;
 import dev.reprise.store.manifest.Plan;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,6 +54,8 @@ class EachCheckTest {
   private static Path key;
   private static Path shrunk;
   private static Path chain;
+  private static Path longChain;
+  private static Path rareKey;
   private static List<Plan.Route> routes;
 
   @BeforeAll
@@ -57,6 +71,9 @@ class EachCheckTest {
       String last = run.find("{\"id\":" + LAST_PAYMENT + ",\"account\"").getFirst().id();
       shrunk = run.fetch(new Selection.Output(last));
       chain = run.fetch(new Selection.Chain(last, null, Selection.Chain.Width.LINE));
+      rareKey = run.fetch(new Selection.Key("ledger", 1, 1, "rare"));
+      String total = run.find("{\"id\":9000,\"branch\"").getFirst().id();
+      longChain = run.fetch(new Selection.Chain(total, null, Selection.Chain.Width.LINE));
       Plan plan = run.history.version().plan();
       routes = plan.routes(plan.tasks("ledger").getFirst());
     }
@@ -73,8 +90,13 @@ class EachCheckTest {
     return frames;
   }
 
-  /** Replays a bundle with other frames and contents. */
   private static Verdict replay(Path file, List<Frame> frames, UnaryOperator<Contents> edit)
+      throws Exception {
+    return Replay.run(edited(file, frames, edit), null, null);
+  }
+
+  /** A bundle with other frames and contents. */
+  private static Path edited(Path file, List<Frame> frames, UnaryOperator<Contents> edit)
       throws Exception {
     Path edited = Files.createTempFile(dir, "edited", ".bundle");
     try (Bundle bundle = Bundle.open(file);
@@ -85,7 +107,7 @@ class EachCheckTest {
       out.addCellsOf(bundle);
       out.commit(edit.apply(bundle.contents()), bundle.code());
     }
-    return Replay.run(edited, null, null);
+    return edited;
   }
 
   /** Replays a bundle whose last step of some kind is changed. */
@@ -226,6 +248,177 @@ class EachCheckTest {
     assertCannotVerify(
         replay(shrunk, frames.subList(0, frames.size() - 1), it -> it), "ends before");
     assertCannotVerify(replay(shrunk, List.of(), it -> it), "ends before");
+  }
+
+  @Test
+  void aTimerThatOnlyProductionFired() throws Exception {
+    assertDiverges(
+        withStep(
+            rareKey,
+            step -> step.kind() == Event.Kind.TIMER,
+            step -> step.only(Collections.nCopies(2, step.split(routes).getLast()))),
+        Kind.TIMER);
+  }
+
+  @Test
+  void aTimerThatOnlyTheReplayFires() throws Exception {
+    assertDiverges(
+        withStep(rareKey, step -> step.kind() == Event.Kind.TIMER, Step::withoutEvents),
+        Kind.TIMER);
+  }
+
+  @Test
+  void epochsThatAreNotTheOnesNamed() throws Exception {
+    for (Path file : List.of(key, shrunk)) {
+      List<Frame> twice = new ArrayList<>(frames(file));
+      twice.addAll(List.of(twice.getFirst(), twice.getLast()));
+      assertCannotVerify(replay(file, twice, it -> it), "epoch 2 is not in this bundle");
+      assertCannotVerify(
+          replay(
+              file,
+              frames(file),
+              it ->
+                  new Contents(
+                      "bank", "ledger", 0, 0, 1, it.key(), it.cut(), it.events(), null, null)),
+          "epoch 0 is not in this bundle");
+    }
+  }
+
+  record Branch(String name) {}
+
+  record Counted(long total, int payments, @Nullable String note) {}
+
+  /** The ledger with the same bytes on its routes and in its state, which may mean other things. */
+  private static final class Lookalike extends Bank {
+    private final Consumer<Flow<Posted>> sendOn;
+
+    Lookalike(Consumer<Flow<Posted>> sendOn) {
+      this.sendOn = sendOn;
+    }
+
+    @Override
+    public void define(Pipeline pipeline) {
+      var posted =
+          pipeline
+              .read("in", Payment.class)
+              .eventTime(Payment::ts, Duration.ofMillis(50))
+              .keyBy(Payment::account)
+              .process("ledger", Balance.class, Posted.class, this::post, this::close);
+      posted.writeTo("posted");
+      sendOn.accept(posted);
+    }
+  }
+
+  private static Verdict sentOn(Consumer<Flow<Bank.Posted>> how) throws Exception {
+    return Transcript.of(rareKey, () -> new Lookalike(how)).verdict();
+  }
+
+  private static <K> void consume(KeyedFlow<K, Bank.Posted> keyed, String name) {
+    keyed.process(name, Long.class, Long.class, (_, _, _) -> {});
+  }
+
+  @Test
+  void theSameBytesToAnotherOperatorOrUnderAnotherKindOfKey() throws Exception {
+    assertThat(sentOn(it -> consume(it.keyBy(Bank.Posted::branch), "branches")).exitCode())
+        .isZero();
+    assertDiverges(sentOn(it -> consume(it.keyBy(Bank.Posted::branch), "offices")), Kind.OUTPUT);
+    assertDiverges(
+        sentOn(it -> consume(it.keyBy(Branch.class, one -> new Branch(one.branch())), "branches")),
+        Kind.OUTPUT);
+  }
+
+  /** Gives the rare account's outputs, from a state that has gained a field. */
+  private static final class Restated extends Bank {
+    @Override
+    public void define(Pipeline pipeline) {
+      var payments =
+          pipeline.read("in", Payment.class).eventTime(Payment::ts, Duration.ofMillis(50));
+      payments.filter(payment -> payment.amount() > 95).writeTo("large");
+      var posted =
+          payments
+              .keyBy(Payment::account)
+              .process(
+                  "ledger",
+                  Counted.class,
+                  Posted.class,
+                  (it, state, out) -> {
+                    Counted was = state.orElse(new Counted(0, 0, null));
+                    Counted is =
+                        state.set(new Counted(was.total + it.amount(), was.payments + 1, null));
+                    state.wakeAt(it.ts() + quietMillis());
+                    out.emit(new Posted(it.id(), it.account(), it.branch(), "opening", was.total));
+                    out.emit(new Posted(it.id(), it.account(), it.branch(), "closing", is.total));
+                  },
+                  (account, state, out) ->
+                      out.emit(
+                          new Posted(-1, account, "head office", "closed", state.remove().total)));
+      posted.writeTo("posted");
+      sendOn(posted.keyBy(Posted::branch));
+      payments
+          .keyBy(Payment::branch)
+          .window(Windows.sliding(Duration.ofMillis(400), Duration.ofMillis(200)))
+          .aggregate(
+              "turnover", Long.class, Aggregate.sum(Payment::amount), (_, _, total) -> total);
+    }
+  }
+
+  @Test
+  void stateOfAnotherTypeIsNotVouchedForEvenIfALaterOperatorMatches() throws Exception {
+    for (Path file : List.of(rareKey, longChain)) {
+      assertCannotVerify(Transcript.of(file, Restated::new).verdict(), "another type");
+    }
+  }
+
+  @Test
+  void wholeHashesNeverReplaceWhatProductionLogged() throws Exception {
+    List<Frame> frames = frames(rareKey);
+    int at = 1;
+    while (((Step) frames.get(at)).events() == 0) {
+      at++;
+    }
+    Event was = ((Step) frames.get(at)).split(routes).getFirst();
+    var other = new Fingerprint(was.state().hash() ^ Long.MIN_VALUE, was.state().bits());
+    var is = new Event(was.number(), was.kind(), was.input(), was.outputs(), other);
+    frames.set(at, ((Step) frames.get(at)).only(List.of(is)));
+    Path altered = edited(rareKey, frames, it -> it);
+
+    assertDiverges(Transcript.of(altered, Bank::new).verdict(), Kind.STATE);
+    for (Path file : List.of(altered, rareKey)) {
+      try (Bundle bundle = Bundle.open(file);
+          var scratch = new Scratch()) {
+        WholeHashes.Copy copy = WholeHashes.copy(bundle, Bank::new, scratch);
+        assertThat(copy.reproduced()).isEqualTo(file.equals(rareKey));
+        assertThat(Transcript.of(copy.file(), Bank::new).verdict().exitCode())
+            .isEqualTo(file.equals(rareKey) ? 0 : 1);
+      }
+    }
+  }
+
+  @Test
+  void aLookupThatProductionDidNotMakeEvenIfItsErrorIsSwallowed() {
+    var asking =
+        new Bank() {
+          private Lookup<String, Long> limits;
+
+          @Override
+          public void define(Pipeline pipeline) {
+            limits = pipeline.lookup("limits", String.class, Long.class).calling(_ -> 1L);
+            super.define(pipeline);
+          }
+
+          @Override
+          protected long quietMillis() {
+            try {
+              return limits.get("any");
+            } catch (Throwable e) {
+              return super.quietMillis();
+            }
+          }
+        };
+
+    assertThatExceptionOfType(CannotVerify.class)
+        .isThrownBy(() -> Transcript.of(rareKey, () -> asking))
+        .withMessageContaining("must not catch");
   }
 
   /** Sets one timer so much later that the top 20 bits of its state's hash stay as they were. */
