@@ -26,6 +26,9 @@ public final class SegmentNotes {
   private static final int MAX_ANCHORS_BYTES = 24 << 10;
   private static final int CONSIDERED_BITS = 16;
 
+  /** A busy key comes early in a segment, so later events are spared the question. */
+  private static final int EVENTS_CONSIDERED = 6000;
+
   /** What a look-up may read in vain, on average, for each segment that lacks what it seeks. */
   private static final int BYTES_IN_VAIN = 6 << 10;
 
@@ -52,6 +55,7 @@ public final class SegmentNotes {
   private long[] considered = NO_BITS;
 
   private long salt;
+  private int chances;
   private int bitsSet;
   private long lineBytes;
   private long lastAnchored;
@@ -70,6 +74,7 @@ public final class SegmentNotes {
   public void begin(long anchorSalt) {
     considered = anchorSalt == 0 ? NO_BITS : new long[(1 << CONSIDERED_BITS) / Long.SIZE];
     salt = (anchorSalt * 0x9E3779B97F4A7C15L) | 1;
+    chances = EVENTS_CONSIDERED;
     anchors.clear();
     lastAnchored = 0;
   }
@@ -135,7 +140,8 @@ public final class SegmentNotes {
    */
   boolean wantsAnchor(long hash) {
 
-    if (!previous.mayHave((int) hash)) {
+    considered = --chances > 0 ? considered : NO_BITS;
+    if (chances <= 0 || !previous.mayHave((int) hash)) {
       return false;
     }
     int bit = (int) ((hash * salt) >>> (Long.SIZE - CONSIDERED_BITS));

@@ -101,14 +101,18 @@ public final class TraceWriter {
 
   /** Whether {@link #anchor} should have the state before this event. Ask at each keyed event. */
   public boolean wantsAnchor(long keyHash) {
-    return anchoring && notes != null && notes.wantsAnchor(keyHash);
+    return anchoring && considers(keyHash);
+  }
+
+  private boolean considers(long keyHash) {
+    anchoring = notes != null && notes.anchoring();
+    return notes != null && anchoring && notes.wantsAnchor(keyHash);
   }
 
   /** Keeps the state that a key had before an event. */
   public void anchor(long event, long wake, @Nullable ByteReader value) {
     if (notes != null) {
       notes.anchor(event, wake, value);
-      anchoring = notes.anchoring();
     }
   }
 
