@@ -48,3 +48,5 @@ The tasks of parcel-eta on one thread, with the variants taking turns every 23,0
 So the fingerprints are 4% of the tasks' time, and the largest cost of recording after the copy into the log. Hashing the
 value with the library's wyhash instead of a multiplication for each word cost about 15 ns more. Taking fingerprints out
 would bring the recorder nearer to its goal, but a change to state alone would then be found only at the end of an epoch.
+
+Since 0.3.0 a log keeps one byte of the fingerprint: see [Packing the trace](packing-the-trace.md) and [What a verdict rests on](verdicts.md).

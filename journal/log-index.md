@@ -54,3 +54,26 @@ trips to find the cluster. One command for all three steps is the obvious way un
 
 A paced run of a bounded folder had filters in only 8% of its segments. A source that waits for a slower one is never seen to
 catch up, so the pipeline counts as behind. The benchmark follows its input instead, as a live pipeline would.
+
+## Filters under a backlog, in 0.3.0
+
+Incidents are likeliest under load, so filters are now always built. Simply turning them on (`9cb872a`) cost 70 ns a scan: 14 ns for
+each addition, where a loop alone took 2.2. The guess was the five shifts. The cause was that a filter of 16 KB leaves the caches between
+two batches of its task.
+
+| ns, in a loop alone | Filter in the caches | In memory |
+|---|---|---|
+| Five shifts | 2.2 | 35 |
+| A pattern from a table, rotated | 1.0 | 19 |
+
+Hashes now gather 2,048 at a time, and the filter is read through in order before they enter it (`c8cc8a8`). In profiles the additions fell from 5.8% of the
+tasks' time to 2.7% by gathering, and to 1.0% with the reading. Hashing a line of 128 bytes took 21 ns with wyhash, 14 with CRC32C, 12 with the hash of state,
+and 9 with one multiplication a word, which was kept. Filters and anchors together now cost 30 ns a scan, against 58 in 0.2.0 when it built them.
+
+A segment used to end at 6,000 hashes, which took 6.9 bytes a scan. It now ends when its filter's mistakes would cost a reader 6 KB on average. A
+mistake about a key costs a short segment of the log, and one about a line a megabyte of output, so filters of keys get twice as full. That takes 3.6 bytes.
+
+Packed rows put three times the events in a segment, and a busy key's fetch grew with them, which a test caught. Anchors are now 4 MB of log and output
+apart, and go only to keys that the segment before had too (`16d90fce`). They take 0.4 bytes a scan, against 1.1.
+
+With the cluster down, twelve lines of a saturated epoch of 14M scans took 7.4 to 9.6 s each on a busy machine, and 15 to 33 MB. Before, that was minutes.
