@@ -42,7 +42,7 @@ are medians over 36 JVMs on an otherwise idle machine, in ns a scan above about 
 
 So the trace is a fifth of the bytes for 7 ns more. The guess that fewer stores would make it cheaper was wrong. A profile of a node
 puts most of it in what is done at each keyed event: reaching the value that was just written, and hashing it, at 3.4% of the tasks'
-time. Leaving out only the hash of the value saved 12 ns in 1,150 on a busy machine, and the old hash in its place saved about 7, which
+time. Leaving out only the hash of the value saved 8 to 26 ns in 1,150 on a busy machine, and the old hash in its place saved about 7, which
 was within the noise.
 
 What would remove it is to hash nothing in production, and to verify a task's state against its closing snapshot instead. That gives up

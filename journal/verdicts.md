@@ -32,7 +32,7 @@ in 256 is named too late; a whole task's digest still finds it. A replay with ot
 ## Mutation testing
 
 PIT forces each condition both ways, drops calls and replaces results. After tests for the six known mutants had been added, it made 794
-mutants and 292 survived or were not reached. Most only change wording, cost or a refusal's message, or make a check stricter. Those that
+mutants and 287 survived or were not reached. Most only change wording, cost or a refusal's message, or make a check stricter. Those that
 could turn a difference into a pass were in these checks, each of which now has a test:
 
 - a crash's exception, its message, and that its event is there at all;
