@@ -6,8 +6,8 @@ import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.graph.Stage;
 import dev.reprise.engine.task.EventFailed;
 import dev.reprise.runtime.DryRun;
-import dev.reprise.runtime.Meanings;
-import dev.reprise.runtime.Succession;
+import dev.reprise.runtime.StateMeaningCheck;
+import dev.reprise.runtime.UpgradeCheck;
 import dev.reprise.state.KeyedState;
 import dev.reprise.state.StateEngine;
 import dev.reprise.state.StateSpec;
@@ -116,12 +116,13 @@ final class Stepper implements AutoCloseable {
     Plan written = plan;
     Plan upgraded = plan(Dataflow.of(next.get(), parameters));
     List<TaskSnapshot> snapshots = tasks.stream().map(SteppedTask::snapshot).toList();
-    String refusal = Succession.refusal(written, snapshots, Map.of(), upgraded, Map.of(), dropped);
+    String refusal =
+        UpgradeCheck.refusal(written, snapshots, Map.of(), upgraded, Map.of(), dropped);
     if (refusal == null) {
-      var was = new Meanings.Code(code, parameters, written);
-      var is = new Meanings.Code(next, parameters, upgraded);
+      var was = new StateMeaningCheck.Code(code, parameters, written);
+      var is = new StateMeaningCheck.Code(next, parameters, upgraded);
       try {
-        refusal = Meanings.refusal(was, is, snapshots, this::samples, kept);
+        refusal = StateMeaningCheck.refusal(was, is, snapshots, this::samples, kept);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -78,7 +78,7 @@ public final class DryRun {
    *
    * @param withKeys whether to look for keys, which takes a task
    */
-  static @Nullable DryRun of(Meanings.Code code, List<Sample> samples, boolean withKeys)
+  static @Nullable DryRun of(StateMeaningCheck.Code code, List<Sample> samples, boolean withKeys)
       throws InterruptedIOException {
     var run =
         new FutureTask<>(() -> new DryRun(code.definition(), code.parameters(), samples, withKeys));

@@ -4,7 +4,7 @@ import dev.reprise.store.Checked;
 import dev.reprise.store.Content;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Deferring;
-import dev.reprise.store.Names;
+import dev.reprise.store.ObjectNames;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
 import dev.reprise.store.StoredObject;
@@ -278,7 +278,7 @@ final class S3Store implements Deferring {
 
   @Override
   public List<String> folders(String folder) throws IOException {
-    ListObjectsV2Request request = listRequest(Names.inside(folder)).delimiter("/").build();
+    ListObjectsV2Request request = listRequest(ObjectNames.inside(folder)).delimiter("/").build();
     int start = request.prefix().length();
     return call(
         folder,
@@ -382,7 +382,7 @@ final class S3Store implements Deferring {
   }
 
   String key(String name) {
-    return url.prefix() + Names.check(name);
+    return url.prefix() + ObjectNames.check(name);
   }
 
   private Region endpointRegion() {

@@ -2,7 +2,7 @@ package dev.reprise.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.reprise.store.Names;
+import dev.reprise.store.ObjectNames;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URLDecoder;
@@ -55,7 +55,7 @@ record S3Url(
     if (sseKey != null && (sse == null || !sse.startsWith("aws:kms"))) {
       throw refusal("sse-kms-id needs sse=aws:kms");
     }
-    String prefix = form.group(2) == null ? "" : Names.inside(form.group(2));
+    String prefix = form.group(2) == null ? "" : ObjectNames.inside(form.group(2));
     return new S3Url(form.group(1), prefix, endpoint, region, sse, sseKey);
   }
 

@@ -2,9 +2,9 @@ package dev.reprise.state;
 
 import static dev.reprise.state.KeyedState.NO_WAKE;
 
+import dev.reprise.state.memory.CellTable;
 import dev.reprise.state.memory.Generation;
 import dev.reprise.state.memory.MemoryBudget;
-import dev.reprise.state.memory.Table;
 import dev.reprise.state.memory.TimerWheel;
 import dev.reprise.state.run.HashRange;
 import dev.reprise.state.run.KeyBatchReader;
@@ -59,7 +59,7 @@ final class Residency {
   private static final long MAX_DIRTY_BYTES =
       Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 4);
 
-  final Table table;
+  final CellTable table;
   final TimerWheel wheel;
   final ColdTimers coldTimers;
 
@@ -86,7 +86,7 @@ final class Residency {
     range = spec.range();
     memory = engine.memory;
     account = memory.openAccount();
-    table = new Table(account);
+    table = new CellTable(account);
     wheel = new TimerWheel(account, table);
     reads = new ReadTogether(engine.reads);
     misses = new KeyBatchReader(reads);
@@ -131,7 +131,7 @@ final class Residency {
 
   /** Notes a key that {@link #fetchWanted} should load, unless it has an entry. */
   void want(byte[] key, int offset, int length, long hash) {
-    if (table.find(key, offset, length, hash) == Table.NONE) {
+    if (table.find(key, offset, length, hash) == CellTable.NONE) {
       misses.add(key, offset, length, hash);
     }
   }
@@ -164,7 +164,7 @@ final class Residency {
 
   private void loadIfAbsent(
       byte[] key, int offset, int length, long hash, @Nullable StoredCell cell) {
-    if (table.find(key, offset, length, hash) != Table.NONE) {
+    if (table.find(key, offset, length, hash) != CellTable.NONE) {
       return;
     }
     if (cell == null) {
@@ -203,7 +203,7 @@ final class Residency {
           .parts(
               ownerHash,
               cell ->
-                  table.find(cell.bytes(), 0, cell.keyLength(), cell.hash()) != Table.NONE
+                  table.find(cell.bytes(), 0, cell.keyLength(), cell.hash()) != CellTable.NONE
                       || take.test(cell));
     }
     return parts;
@@ -289,7 +289,7 @@ final class Residency {
     }
     table.touch(cells.stream().mapToLong(StoredCell::hash).toArray(), cells.size());
     for (StoredCell cell : cells) {
-      if (table.find(cell.bytes(), 0, cell.keyLength(), cell.hash()) == Table.NONE) {
+      if (table.find(cell.bytes(), 0, cell.keyLength(), cell.hash()) == CellTable.NONE) {
         load(cell);
       }
     }
@@ -305,7 +305,7 @@ final class Residency {
 
   /** Evicts clean pages until the task is within its allowance, and says whether it now is. */
   private boolean shed() {
-    long allowance = Math.min(account.allowance(), Table.MAX_BYTES);
+    long allowance = Math.min(account.allowance(), CellTable.MAX_BYTES);
     if (account.bytes() > allowance && mode != Mode.SPILLED) {
       giveUpResidence();
     }

@@ -2,8 +2,8 @@ package dev.reprise.state;
 
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.state.memory.CellTable;
 import dev.reprise.state.memory.Prefetched;
-import dev.reprise.state.memory.Table;
 import dev.reprise.state.memory.TimerWheel;
 import dev.reprise.state.run.PartKeys;
 import dev.reprise.state.run.StoredCell;
@@ -26,7 +26,7 @@ final class TaskState implements KeyedState {
   private static final byte[] NO_BYTES = {};
 
   private final Residency residency;
-  private final Table table;
+  private final CellTable table;
   private final TimerWheel wheel;
   private byte[] key = NO_BYTES;
   private int keyOffset;
@@ -73,7 +73,7 @@ final class TaskState implements KeyedState {
     if (closed) {
       throw new IllegalStateException("the state is closed");
     }
-    entry = Table.NONE;
+    entry = CellTable.NONE;
     try {
       residency.maintain();
     } catch (IOException e) {
@@ -102,7 +102,7 @@ final class TaskState implements KeyedState {
 
   private int find(byte[] bytes, int offset, int length, long itsHash) {
     int found = table.find(bytes, offset, length, itsHash);
-    if (found != Table.NONE || residency.isComplete()) {
+    if (found != CellTable.NONE || residency.isComplete()) {
       return found;
     }
     try {
@@ -114,13 +114,13 @@ final class TaskState implements KeyedState {
 
   @Override
   public boolean read(ByteReader value) {
-    return entry != Table.NONE && table.read(entry, value);
+    return entry != CellTable.NONE && table.read(entry, value);
   }
 
   @Override
   public void write(byte[] value, int offset, int length) {
     KeyedState.checkSize(length);
-    if (entry == Table.NONE) {
+    if (entry == CellTable.NONE) {
       entry = table.create(key, keyOffset, keyLength, hash, length, true);
     } else {
       coverWake();
@@ -137,7 +137,7 @@ final class TaskState implements KeyedState {
 
   @Override
   public void remove() {
-    if (entry != Table.NONE && table.hasValue(entry)) {
+    if (entry != CellTable.NONE && table.hasValue(entry)) {
       coverWake();
       entry = table.emptied(table.write(entry, NO_BYTES, 0, -1), residency.isComplete());
     }
@@ -145,7 +145,7 @@ final class TaskState implements KeyedState {
 
   @Override
   public long wake() {
-    return entry == Table.NONE ? NO_WAKE : table.wake(entry);
+    return entry == CellTable.NONE ? NO_WAKE : table.wake(entry);
   }
 
   @Override
@@ -154,7 +154,7 @@ final class TaskState implements KeyedState {
     if (time == before) {
       return;
     }
-    if (entry == Table.NONE) {
+    if (entry == CellTable.NONE) {
       entry = table.create(key, keyOffset, keyLength, hash, 0, true);
     }
     if (time < before || (residency.isSpilled() && !table.isDirty(entry) && time != NO_WAKE)) {
@@ -170,7 +170,7 @@ final class TaskState implements KeyedState {
   public byte @Nullable [] readPart(long id) {
     byte[] partKey = partKey(id);
     int part = find(partKey, 0, partKey.length, PartKeys.hash(hash, partKey));
-    return part == Table.NONE ? null : table.copy(part).value();
+    return part == CellTable.NONE ? null : table.copy(part).value();
   }
 
   @Override
@@ -182,7 +182,7 @@ final class TaskState implements KeyedState {
     long partHash = PartKeys.hash(hash, partKey);
     boolean complete = residency.isComplete();
     int part = table.find(partKey, 0, partKey.length, partHash);
-    if (part == Table.NONE) {
+    if (part == CellTable.NONE) {
       part = table.create(partKey, 0, partKey.length, partHash, length, complete);
     }
     if (bytes == null) {
@@ -209,7 +209,7 @@ final class TaskState implements KeyedState {
     } catch (IOException e) {
       throw failure(e);
     }
-    if (entry != Table.NONE) {
+    if (entry != CellTable.NONE) {
       stored.add(table.copy(entry));
     }
     return Objects.requireNonNullElse(Cell.join(own, stored), new Cell(own, null, NO_WAKE));
@@ -220,7 +220,7 @@ final class TaskState implements KeyedState {
     if (residency.needsMaintenance() || closed) {
       maintain();
     }
-    entry = Table.NONE;
+    entry = CellTable.NONE;
     long limit = Math.min(upTo, NO_WAKE - 1);
     out.clear();
     if (residency.isComplete()) {
@@ -237,7 +237,7 @@ final class TaskState implements KeyedState {
     for (long time; (time = wheel.first(upTo)) <= upTo; ) {
       long itsHash = wheel.firstHash();
       int found = table.firstToWake(itsHash);
-      long wake = found == Table.NONE ? NO_WAKE : table.wake(found);
+      long wake = found == CellTable.NONE ? NO_WAKE : table.wake(found);
       if (wake <= time) {
         table.takeDue(found, out);
         hash = itsHash;
@@ -275,7 +275,7 @@ final class TaskState implements KeyedState {
 
   @Override
   public CompletableFuture<List<Run>> snapshot(long epoch) {
-    entry = Table.NONE;
+    entry = CellTable.NONE;
     try {
       return residency.snapshot(epoch);
     } catch (IOException e) {
@@ -287,7 +287,7 @@ final class TaskState implements KeyedState {
   public void close() {
     if (!closed) {
       closed = true;
-      entry = Table.NONE;
+      entry = CellTable.NONE;
       residency.close();
     }
   }

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * have acted on. So whoever lists or wholly reads a file that has a second link does step 3 first.
  * Ranged reads need not: they follow a reference, which was made after the write returned.
  */
-public final class DirectoryStore implements Renaming {
+public final class DirectoryStore implements RenamingStore {
   private static final String DRAFT = ".reprise-draft-";
 
   /** A live writer that loses its draft only fails, and by now the kernel has done its step 3. */
@@ -167,7 +167,7 @@ public final class DirectoryStore implements Renaming {
   @Override
   public List<Listed> list(String prefix, String startAfter) throws IOException {
     List<Listed> found = new ArrayList<>();
-    collect(Names.folderOf(prefix), prefix, startAfter, found);
+    collect(ObjectNames.folderOf(prefix), prefix, startAfter, found);
     found.sort(Comparator.comparing(Listed::name));
     return found;
   }
@@ -175,7 +175,7 @@ public final class DirectoryStore implements Renaming {
   @Override
   public List<String> folders(String folder) throws IOException {
     List<String> found = new ArrayList<>();
-    for (Path child : children(root.resolve(Names.inside(folder)))) {
+    for (Path child : children(root.resolve(ObjectNames.inside(folder)))) {
       if (Files.isDirectory(child) && holdsAFile(child)) {
         found.add(child.getFileName().toString());
       }
@@ -261,7 +261,7 @@ public final class DirectoryStore implements Renaming {
     if (name.startsWith(DRAFT)) {
       throw new IllegalArgumentException("names that start with " + DRAFT + " are reserved");
     }
-    return root.resolve(Names.check(name));
+    return root.resolve(ObjectNames.check(name));
   }
 
   private static Path folderOf(Path file) {

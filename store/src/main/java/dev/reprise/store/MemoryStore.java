@@ -24,7 +24,7 @@ public final class MemoryStore implements Store {
     }
     @SuppressWarnings("ByteBufferBackingArray") // Allocated above.
     byte[] bytes = all.array();
-    objects.put(Names.check(name), bytes);
+    objects.put(ObjectNames.check(name), bytes);
   }
 
   /** Refuses a wrong checksum, as an S3 server does. */
@@ -38,7 +38,8 @@ public final class MemoryStore implements Store {
 
   @Override
   public boolean create(String name, byte[] content) {
-    return Arrays.equals(objects.computeIfAbsent(Names.check(name), _ -> content.clone()), content);
+    return Arrays.equals(
+        objects.computeIfAbsent(ObjectNames.check(name), _ -> content.clone()), content);
   }
 
   @Override
@@ -69,7 +70,7 @@ public final class MemoryStore implements Store {
 
   @Override
   public List<String> folders(String folder) {
-    String prefix = Names.inside(folder);
+    String prefix = ObjectNames.inside(folder);
     return list(prefix, "").stream()
         .map(object -> object.name().substring(prefix.length()))
         .filter(rest -> rest.contains("/"))
@@ -81,7 +82,7 @@ public final class MemoryStore implements Store {
 
   @Override
   public void delete(String name) {
-    objects.remove(Names.check(name));
+    objects.remove(ObjectNames.check(name));
   }
 
   @Override
@@ -93,7 +94,7 @@ public final class MemoryStore implements Store {
   public void close() {}
 
   private byte[] get(String name) throws NoSuchFileException {
-    byte[] bytes = objects.get(Names.check(name));
+    byte[] bytes = objects.get(ObjectNames.check(name));
     if (bytes == null) {
       throw new NoSuchFileException(name);
     }

@@ -4,7 +4,7 @@ import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogReader;
 import dev.reprise.capture.log.StoredLog;
 import dev.reprise.runtime.DryRun;
-import dev.reprise.runtime.Meanings;
+import dev.reprise.runtime.StateMeaningCheck;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
@@ -17,7 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The first records of an operator's newest logs. */
-record CapturedSamples(Store store, History history) implements Meanings.Samples {
+record CapturedSamples(Store store, History history) implements StateMeaningCheck.Samples {
   private static final int MOST_LOGS = 32;
   private static final int ENOUGH_BYTES = 256 << 10;
 

@@ -55,12 +55,12 @@ public final class ClusterClient implements AutoCloseable {
   private static final int MAX_DEFAULT_PARALLELISM = 8;
 
   private final Store store;
-  private final Calls calls;
+  private final NodeCalls calls;
   private final Router router;
 
   private ClusterClient(Store store, Secret secret) {
     this.store = store;
-    this.calls = new Calls(secret);
+    this.calls = new NodeCalls(secret);
     this.router = new Router(store, calls);
   }
 
@@ -104,13 +104,13 @@ public final class ClusterClient implements AutoCloseable {
   private Request.Submit prepare(Job job) throws IOException {
     checkJar(job.jar());
     Urls.refuseCredentials(job.parameters());
-    Folders.checkPlaces(job, store);
+    FolderCheck.checkPlaces(job, store);
     int parallelism = job.parallelism() > 0 ? job.parallelism() : defaultParallelism();
     Plan plan = plan(job, parallelism, () -> storeJar(job, ""), Map.of());
     List<String> captured = captured(job, plan);
     // A name that is taken is the leader's to refuse.
     if (!overview().leaders().containsKey(job.name())) {
-      Folders.claim(job, store, _ -> true);
+      FolderCheck.claim(job, store, _ -> true);
     }
     Submission submission =
         submission(job, storeJar(job, ""), captured, Map.of(), Identity.fresh());

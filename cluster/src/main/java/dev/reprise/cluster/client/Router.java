@@ -27,10 +27,10 @@ final class Router {
   private static final Duration OUTAGE_PAUSE = Duration.ofSeconds(1);
 
   private final Store store;
-  private final Calls calls;
+  private final NodeCalls calls;
   private volatile boolean everAnswered;
 
-  Router(Store store, Calls calls) {
+  Router(Store store, NodeCalls calls) {
     this.store = store;
     this.calls = calls;
   }
@@ -61,7 +61,7 @@ final class Router {
           return reply;
         }
         obstacle = why;
-      } catch (Calls.Unanswered e) {
+      } catch (NodeCalls.Unanswered e) {
         checkAnyNodeLives(node);
         obstacle = String.valueOf(e.getMessage());
       }
@@ -112,7 +112,7 @@ final class Router {
       try {
         calls.call(heir, new Request.Overview());
         return false;
-      } catch (Calls.Unanswered e) {
+      } catch (NodeCalls.Unanswered e) {
         LOG.debug("{}", e.getMessage());
       }
     }

@@ -4,8 +4,8 @@ import dev.reprise.cluster.protocol.PipelineStatus;
 import dev.reprise.cluster.protocol.Request;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
-import dev.reprise.runtime.Meanings;
-import dev.reprise.runtime.Succession;
+import dev.reprise.runtime.StateMeaningCheck;
+import dev.reprise.runtime.UpgradeCheck;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Identity;
 import dev.reprise.store.Store;
@@ -69,14 +69,14 @@ final class Upgrader {
       throw new IllegalArgumentException(
           name + " has ended; `reprise fork` starts another from its epochs");
     }
-    Start start =
-        Start.of(
+    StartingPoint start =
+        StartingPoint.of(
             store, history, change.fromEpoch() > 0 ? change.fromEpoch() : history.lastEpoch() + 1);
     ClusterClient.checkJar(jar);
     Urls.refuseCredentials(change.parameters());
     Job job = job(jar, start.version());
     checkRepublishing(job, start);
-    Folders.checkPlaces(job, store);
+    FolderCheck.checkPlaces(job, store);
     boolean sameJar = change.jar() == null && !forks;
     StoredObject code = sameJar ? current.submission().code() : client.storeJar(job, "-" + id);
     boolean rewinds = forks || change.fromEpoch() > 0;
@@ -93,14 +93,14 @@ final class Upgrader {
       String refusal =
           start.snapshots().isEmpty()
               ? null
-              : Succession.refusal(
+              : UpgradeCheck.refusal(
                   start.version(), start.snapshots(), submission, plan, change.dropped());
       if (refusal != null) {
         throw new IllegalArgumentException(refusal);
       }
-      Start earlier = rewinds ? start.readingAgain(store, history) : null;
+      StartingPoint earlier = rewinds ? start.readingAgain(store, history) : null;
       checkMeanings(start, jar, submission, plan);
-      Folders.claim(job, store, url -> forks || !hasWrittenTo(url));
+      FolderCheck.claim(job, store, url -> forks || !hasWrittenTo(url));
       Request.Origin origin = earlier == null ? null : earlier.copy(store, name, id);
       request =
           forks
@@ -116,7 +116,7 @@ final class Upgrader {
     return client.ask(request);
   }
 
-  private void checkMeanings(Start start, Path jar, Submission submission, Plan plan)
+  private void checkMeanings(StartingPoint start, Path jar, Submission submission, Plan plan)
       throws IOException {
     Submission was = start.version().submission();
     if (start.snapshots().isEmpty()
@@ -128,9 +128,9 @@ final class Upgrader {
     try (var before = PipelineCode.confined(Files.write(oldJar, Checked.read(store, was.code())));
         var after = PipelineCode.confined(jar)) {
       String refusal =
-          Meanings.refusal(
-              new Meanings.Code(before, was.parameters(), start.version().plan()),
-              new Meanings.Code(after, submission.parameters(), plan),
+          StateMeaningCheck.refusal(
+              new StateMeaningCheck.Code(before, was.parameters(), start.version().plan()),
+              new StateMeaningCheck.Code(after, submission.parameters(), plan),
               start.snapshots(),
               new CapturedSamples(store, history),
               change.kept());
@@ -182,7 +182,7 @@ final class Upgrader {
   }
 
   /** An input keeps the partitions, starts and ends that were fixed when it was first submitted. */
-  private Map<String, List<Plan.Partition>> knownPartitions(Job job, Start start) {
+  private Map<String, List<Plan.Partition>> knownPartitions(Job job, StartingPoint start) {
     Map<String, List<Plan.Partition>> known = new HashMap<>();
     for (Version version : List.of(current, start.version())) {
       version
@@ -190,7 +190,7 @@ final class Upgrader {
           .inputs()
           .forEach((input, url) -> {
             if (job.inputs().containsKey(input)
-                && Succession.isSameInput(url, Objects.requireNonNull(job.inputs().get(input)))) {
+                && UpgradeCheck.isSameInput(url, Objects.requireNonNull(job.inputs().get(input)))) {
               known.put(input, version.plan().operator(input).partitions());
             }
           });
@@ -218,10 +218,10 @@ final class Upgrader {
   private boolean hasWrittenTo(String url) {
     return history.versions().stream()
         .flatMap(version -> version.submission().outputs().values().stream())
-        .anyMatch(used -> Succession.place(used).equals(Succession.place(url)));
+        .anyMatch(used -> UpgradeCheck.place(used).equals(UpgradeCheck.place(url)));
   }
 
-  private void checkRepublishing(Job job, Start start) {
+  private void checkRepublishing(Job job, StartingPoint start) {
     boolean carriesOn =
         forks ? history.ended() && start.epoch() > history.lastEpoch() : change.fromEpoch() == 0;
     List<String> shared =

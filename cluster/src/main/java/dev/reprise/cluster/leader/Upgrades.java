@@ -1,7 +1,7 @@
 package dev.reprise.cluster.leader;
 
 import dev.reprise.cluster.protocol.Request;
-import dev.reprise.runtime.Succession;
+import dev.reprise.runtime.UpgradeCheck;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
@@ -35,7 +35,7 @@ final class Upgrades {
     }
     return upgrade.origin() != null || history.lastEpoch() == 0
         ? null
-        : Succession.refusal(
+        : UpgradeCheck.refusal(
             history.committed(),
             history.snapshots(),
             upgrade.submission(),

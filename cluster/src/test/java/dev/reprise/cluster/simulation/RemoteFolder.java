@@ -2,7 +2,7 @@ package dev.reprise.cluster.simulation;
 
 import dev.reprise.store.Content;
 import dev.reprise.store.Deferring;
-import dev.reprise.store.Renaming;
+import dev.reprise.store.RenamingStore;
 import dev.reprise.store.Store;
 import java.io.IOException;
 import java.util.Map;
@@ -28,7 +28,7 @@ final class RemoteFolder {
     return there;
   }
 
-  private static final class Directory extends RemoteStore implements Renaming {
+  private static final class Directory extends RemoteStore implements RenamingStore {
     Directory(Host host) {
       super(host, host.world.output);
     }

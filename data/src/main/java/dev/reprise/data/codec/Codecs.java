@@ -123,7 +123,7 @@ public final class Codecs {
     }
   }
 
-  private record Resolving<T>(Codec<T> present, Copier step) implements Codec<T> {
+  private record Resolving<T>(Codec<T> present, AvroCopier step) implements Codec<T> {
     @Override
     public Schema schema() {
       return present.schema();

@@ -19,7 +19,7 @@ final class Resolver {
   private static final List<Kind> WIDENING =
       List.of(Kind.BYTE, Kind.SHORT, Kind.INT, Kind.LONG, Kind.FLOAT, Kind.DOUBLE);
 
-  private final Map<List<Shape>, Copier> records = new HashMap<>();
+  private final Map<List<Shape>, AvroCopier> records = new HashMap<>();
 
   /** Whether a field that is gone may pass for one of a like type, and not only of the same. */
   private final boolean wary;
@@ -28,7 +28,7 @@ final class Resolver {
     this.wary = wary;
   }
 
-  static Copier resolve(Shape was, Shape now, String where) {
+  static AvroCopier resolve(Shape was, Shape now, String where) {
     return new Resolver(false).step(was, now, where);
   }
 
@@ -36,7 +36,7 @@ final class Resolver {
     new Resolver(true).step(was, now, where);
   }
 
-  private Copier step(Shape was, Shape now, String where) {
+  private AvroCopier step(Shape was, Shape now, String where) {
     if (now.kind() == Kind.NULLABLE) {
       return toNullable(was, now, where);
     }
@@ -68,13 +68,13 @@ final class Resolver {
     };
   }
 
-  private static Copier scalar(Kind kind) {
+  private static AvroCopier scalar(Kind kind) {
     return (in, out, _) -> Scalars.write(kind, Scalars.read(kind, in), out);
   }
 
-  private Copier toNullable(Shape was, Shape now, String where) {
+  private AvroCopier toNullable(Shape was, Shape now, String where) {
     boolean wasNullable = was.kind() == Kind.NULLABLE;
-    Copier held = step(wasNullable ? was.element() : was, now.element(), where);
+    AvroCopier held = step(wasNullable ? was.element() : was, now.element(), where);
     return (in, out, depth) -> {
       if (wasNullable && Scalars.readNull(in, was.nullBranch(), was.branches())) {
         Scalars.writeIndex(now.nullBranch(), out);
@@ -87,43 +87,46 @@ final class Resolver {
     };
   }
 
-  private Copier toSealed(Shape was, Shape now, String where) {
+  private AvroCopier toSealed(Shape was, Shape now, String where) {
     if (was.kind() == Kind.RECORD) {
       return toCase(new Member(was.toString(), was.toString(), false, was), now, where);
     }
-    return Copier.union(
-        was.members().stream().map(option -> toCase(option, now, where)).toArray(Copier[]::new));
+    return AvroCopier.union(
+        was.members().stream()
+            .map(option -> toCase(option, now, where))
+            .toArray(AvroCopier[]::new));
   }
 
-  private Copier toCase(Member was, Shape now, String where) {
+  private AvroCopier toCase(Member was, Shape now, String where) {
     int branch = surviving(was, now, where);
     return step(was.shape(), now.member(branch).shape(), where).asBranch(branch);
   }
 
-  private static Copier constants(Shape was, Shape now, String where) {
+  private static AvroCopier constants(Shape was, Shape now, String where) {
     int[] indexes = was.members().stream().mapToInt(old -> surviving(old, now, where)).toArray();
     return (in, out, _) -> Scalars.writeIndex(indexes[Scalars.readIndex(in, indexes.length)], out);
   }
 
-  private Copier collection(Shape was, Shape now, String where) {
-    Copier key = step(was.key(), now.key(), where);
-    Copier value =
-        now.kind() == Kind.MAP ? step(was.element(), now.element(), where) : Copier.NOTHING;
-    return Copier.items(
+  private AvroCopier collection(Shape was, Shape now, String where) {
+    AvroCopier key = step(was.key(), now.key(), where);
+    AvroCopier value =
+        now.kind() == Kind.MAP ? step(was.element(), now.element(), where) : AvroCopier.NOTHING;
+    return AvroCopier.items(
         now,
         key,
         value,
         () -> new Malformed("two stored keys of " + where + " are the same in the new version"));
   }
 
-  private Copier record(Shape was, Shape now) {
-    Copier known = records.get(List.of(was, now));
+  private AvroCopier record(Shape was, Shape now) {
+    AvroCopier known = records.get(List.of(was, now));
     if (known != null) {
       return known;
     }
     int[] sources = new int[now.memberCount()];
-    var steps = new ArrayList<Copier>();
-    Copier step = (in, out, depth) -> copyFields(steps, sources, now, in, out, Shape.deeper(depth));
+    var steps = new ArrayList<AvroCopier>();
+    AvroCopier step =
+        (in, out, depth) -> copyFields(steps, sources, now, in, out, Shape.deeper(depth));
     records.put(List.of(was, now), step);
 
     Arrays.fill(sources, -1);
@@ -149,7 +152,7 @@ final class Resolver {
   }
 
   private static void copyFields(
-      List<Copier> steps, int[] sources, Shape now, ByteReader in, ByteWriter out, int depth) {
+      List<AvroCopier> steps, int[] sources, Shape now, ByteReader in, ByteWriter out, int depth) {
     var fields = new ByteWriter();
     int[] bounds = new int[steps.size() + 1];
     for (int i = 0; i < steps.size(); i++) {

@@ -6,9 +6,9 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
+import dev.reprise.data.codec.AvroCopier;
 import dev.reprise.data.codec.AvroSkip;
 import dev.reprise.data.codec.Codec;
-import dev.reprise.data.codec.Copier;
 import dev.reprise.data.codec.Shape;
 import dev.reprise.data.json.BadLine;
 import java.nio.ByteBuffer;
@@ -32,8 +32,8 @@ final class AvroDecoder<T> implements Decoder<T> {
   private final boolean oldRules;
   private final ByteReader in = new ByteReader();
   private final ByteWriter encoded = new ByteWriter();
-  private final Map<String, Copier> bySchema = new HashMap<>();
-  private final Map<Integer, Copier> byId = new HashMap<>();
+  private final Map<String, AvroCopier> bySchema = new HashMap<>();
+  private final Map<Integer, AvroCopier> byId = new HashMap<>();
   private Bytes context = Bytes.EMPTY;
 
   AvroDecoder(Codec<T> codec, boolean registry, boolean oldRules) {
@@ -65,7 +65,7 @@ final class AvroDecoder<T> implements Decoder<T> {
       throw new BadLine(
           "it does not start with a zero and a schema's id, as a registry's Avro does");
     }
-    Copier step = byId.computeIfAbsent(id, this::step);
+    AvroCopier step = byId.computeIfAbsent(id, this::step);
     in.reset(bytes.array(), bytes.from() + (registry ? PREFIX_BYTES : 0), bytes.to());
     encoded.clear();
     try {
@@ -79,7 +79,7 @@ final class AvroDecoder<T> implements Decoder<T> {
     return Canonical.read(codec, encoded);
   }
 
-  private Copier step(int id) {
+  private AvroCopier step(int id) {
     String text = new String(context.array(), UTF_8);
     String schema =
         !registry

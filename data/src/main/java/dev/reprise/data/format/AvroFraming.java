@@ -71,7 +71,7 @@ final class AvroFraming implements Framing {
   @Override
   public int cut(Bytes bytes, long offset, boolean last, int limit, ByteWriter lines) {
     if (schema == null) {
-      Unreadable.write(
+      UnreadableLine.write(
           "the file is not an Avro container, with a valid schema and a codec of null, deflate,"
               + " snappy, zstandard or bzip2",
           bytes,
@@ -91,7 +91,7 @@ final class AvroFraming implements Framing {
       from = end;
     } while (limit == Integer.MAX_VALUE && lines.size() < ENOUGH_BYTES);
     if (from == bytes.from() && last) {
-      Unreadable.write("the file ends in the middle of a block", bytes, lines);
+      UnreadableLine.write("the file ends in the middle of a block", bytes, lines);
       return bytes.length();
     }
     return from - bytes.from();
@@ -104,7 +104,7 @@ final class AvroFraming implements Framing {
     } catch (IOException | RuntimeException e) {
       lines.size(before);
       String problem = "the block at byte " + offset + " is damaged: " + e.getMessage();
-      Unreadable.write(problem, block, lines);
+      UnreadableLine.write(problem, block, lines);
     }
   }
 

@@ -31,7 +31,7 @@ final class DelimitedFraming implements Framing {
       used = in.position() - bytes.from();
     }
     if (used == 0 && last) {
-      Unreadable.write("the file ends in the middle of a record", bytes, lines);
+      UnreadableLine.write("the file ends in the middle of a record", bytes, lines);
       return bytes.length();
     }
     return used;

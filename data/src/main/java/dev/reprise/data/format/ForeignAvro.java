@@ -2,8 +2,8 @@ package dev.reprise.data.format;
 
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.codec.AvroCopier;
 import dev.reprise.data.codec.AvroSkip;
-import dev.reprise.data.codec.Copier;
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.codec.Shape;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * not fit fails the value that has it, so a union or an enum may have cases that never come.
  */
 final class ForeignAvro {
-  private final Map<Shape, Map<Schema, Copier>> records = new HashMap<>();
+  private final Map<Shape, Map<Schema, AvroCopier>> records = new HashMap<>();
 
   /** The items of the value in hand that took no bytes, of which it can claim any number. */
   private int weightless;
@@ -39,32 +39,34 @@ final class ForeignAvro {
     this.oldRules = oldRules;
   }
 
-  static Copier of(Schema written, Shape wanted, boolean oldRules) {
+  static AvroCopier of(Schema written, Shape wanted, boolean oldRules) {
     var copier = new ForeignAvro(oldRules);
-    Copier whole = copier.step(written, wanted, "value");
+    AvroCopier whole = copier.step(written, wanted, "value");
     return (in, out, depth) -> {
       copier.weightless = 0;
       whole.copy(in, out, depth);
     };
   }
 
-  static Copier refusal(String why) {
+  static AvroCopier refusal(String why) {
     return (_, _, _) -> {
       throw new BadLine(why);
     };
   }
 
-  static Copier mismatch(Schema written, Shape wanted) {
+  static AvroCopier mismatch(Schema written, Shape wanted) {
     String logical = written.getProp("logicalType");
     return refusal(
         "expected %s, but found Avro's %s"
             .formatted(wanted, logical == null ? written.getName() : logical));
   }
 
-  private Copier step(Schema written, Shape wanted, String field) {
+  private AvroCopier step(Schema written, Shape wanted, String field) {
     if (written.isUnion()) {
-      return Copier.union(
-          written.getTypes().stream().map(it -> step(it, wanted, field)).toArray(Copier[]::new));
+      return AvroCopier.union(
+          written.getTypes().stream()
+              .map(it -> step(it, wanted, field))
+              .toArray(AvroCopier[]::new));
     }
     Schema.Type type = written.getType();
     return switch (wanted.kind()) {
@@ -72,7 +74,7 @@ final class ForeignAvro {
         if (type == Schema.Type.NULL) {
           yield (_, out, _) -> Scalars.writeIndex(wanted.nullBranch(), out);
         }
-        Copier held = step(written, wanted.element(), field);
+        AvroCopier held = step(written, wanted.element(), field);
         yield wanted.nullBranch() == 0 ? held.asBranch(1) : held;
       }
       case SEALED -> {
@@ -86,14 +88,16 @@ final class ForeignAvro {
       case LIST, SET ->
           type == Schema.Type.ARRAY
               ? items(
-                  wanted, step(written.getElementType(), wanted.element(), field), Copier.NOTHING)
+                  wanted,
+                  step(written.getElementType(), wanted.element(), field),
+                  AvroCopier.NOTHING)
               : mismatch(written, wanted);
       case MAP -> map(written, wanted, field);
       default -> scalar(written, wanted, field);
     };
   }
 
-  private Copier scalar(Schema written, Shape wanted, String field) {
+  private AvroCopier scalar(Schema written, Shape wanted, String field) {
     String misreading = oldRules ? null : ForeignUnits.misreading(written, wanted, field);
     if (misreading == null) {
       return ForeignScalars.of(written, wanted, oldRules);
@@ -108,9 +112,9 @@ final class ForeignAvro {
     return of.indexOf(name, name);
   }
 
-  private Copier map(Schema written, Shape wanted, String field) {
+  private AvroCopier map(Schema written, Shape wanted, String field) {
     if (written.getType() == Schema.Type.MAP) {
-      Copier key = step(Schema.create(Schema.Type.STRING), wanted.key(), field);
+      AvroCopier key = step(Schema.create(Schema.Type.STRING), wanted.key(), field);
       return items(wanted, key, step(written.getValueType(), wanted.element(), field));
     }
     Schema entry = written.getType() == Schema.Type.ARRAY ? written.getElementType() : written;
@@ -128,8 +132,8 @@ final class ForeignAvro {
         step(entry.getField("value").schema(), wanted.element(), field));
   }
 
-  private Copier items(Shape wanted, Copier key, Copier value) {
-    Copier limited =
+  private AvroCopier items(Shape wanted, AvroCopier key, AvroCopier value) {
+    AvroCopier limited =
         (in, out, depth) -> {
           int start = in.position();
           key.copy(in, out, depth);
@@ -138,17 +142,17 @@ final class ForeignAvro {
                 "it has over " + AvroSkip.MAX_WEIGHTLESS + " items that take no bytes");
           }
           if (out.size() > Records.MAX_BYTES) {
-            throw new BadLine("once decoded, " + Unreadable.TOO_LONG);
+            throw new BadLine("once decoded, " + UnreadableLine.TOO_LONG);
           }
         };
-    return Copier.items(wanted, limited, value, () -> new BadLine("it has the same key twice"));
+    return AvroCopier.items(wanted, limited, value, () -> new BadLine("it has the same key twice"));
   }
 
-  private Copier record(Schema written, Shape wanted) {
-    Map<Schema, Copier> known = records.computeIfAbsent(wanted, _ -> new IdentityHashMap<>());
+  private AvroCopier record(Schema written, Shape wanted) {
+    Map<Schema, AvroCopier> known = records.computeIfAbsent(wanted, _ -> new IdentityHashMap<>());
     if (!known.containsKey(written)) {
       int[] targets = targets(written, wanted);
-      Copier refusal = oldRules ? null : refusalOf(written, wanted, targets);
+      AvroCopier refusal = oldRules ? null : refusalOf(written, wanted, targets);
       if (refusal != null) {
         return refusal;
       }
@@ -180,7 +184,7 @@ final class ForeignAvro {
   }
 
   /** Refuses a schema that has a field twice, or that is a wrapper around the record. */
-  private static @Nullable Copier refusalOf(Schema written, Shape wanted, int[] targets) {
+  private static @Nullable AvroCopier refusalOf(Schema written, Shape wanted, int[] targets) {
     Set<Integer> taken = new HashSet<>();
     for (int target : targets) {
       if (target >= 0 && !taken.add(target)) {
@@ -221,10 +225,10 @@ final class ForeignAvro {
         .orElse(null);
   }
 
-  private static final class Fields implements Copier {
+  private static final class Fields implements AvroCopier {
     private static final int ABSENT = -1;
 
-    final List<Copier> steps = new ArrayList<>();
+    final List<AvroCopier> steps = new ArrayList<>();
     private final Schema written;
     private final Shape wanted;
 

@@ -1,8 +1,8 @@
 package dev.reprise.data.format;
 
 import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.codec.AvroCopier;
 import dev.reprise.data.codec.AvroSkip;
-import dev.reprise.data.codec.Copier;
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.codec.Shape;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ForeignScalars {
   private ForeignScalars() {}
 
-  static Copier of(Schema written, Shape wanted, boolean oldRules) {
+  static AvroCopier of(Schema written, Shape wanted, boolean oldRules) {
     Kind kind = wanted.kind();
     if (written.getType() == Schema.Type.NULL) {
       return ForeignAvro.refusal("it is null; if it may be, declare it @Nullable or Optional");
@@ -62,7 +62,7 @@ final class ForeignScalars {
         };
   }
 
-  private static Copier constants(Schema written, Shape wanted) {
+  private static AvroCopier constants(Schema written, Shape wanted) {
     int[] indexes =
         written.getEnumSymbols().stream().mapToInt(it -> ForeignAvro.indexOf(it, wanted)).toArray();
     return (in, out, _) -> {

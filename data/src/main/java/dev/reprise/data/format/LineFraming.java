@@ -72,7 +72,7 @@ final class LineFraming implements Framing {
           && offset + (from - bytes.from()) >= headerEnd
           && Arrays.equals(
               array, afterByteOrderMark(array, from, textEnd), textEnd, header, 0, header.length)) {
-        Unreadable.write(
+        UnreadableLine.write(
             "it repeats the header; give each table a file of its own",
             new Bytes(array, from, textEnd),
             lines);

@@ -19,7 +19,7 @@ public final class RecordLines<T> implements LineReader<T> {
 
   /** Whether a line that starts so may be more than a record's own text. */
   public static boolean mayBeWrapped(byte first) {
-    return (first | 1) == Unreadable.MARK;
+    return (first | 1) == UnreadableLine.MARK;
   }
 
   public void context(Bytes context) {
@@ -28,12 +28,12 @@ public final class RecordLines<T> implements LineReader<T> {
 
   @Override
   public @Nullable T read(ByteReader line) {
-    if (Unreadable.enter(line)) {
-      throw Unreadable.problem(line);
+    if (UnreadableLine.enter(line)) {
+      throw UnreadableLine.problem(line);
     }
     Bytes value = message.read(line).value();
     if (value != null && value.length() > Records.MAX_BYTES) {
-      throw new BadLine(Unreadable.TOO_LONG);
+      throw new BadLine(UnreadableLine.TOO_LONG);
     }
     if (decoder instanceof MessageDecoder<?, T> whole) {
       return whole.decode(message.message(), value);

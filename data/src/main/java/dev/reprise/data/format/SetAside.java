@@ -31,7 +31,7 @@ public final class SetAside {
     /** Moves past the line at the cursor, whatever is in it. */
     public static Found read(long number, ByteReader line) {
       int start = line.position();
-      Unreadable.enter(line);
+      UnreadableLine.enter(line);
       try {
         var message = new MessageLines.Reader().read(line);
         long offset = message.offset();

@@ -16,17 +16,17 @@ final class FieldLeadIn {
   private long second;
   private long firstMask;
   private long secondMask;
-  private @Nullable Names names;
+  private @Nullable MemberNames names;
   int length;
   int field;
 
   /** Whether the two words start with this lead, in an object that has these names. */
-  boolean matches(long firstWord, long secondWord, Names among) {
+  boolean matches(long firstWord, long secondWord, MemberNames among) {
     return (((firstWord ^ first) & firstMask) | ((secondWord ^ second) & secondMask)) == 0
         && among == names;
   }
 
-  void set(long firstWord, long secondWord, int bytes, Names among, int named) {
+  void set(long firstWord, long secondWord, int bytes, MemberNames among, int named) {
     first = firstWord;
     second = secondWord;
     firstMask = lowBytes(-1, bytes);

@@ -205,7 +205,7 @@ final class JsonInput {
   }
 
   /** Enters an object, and goes on as {@link #nextField}. */
-  int firstField(int object, Names names) {
+  int firstField(int object, MemberNames names) {
     if (peek() != '{') {
       throw expected("an object");
     }
@@ -217,7 +217,7 @@ final class JsonInput {
    *
    * @param object where the cursor was before the first field
    */
-  int nextField(int object, Names names) {
+  int nextField(int object, MemberNames names) {
     return moreFields() ? knownField(object, names) : END;
   }
 
@@ -231,7 +231,7 @@ final class JsonInput {
   }
 
   /** Starts at an opening brace or a comma. */
-  private int knownField(int object, Names names) {
+  private int knownField(int object, MemberNames names) {
     do {
       int start = position;
       int field = readLead(names);
@@ -246,7 +246,7 @@ final class JsonInput {
     return END;
   }
 
-  private BitSet exactFields(int object, Names names) {
+  private BitSet exactFields(int object, MemberNames names) {
     if (surveyed != object) {
       surveyed = object;
       exact.clear();
@@ -269,7 +269,7 @@ final class JsonInput {
     return exact;
   }
 
-  private int readLead(Names names) {
+  private int readLead(MemberNames names) {
     long first = getLong(array, position);
     long second = getLong(array, position + 8L);
     FieldLeadIn lead = leadAt(inOrder, nextLead++);
@@ -280,8 +280,8 @@ final class JsonInput {
     return lead.field;
   }
 
-  private int readUnexpectedLead(FieldLeadIn expected, long first, long second, Names names) {
-    FieldLeadIn lead = leadAt(byStart, Names.hash(first));
+  private int readUnexpectedLead(FieldLeadIn expected, long first, long second, MemberNames names) {
+    FieldLeadIn lead = leadAt(byStart, MemberNames.hash(first));
     if (lead.matches(first, second, names)) {
       position += lead.length;
     } else {
@@ -296,14 +296,14 @@ final class JsonInput {
     return lead.field;
   }
 
-  private int parseLead(Names names) {
+  private int parseLead(MemberNames names) {
     if (array[position++] == '{' && take('}')) {
       return END;
     }
     peek();
     int start = position;
     int field = JsonStrings.readName(this, names, FIELD_NAME);
-    if (field == Names.UNKNOWN && !oldRules) {
+    if (field == MemberNames.UNKNOWN && !oldRules) {
       field = spelledOtherwise(start, names.spelling());
     }
     expect(':', "':'");
@@ -315,11 +315,11 @@ final class JsonInput {
   private int spelledOtherwise(int start, FieldSpelling spelling) {
     boolean plain = JsonStrings.plainEnd(array, start + 1) == position - 1;
     if (plain && !spelling.mayFind(array, start + 1, position - 1)) {
-      return Names.UNKNOWN;
+      return MemberNames.UNKNOWN;
     }
     position = start;
     int field = spelling.find(JsonStrings.readString(this));
-    return field == FieldSpelling.NONE ? Names.UNKNOWN : ALIKE - field;
+    return field == FieldSpelling.NONE ? MemberNames.UNKNOWN : ALIKE - field;
   }
 
   private static FieldLeadIn leadAt(@Nullable FieldLeadIn[] leads, int index) {

@@ -64,17 +64,17 @@ final class JsonStrings {
   }
 
   /** Reads a string that must be one of the names, and returns its index. */
-  static int readMember(JsonInput in, Names names) {
+  static int readMember(JsonInput in, MemberNames names) {
     int start = in.position();
     int member = readName(in, names, "a string");
-    if (member == Names.UNKNOWN) {
+    if (member == MemberNames.UNKNOWN) {
       in.position(start);
       throw in.expected("one of " + names);
     }
     return member;
   }
 
-  static int readName(JsonInput in, Names names, String description) {
+  static int readName(JsonInput in, MemberNames names, String description) {
     int start = open(in, description);
     byte[] array = in.array();
     // Names differ in length from line to line, so the first 16 bytes take no branch.

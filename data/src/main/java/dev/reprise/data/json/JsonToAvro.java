@@ -25,7 +25,7 @@ final class JsonToAvro {
     void copy(JsonInput in, ByteWriter out, int depth);
   }
 
-  private static final Names CASE = new Names(List.of(JsonLines.CASE_FIELD));
+  private static final MemberNames CASE = new MemberNames(List.of(JsonLines.CASE_FIELD));
 
   private final Map<Shape, Step> records = new HashMap<>();
 
@@ -47,7 +47,7 @@ final class JsonToAvro {
       case LIST, SET -> array(shape, step(shape.element()));
       case MAP -> AvroToJson.isObject(shape) ? object(shape) : entries(shape);
       case ENUM -> {
-        var names = new Names(shape);
+        var names = new MemberNames(shape);
         yield (in, out, _) -> Scalars.writeIndex(JsonStrings.readMember(in, names), out);
       }
       default -> (in, out, _) -> Scalars.write(shape.kind(), readScalar(shape.kind(), in), out);
@@ -134,7 +134,7 @@ final class JsonToAvro {
     if (known != null) {
       return known;
     }
-    var fields = new Fields(new Names(shape), new ArrayList<>(), new ArrayList<>());
+    var fields = new Fields(new MemberNames(shape), new ArrayList<>(), new ArrayList<>());
     Step step =
         (in, out, depth) -> {
           if (depth >= Shape.MAX_DEPTH) {
@@ -151,11 +151,11 @@ final class JsonToAvro {
   }
 
   private Fields fields(List<String> names, List<Shape> shapes) {
-    return new Fields(new Names(names), shapes, shapes.stream().map(this::step).toList());
+    return new Fields(new MemberNames(names), shapes, shapes.stream().map(this::step).toList());
   }
 
   /** An object's fields, which may come in any order but are encoded in one. */
-  private record Fields(Names names, List<Shape> shapes, List<Step> steps) implements Step {
+  private record Fields(MemberNames names, List<Shape> shapes, List<Step> steps) implements Step {
     @Override
     public void copy(JsonInput in, ByteWriter out, int depth) {
       copyAndFindSecond(in, out, depth);
@@ -207,7 +207,7 @@ final class JsonToAvro {
   }
 
   private Step sealed(Shape shape) {
-    var names = new Names(shape);
+    var names = new MemberNames(shape);
     List<Step> cases =
         shape.members().stream()
             .map(Shape.Member::shape)
@@ -222,7 +222,7 @@ final class JsonToAvro {
   }
 
   /** Looks through the whole object for the name of its case, and goes back to its start. */
-  private static int findCase(JsonInput in, Names cases) {
+  private static int findCase(JsonInput in, MemberNames cases) {
     int start = in.position();
     int branch = -1;
     for (int i = in.firstField(start, CASE); i != JsonInput.END; i = in.nextField(start, CASE)) {

@@ -50,7 +50,7 @@ public final class JsonValues {
   }
 
   /** Checks a valid object that has none of a record's fields; see {@link WrapperCheck}. */
-  public void refuseWrapper(byte[] line, int from, int to, Names fields) {
+  public void refuseWrapper(byte[] line, int from, int to, MemberNames fields) {
     in.reset(line, to);
     WrapperCheck.refuse(in, from, fields);
   }

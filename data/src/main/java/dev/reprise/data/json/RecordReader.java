@@ -51,7 +51,7 @@ final class RecordReader {
   private final ClassMaker maker;
   private final RecordComponent[] components;
   private final Shape shape;
-  private final Names names;
+  private final MemberNames names;
 
   private final boolean opened;
 
@@ -60,16 +60,16 @@ final class RecordReader {
     this.maker = new ClassMaker(MethodHandles.lookup(), type);
     this.components = type.getRecordComponents();
     this.shape = shape;
-    this.names = opened ? withRefused(shape) : new Names(shape);
+    this.names = opened ? withRefused(shape) : new MemberNames(shape);
   }
 
   /** The fields' names, and after them those that {@link #generateRest} refuses. */
-  private static Names withRefused(Shape shape) {
+  private static MemberNames withRefused(Shape shape) {
     Set<String> all = new LinkedHashSet<>();
     shape.members().forEach(member -> all.add(member.jsonName()));
     shape.members().forEach(member -> all.add(member.name()));
     all.add(JsonLines.CASE_FIELD);
-    return new Names(List.copyOf(all), new FieldSpelling(shape));
+    return new MemberNames(List.copyOf(all), new FieldSpelling(shape));
   }
 
   static boolean suits(Shape shape) {
@@ -193,7 +193,7 @@ final class RecordReader {
       call(code.aload(IN), owner, ClassMaker.directName("read", components[i]));
     } else if (held(i).kind() == Kind.ENUM) {
       maker.push(code, components[i].getType().getEnumConstants(), Object[].class);
-      maker.push(code.aload(IN), new Names(held(i)), Names.class);
+      maker.push(code.aload(IN), new MemberNames(held(i)), MemberNames.class);
       call(code, JsonStrings.class, "readMember");
       code.aaload();
     } else if ((held(i).kind() == Kind.RECORD || held(i).kind() == Kind.SEALED)
@@ -207,7 +207,7 @@ final class RecordReader {
   }
 
   private void callWithNames(CodeBuilder code, Class<?> owner, String method) {
-    maker.push(code, names, Names.class);
+    maker.push(code, names, MemberNames.class);
     call(code, owner, method);
   }
 
@@ -242,7 +242,7 @@ final class RecordReader {
     }
   }
 
-  static void require(JsonInput in, int object, long seen, long required, Names names) {
+  static void require(JsonInput in, int object, long seen, long required, MemberNames names) {
     if (seen == 0) {
       WrapperCheck.refuse(in, object, names);
     }
@@ -251,7 +251,7 @@ final class RecordReader {
     }
   }
 
-  static BadLine blame(BadLine problem, int field, Names names) {
+  static BadLine blame(BadLine problem, int field, MemberNames names) {
     return problem.inField(names.get(field));
   }
 }

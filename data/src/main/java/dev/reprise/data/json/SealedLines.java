@@ -41,7 +41,7 @@ final class SealedLines {
 
   static RecordReader.Parser parser(Class<?> type, Shape shape, ViaAvro anyValue) {
     List<Class<?>> cases = Schemas.cases(type);
-    var names = new Names(shape);
+    var names = new MemberNames(shape);
     RecordReader.@Nullable Parser[] parsers = new RecordReader.Parser[cases.size()];
     for (int i = 0; i < parsers.length; i++) {
       Shape body = shape.member(i).shape();

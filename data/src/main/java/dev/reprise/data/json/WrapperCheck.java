@@ -29,7 +29,7 @@ public final class WrapperCheck {
    *
    * @param start its opening brace, or the comma after the name of its case
    */
-  static void refuse(JsonInput in, int start, Names names) {
+  static void refuse(JsonInput in, int start, MemberNames names) {
     if (in.hasOldRules() || !hasInnerBrace(in, start)) {
       return;
     }
@@ -67,7 +67,7 @@ public final class WrapperCheck {
   }
 
   /** Passes over a value, and returns a field's name that is in it or in the JSON that it holds. */
-  private static @Nullable String knownInside(JsonInput in, Names names) {
+  private static @Nullable String knownInside(JsonInput in, MemberNames names) {
     int first = in.peek();
     if (first == '"') {
       String text = JsonStrings.readString(in);
@@ -78,9 +78,9 @@ public final class WrapperCheck {
     return first == '{' || first == '[' ? knownIn(in.textFrom(start), names) : null;
   }
 
-  private static @Nullable String knownIn(String json, Names names) {
+  private static @Nullable String knownIn(String json, MemberNames names) {
     for (Matcher name = NAME.matcher(json); name.find(); ) {
-      if (names.find(name.group(1)) != Names.UNKNOWN
+      if (names.find(name.group(1)) != MemberNames.UNKNOWN
           || names.spelling().find(name.group(1)) != FieldSpelling.NONE) {
         return name.group(1);
       }

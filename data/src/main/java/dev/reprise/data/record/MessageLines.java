@@ -11,7 +11,7 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Utf8;
 import dev.reprise.data.json.BadLine;
-import dev.reprise.data.json.Decimal;
+import dev.reprise.data.json.DecimalText;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -69,7 +69,7 @@ public final class MessageLines {
   /** Writes an offset or a timestamp, and its tab. */
   public static void writeNumber(long number, ByteWriter out) {
     if (number >= 0) {
-      Decimal.write(number, out);
+      DecimalText.write(number, out);
     }
     out.writeByte('\t');
   }

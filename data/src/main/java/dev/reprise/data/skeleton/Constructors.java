@@ -29,7 +29,7 @@ final class Constructors {
   private Constructors() {}
 
   /** A recursive type is not, since the general parser counts how deep its values are. */
-  static boolean areRepeatable(Target target) {
+  static boolean areRepeatable(TargetType target) {
     return !(target.kind() == Kind.RECORD
             && (target.shape().isRecursive() || !onlyComputes(target.raw())))
         && target.parts().stream().allMatch(Constructors::areRepeatable);

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param shuffled whether its members come in any order
  */
 record Form(
-    @Nullable Target made,
+    @Nullable TargetType made,
     String opening,
     String caseName,
     List<List<Item>> series,
@@ -39,7 +39,7 @@ record Form(
       Hole hole,
       String after,
       int field,
-      @Nullable Target target) {
+      @Nullable TargetType target) {
     boolean opens() {
       return lead.charAt(0) == '{' || lead.charAt(0) == '[';
     }

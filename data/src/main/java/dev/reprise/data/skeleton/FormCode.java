@@ -5,7 +5,7 @@ import static java.lang.constant.ConstantDescs.CD_int;
 
 import dev.reprise.data.codec.ClassMaker;
 import dev.reprise.data.codec.Kind;
-import dev.reprise.data.json.Names;
+import dev.reprise.data.json.MemberNames;
 import dev.reprise.data.skeleton.Form.Item;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
@@ -51,7 +51,7 @@ final class FormCode {
 
   private final Form form;
   private final CodeBuilder code;
-  private final List<Target> fields;
+  private final List<TargetType> fields;
   private final int[] values;
 
   /** A bit for each field that has come; or the list or map so far. */
@@ -66,7 +66,7 @@ final class FormCode {
     at = code.allocateLocal(TypeKind.INT);
     size = code.allocateLocal(TypeKind.INT);
     gathered = code.allocateLocal(TypeKind.LONG);
-    Target made = form.made();
+    TargetType made = form.made();
     fields = made != null && made.kind() == Kind.RECORD ? made.parts() : List.of();
     values =
         IntStream.range(0, fields.size())
@@ -123,7 +123,7 @@ final class FormCode {
   }
 
   private static Skeleton.Code generate(Form form, Skeleton.Compiled all) {
-    Target made = form.made();
+    TargetType made = form.made();
     var maker = new ClassMaker(MethodHandles.lookup(), made == null ? Object.class : made.raw());
     maker.implement(
         Skeleton.Code.class, "parse", code -> new FormCode(form, maker, all, code).parse());
@@ -171,7 +171,7 @@ final class FormCode {
   private void begin() {
     code.iload(START).istore(at).aload(CURSOR).getfield(CURSOR_CLASS, "size", CD_int).istore(size);
     if (makes(Kind.LIST) || makes(Kind.MAP)) {
-      call(code, Making.class, makes(Kind.LIST) ? "newList" : "newMap");
+      call(code, MakingSteps.class, makes(Kind.LIST) ? "newList" : "newMap");
       code.astore(gathered);
     } else {
       code.lconst_0().lstore(gathered);
@@ -188,7 +188,7 @@ final class FormCode {
     }
   }
 
-  void pushAbsent(CodeBuilder to, Target target) {
+  void pushAbsent(CodeBuilder to, TargetType target) {
     if (target.isOptional()) {
       maker.push(to, Optional.empty(), Object.class);
     } else {
@@ -213,19 +213,19 @@ final class FormCode {
     if (all.packs) {
       code.aload(CURSOR).iload(size).putfield(CURSOR_CLASS, "size", CD_int);
     }
-    Target made = form.made();
+    TargetType made = form.made();
     if (made == null) {
       maker.push(code, Skeleton.FITS, Object.class);
     } else if (!makes(Kind.RECORD)) {
-      call(code.aload(gathered), Making.class, makes(Kind.LIST) ? "ofList" : "ofMap");
+      call(code.aload(gathered), MakingSteps.class, makes(Kind.LIST) ? "ofList" : "ofMap");
     } else {
       long required = form.caseName().isEmpty() ? 0 : 1L << Form.CASE_BIT;
       for (int i = 0; i < values.length; i++) {
         required |= fields.get(i).isNullable() ? 0 : 1L << i;
       }
       code.aload(CURSOR).aload(LINE).iload(START).lload(gathered).loadConstant(required);
-      maker.push(code, new Names(made.shape()), Names.class);
-      call(code, Making.class, "require");
+      maker.push(code, new MemberNames(made.shape()), MemberNames.class);
+      call(code, MakingSteps.class, "require");
       maker.construct(code, made.shape(), i -> code.loadLocal(carrier(i), values[i]));
     }
     code.areturn();
@@ -237,7 +237,7 @@ final class FormCode {
 
   /** How a member's value is kept until the end: as a primitive, or as an object. */
   TypeKind carrier(int field) {
-    Target made = form.made();
+    TargetType made = form.made();
     return made == null || field < 0
         ? TypeKind.REFERENCE
         : TypeKind.from(
@@ -247,15 +247,15 @@ final class FormCode {
   /** Notes that a member has come, and keeps its value, which is on the stack if it has one. */
   void keep(CodeBuilder to, Item item) {
     if (item.target() != null && makes(Kind.LIST)) {
-      call(to.aload(gathered), Making.class, "add");
+      call(to.aload(gathered), MakingSteps.class, "add");
     } else if (item.target() != null && makes(Kind.MAP)) {
       maker.push(to.aload(gathered), item.name(), String.class);
-      call(to, Making.class, "put");
+      call(to, MakingSteps.class, "put");
     } else if (item.field() >= 0) {
       if (item.target() != null) {
         to.storeLocal(carrier(item.field()), values[item.field()]);
       }
-      call(to.lload(gathered).loadConstant(1L << item.field()), Making.class, "once");
+      call(to.lload(gathered).loadConstant(1L << item.field()), MakingSteps.class, "once");
       to.lstore(gathered);
     }
   }

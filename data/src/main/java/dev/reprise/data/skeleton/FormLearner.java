@@ -2,7 +2,7 @@ package dev.reprise.data.skeleton;
 
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.json.JsonLines;
-import dev.reprise.data.json.Names;
+import dev.reprise.data.json.MemberNames;
 import dev.reprise.data.skeleton.Form.Item;
 import dev.reprise.data.skeleton.Token.Sort;
 import dev.reprise.data.skeleton.ValueLearner.Guess;
@@ -59,13 +59,13 @@ final class FormLearner {
   }
 
   /** The commonest form comes first. They make {@code wanted} if they can, and else nothing. */
-  List<Form> learn(List<Token> sample, @Nullable Target wanted) {
+  List<Form> learn(List<Token> sample, @Nullable TargetType wanted) {
     Map<String, List<Token>> byCase = new LinkedHashMap<>();
     boolean sealed = wanted != null && wanted.kind() == Kind.SEALED;
     for (Token token : sample) {
       byCase.computeIfAbsent(sealed ? caseName(token) : "", _ -> new ArrayList<>()).add(token);
     }
-    Map<String, Target> made = made(byCase, wanted);
+    Map<String, TargetType> made = made(byCase, wanted);
     List<Map.Entry<Integer, Form>> forms = new ArrayList<>();
     (made.isEmpty() ? Map.of("", sample) : byCase)
         .forEach((caseName, tokens) -> {
@@ -91,8 +91,8 @@ final class FormLearner {
   }
 
   /** By the name of its case, what each sort of object makes. Empty if any is beyond our code. */
-  private static Map<String, Target> made(
-      Map<String, List<Token>> byCase, @Nullable Target wanted) {
+  private static Map<String, TargetType> made(
+      Map<String, List<Token>> byCase, @Nullable TargetType wanted) {
     if (wanted == null) {
       return Map.of();
     }
@@ -104,8 +104,8 @@ final class FormLearner {
               : isSmallRecord(wanted) || isMapByName(wanted, byCase.values().iterator().next());
       return fits ? Map.of("", wanted) : Map.of();
     }
-    Map<String, Target> made = new HashMap<>();
-    List<Target> cases = wanted.parts();
+    Map<String, TargetType> made = new HashMap<>();
+    List<TargetType> cases = wanted.parts();
     for (int i = 0; i < cases.size(); i++) {
       String name = wanted.shape().member(i).jsonName();
       boolean plain = name.matches("[ -~&&[^\"\\\\]]{0," + MAX_LEAD_BYTES + "}");
@@ -119,7 +119,7 @@ final class FormLearner {
     return made;
   }
 
-  private static boolean isMapByName(Target target, List<Token> objects) {
+  private static boolean isMapByName(TargetType target, List<Token> objects) {
     return target.kind() == Kind.MAP
         && target.shape().key().kind() == Kind.STRING
         && objects.stream()
@@ -127,7 +127,7 @@ final class FormLearner {
             .allMatch(token -> token.name().chars().allMatch(c -> c < Character.MIN_SURROGATE));
   }
 
-  private static boolean isSmallRecord(Target target) {
+  private static boolean isSmallRecord(TargetType target) {
     return target.kind() == Kind.RECORD && target.shape().memberCount() <= Form.CASE_BIT;
   }
 
@@ -142,7 +142,7 @@ final class FormLearner {
         : List.copyOf(groups.values());
   }
 
-  private @Nullable Form form(List<Token> sample, @Nullable Target made, String caseName) {
+  private @Nullable Form form(List<Token> sample, @Nullable TargetType made, String caseName) {
     Map<Key, Seen> members = new LinkedHashMap<>();
     Map<Key, List<Token>> byName = new HashMap<>();
     List<String> order = new ArrayList<>();
@@ -205,7 +205,7 @@ final class FormLearner {
   private static int weightOf(Item item) {
     int marks = Template.markCount(item.before());
     return 4
-        + (item.lead().length() + item.before().length()) / Matching.MAX_TEXT
+        + (item.lead().length() + item.before().length()) / MatchingSteps.MAX_TEXT
         + (marks == 0 ? 0 : 2 + item.before().length() / 4);
   }
 
@@ -244,15 +244,16 @@ final class FormLearner {
 
   /** Learns the values of a form's members. Those that differ only in their leads share that. */
   private final class Fields {
-    private final List<Target> parts;
-    private final @Nullable Names names;
+    private final List<TargetType> parts;
+    private final @Nullable MemberNames names;
     private final String caseName;
     private final Map<Key, List<Token>> byName;
     private final Map<Key, Guess> guesses = new HashMap<>();
 
-    Fields(@Nullable Target made, String caseName, Map<Key, List<Token>> byName) {
+    Fields(@Nullable TargetType made, String caseName, Map<Key, List<Token>> byName) {
       this.parts = made == null ? List.of() : made.parts();
-      this.names = made != null && made.kind() == Kind.RECORD ? new Names(made.shape()) : null;
+      this.names =
+          made != null && made.kind() == Kind.RECORD ? new MemberNames(made.shape()) : null;
       this.caseName = caseName;
       this.byName = byName;
     }
@@ -275,7 +276,7 @@ final class FormLearner {
       int field = names == null ? -1 : names.find(token.name());
       field = names != null && field < 0 ? names.spelling().find(token.name()) : field;
       int part = names == null ? parts.size() - 1 : field;
-      Target target = part < 0 ? null : parts.get(part);
+      TargetType target = part < 0 ? null : parts.get(part);
       Guess guess =
           guesses.computeIfAbsent(
               nameOf(token),
@@ -294,7 +295,7 @@ final class FormLearner {
     }
   }
 
-  private Guess guess(List<Token> tokens, @Nullable Target held) {
+  private Guess guess(List<Token> tokens, @Nullable TargetType held) {
     Sort sort = tokens.getFirst().sort();
     if (sort != Sort.OBJECT && sort != Sort.ARRAY) {
       return values.guess(sort, tokens.stream().map(Token::text).toList(), held);

@@ -1,6 +1,6 @@
 package dev.reprise.data.skeleton;
 
-import dev.reprise.data.json.Names;
+import dev.reprise.data.json.MemberNames;
 import java.util.List;
 
 /** What varies in a value: how it is matched, and how it is packed. */
@@ -29,7 +29,7 @@ sealed interface Hole {
   record Hex(Template template) implements Hole {}
 
   /** An enum's constant, whose names are the words from {@code firstWord} on. */
-  record Constant(Names names, int firstWord) implements Hole {}
+  record Constant(MemberNames names, int firstWord) implements Hole {}
 
   /** The rest of a string, which is worth looking for among the words if it {@code recurs}. */
   record Text(boolean recurs, Alphabet alphabet) implements Hole {}

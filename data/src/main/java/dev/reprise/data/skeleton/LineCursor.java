@@ -8,7 +8,7 @@ import static dev.reprise.data.bytes.Unchecked.getInt;
 import static dev.reprise.data.bytes.Unchecked.getLong;
 import static dev.reprise.data.bytes.Unchecked.putByte;
 import static dev.reprise.data.bytes.Unchecked.putLong;
-import static dev.reprise.data.skeleton.Matching.NO;
+import static dev.reprise.data.skeleton.MatchingSteps.NO;
 
 import dev.reprise.data.bytes.Digits;
 import dev.reprise.data.bytes.Varints;
@@ -21,11 +21,12 @@ import java.time.Year;
 /**
  * What a task's generated parser works on: the value that it has just matched, and the rows that it
  * packs into. The methods here are the larger steps, which are compiled once for all parsers; the
- * small ones are in {@link Matching}, {@link Packing} and {@link Making}.
+ * small ones are in {@link MatchingSteps}, {@link PackingSteps} and {@link MakingSteps}.
  *
  * <p>A {@code match} method takes a place in a line, and returns the place after its value, or
- * {@link Matching#NO}. It never passes a line feed, and looks at most {@link #PADDING} bytes beyond
- * one. A {@code pack} method packs that value at an offset in the rows, and returns the next.
+ * {@link MatchingSteps#NO}. It never passes a line feed, and looks at most {@link #PADDING} bytes
+ * beyond one. A {@code pack} method packs that value at an offset in the rows, and returns the
+ * next.
  */
 final class LineCursor {
   static final int PADDING = 64;
@@ -116,7 +117,7 @@ final class LineCursor {
       long word = getLong(line, at);
       int count = Long.numberOfTrailingZeros(Digits.others(word)) >>> 3;
       int unused = 32 - 4 * count;
-      number = number * Matching.POWERS[count] + Digits.valueOf(word << unused << unused);
+      number = number * MatchingSteps.POWERS[count] + Digits.valueOf(word << unused << unused);
       if (count < 8) {
         return at + count;
       }
@@ -137,7 +138,7 @@ final class LineCursor {
 
   /** The string that {@link #matchText} found, from its opening quote to after its closing one. */
   String matchedText(byte[] line, int from, int to) {
-    return plain ? Making.ofPlain(line, from, to) : decoded;
+    return plain ? MakingSteps.ofPlain(line, from, to) : decoded;
   }
 
   /** The string that fits a template with text that is not ASCII, from its opening quote. */
@@ -146,7 +147,7 @@ final class LineCursor {
     return template.fill(line, from, chars);
   }
 
-  /** Any value at all. It throws rather than return {@link Matching#NO}. */
+  /** Any value at all. It throws rather than return {@link MatchingSteps#NO}. */
   int matchAny(byte[] line, int at) {
     return general.skip(line, at);
   }
@@ -283,13 +284,13 @@ final class LineCursor {
 
   int packDecimal(int at) {
     putByte(rows, at, head);
-    return Packing.varint(number, rows, at + 1);
+    return PackingSteps.varint(number, rows, at + 1);
   }
 
   int packTime(int at, int slot) {
     putByte(rows, at, head);
     int next = Varints.putZigzag(number - slots[slot], rows, at + 1);
-    next = (head & PackedLines.FRACTION_DIGITS) == 0 ? next : Packing.varint(more, rows, next);
+    next = (head & PackedLines.FRACTION_DIGITS) == 0 ? next : PackingSteps.varint(more, rows, next);
     return (head & PackedLines.ZONE) < PackedLines.EAST
         ? next
         : Varints.put(offsetMinutes, rows, next);
@@ -349,6 +350,6 @@ final class LineCursor {
   /** As {@link #packText}, for a string that may be one of the words. */
   int packWord(int at, byte[] line, int from, int to, Alphabet alphabet, Vocabulary words) {
     int word = words.find(line, from, to - from);
-    return word < 0 ? packText(at, line, from, to, alphabet) : Packing.word(this, at, word);
+    return word < 0 ? packText(at, line, from, to, alphabet) : PackingSteps.word(this, at, word);
   }
 }

@@ -56,7 +56,7 @@ public final class LinePacker {
   void use(Skeleton.Compiled code) {
     if (compiled != code) {
       compiled = code;
-      int numbers = Packing.numberOfWord(Math.max(code.pieces.size(), code.words.size()));
+      int numbers = PackingSteps.numberOfWord(Math.max(code.pieces.size(), code.words.size()));
       cursor.used = new byte[numbers];
       defined = new byte[numbers];
     }
@@ -137,7 +137,7 @@ public final class LinePacker {
       defined[number] = 1;
       int index = (number - 1) / 2;
       byte[] definition =
-          number == Packing.numberOfPiece(index)
+          number == PackingSteps.numberOfPiece(index)
               ? code.pieces.get(index)
               : code.words.bytesOf(index);
       head.writeVarint(number);

@@ -9,7 +9,7 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Digits;
 import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.bytes.Malformed;
-import dev.reprise.data.json.Decimal;
+import dev.reprise.data.json.DecimalText;
 import dev.reprise.data.record.MessageLines;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -78,7 +78,7 @@ public final class LineUnpacker {
   private void define(int number, ByteReader head) {
     int from = head.skip(head.readVarint());
     int index = (number - 1) / 2;
-    if (number == Packing.numberOfPiece(index)) {
+    if (number == PackingSteps.numberOfPiece(index)) {
       check(head.position() - from <= MAX_PIECE_BYTES);
       pieces = index < pieces.length ? pieces : Arrays.copyOf(pieces, 2 * index + 1);
       pieces[index] = blanks(new ByteReader().reset(head.array(), from, head.position()));
@@ -117,9 +117,9 @@ public final class LineUnpacker {
     for (Blank blank : defined(pieces, code - PackedLines.FIRST_PIECE)) {
       template(blank.template);
       switch (blank.hole) {
-        case PackedLines.UNSIGNED -> Decimal.write(in.readVarint(), out);
-        case PackedLines.SIGNED -> Decimal.write(in.readZigzag(), out);
-        case PackedLines.DELTA -> Decimal.write(next(slots, blank.detail), out);
+        case PackedLines.UNSIGNED -> DecimalText.write(in.readVarint(), out);
+        case PackedLines.SIGNED -> DecimalText.write(in.readZigzag(), out);
+        case PackedLines.DELTA -> DecimalText.write(next(slots, blank.detail), out);
         case PackedLines.DECIMAL -> decimal();
         case PackedLines.FLAG -> flag();
         case PackedLines.TEXT -> text(ALPHABETS[blank.detail]);
@@ -143,7 +143,7 @@ public final class LineUnpacker {
 
   private void flag() {
     boolean flag = below(in.readByte(), 2) == 1;
-    out.writeLowBytes(flag ? Matching.TRUE : Matching.FALSE, flag ? 4 : 5);
+    out.writeLowBytes(flag ? MatchingSteps.TRUE : MatchingSteps.FALSE, flag ? 4 : 5);
   }
 
   private void text(Alphabet alphabet) {
@@ -197,7 +197,7 @@ public final class LineUnpacker {
     if ((head & 1) != 0) {
       out.writeByte('-');
     }
-    Decimal.write(digits, head >>> 1, out);
+    DecimalText.write(digits, head >>> 1, out);
   }
 
   private void time(int slot) {
@@ -206,10 +206,11 @@ public final class LineUnpacker {
     long day = Math.floorDiv(seconds, 86_400);
     int digits = below(head & PackedLines.FRACTION_DIGITS, 10);
     check(day >= FIRST_DAY && day <= LAST_DAY);
-    Decimal.writeDateAndTime(seconds, (head & PackedLines.SPACED) == 0 ? 'T' : ' ', out);
+    DecimalText.writeDateAndTime(seconds, (head & PackedLines.SPACED) == 0 ? 'T' : ' ', out);
     if (digits > 0) {
       out.writeByte('.');
-      Decimal.writePadded(below(in.readVarint(), (int) Matching.POWERS[digits]), digits, out);
+      DecimalText.writePadded(
+          below(in.readVarint(), (int) MatchingSteps.POWERS[digits]), digits, out);
     }
     int zone = head & PackedLines.ZONE;
     if (zone == PackedLines.UTC) {
@@ -217,9 +218,9 @@ public final class LineUnpacker {
     } else if (zone != 0) {
       int minutes = below(in.readVarint(), 24 * 60);
       out.writeByte(zone == PackedLines.EAST ? '+' : '-');
-      Decimal.writePadded(minutes / 60, 2, out);
+      DecimalText.writePadded(minutes / 60, 2, out);
       out.writeByte(':');
-      Decimal.writePadded(minutes % 60, 2, out);
+      DecimalText.writePadded(minutes % 60, 2, out);
     }
   }
 

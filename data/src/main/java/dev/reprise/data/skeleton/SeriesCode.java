@@ -9,7 +9,7 @@ import static java.lang.constant.ConstantDescs.CD_int;
 
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.LittleEndian;
-import dev.reprise.data.json.Names;
+import dev.reprise.data.json.MemberNames;
 import dev.reprise.data.skeleton.Form.Item;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
@@ -136,7 +136,7 @@ final class SeriesCode {
         code.loadConstant(fixed[word] | (marks & '0' * LittleEndian.ONES));
         call(
             code.loadConstant(template.fixedMask[word] | (marks & ~NIBBLES)),
-            Matching.class,
+            MatchingSteps.class,
             "bits");
         word++;
       } else {
@@ -148,7 +148,7 @@ final class SeriesCode {
           code.loadConstant(i < word ? fixed[i] : 0L);
         }
         code.loadConstant(Math.min(8 * word, template.length) - 8 * first);
-        call(code, Matching.class, "text");
+        call(code, MatchingSteps.class, "text");
       }
       code.ifeq(fail);
     }
@@ -164,12 +164,12 @@ final class SeriesCode {
       long mask = template.marks[word] & NIBBLES;
       if (mask != 0) {
         code.aload(LINE).iload(spot.local).loadConstant(spot.offset + 8 * word);
-        call(code.loadConstant(mask).loadConstant(shift), Packing.class, "gather");
+        call(code.loadConstant(mask).loadConstant(shift), PackingSteps.class, "gather");
         shift += Long.bitCount(mask);
       }
     }
     rows().loadConstant(template.packedBytes);
-    packed(Packing.class, "gathered");
+    packed(PackingSteps.class, "gathered");
   }
 
   private void hole(Item item) {
@@ -177,15 +177,16 @@ final class SeriesCode {
     spot = new Spot(code.allocateLocal(TypeKind.INT), 0);
     from.push(code.aload(CURSOR).aload(LINE));
     switch (item.hole()) {
-      case Hole.Flag _ -> call(code, Matching.class, "flag");
+      case Hole.Flag _ -> call(code, MatchingSteps.class, "flag");
       case Hole.Whole it ->
-          call(code, Matching.class, it.coding() == Hole.Coding.SMALL ? "digit" : "integer");
+          call(code, MatchingSteps.class, it.coding() == Hole.Coding.SMALL ? "digit" : "integer");
       case Hole.Fraction _ -> call(code, LineCursor.class, "matchDecimal");
       case Hole.Time _ -> call(code, LineCursor.class, "matchTime");
       case Hole.Uuid it ->
           call(code.loadConstant(it.template().letters), LineCursor.class, "matchUuid");
       case Hole.Hex it -> call(push(it.template(), Template.class), LineCursor.class, "matchHex");
-      case Hole.Constant it -> call(push(it.names(), Names.class), Matching.class, "constant");
+      case Hole.Constant it ->
+          call(push(it.names(), MemberNames.class), MatchingSteps.class, "constant");
       case Hole.Text _ ->
           call(code.loadConstant(item.before().length()), LineCursor.class, "matchText");
       default -> call(code, LineCursor.class, "matchAny");
@@ -198,13 +199,13 @@ final class SeriesCode {
 
   private void pack(Hole hole, Spot from) {
     switch (hole) {
-      case Hole.Flag _ -> pack(PackedLines.FLAG, Packing.class, "small");
+      case Hole.Flag _ -> pack(PackedLines.FLAG, PackingSteps.class, "small");
       case Hole.Whole it -> {
         switch (it.coding()) {
-          case SMALL -> pack(PackedLines.UNSIGNED, Packing.class, "small");
-          case UNSIGNED -> pack(PackedLines.UNSIGNED, Packing.class, "unsigned");
-          case SIGNED -> pack(PackedLines.SIGNED, Packing.class, "signed");
-          case DELTA -> packInSlot(PackedLines.DELTA, it.slot(), Packing.class, "delta");
+          case SMALL -> pack(PackedLines.UNSIGNED, PackingSteps.class, "small");
+          case UNSIGNED -> pack(PackedLines.UNSIGNED, PackingSteps.class, "unsigned");
+          case SIGNED -> pack(PackedLines.SIGNED, PackingSteps.class, "signed");
+          case DELTA -> packInSlot(PackedLines.DELTA, it.slot(), PackingSteps.class, "delta");
         }
       }
       case Hole.Fraction _ -> pack(PackedLines.DECIMAL, LineCursor.class, "packDecimal");
@@ -212,7 +213,7 @@ final class SeriesCode {
       case Hole.Uuid it -> {
         define(it.template());
         rows();
-        packed(Packing.class, "uuid");
+        packed(PackingSteps.class, "uuid");
       }
       case Hole.Hex it -> {
         define(it.template());
@@ -223,7 +224,7 @@ final class SeriesCode {
       case Hole.Constant it -> {
         define(Alphabet.ANY);
         rows().loadConstant(it.firstWord());
-        packed(Packing.class, "constant");
+        packed(PackingSteps.class, "constant");
       }
       default -> {
         Alphabet alphabet = hole instanceof Hole.Text text ? text.alphabet() : Alphabet.ANY;
@@ -251,7 +252,7 @@ final class SeriesCode {
     holes.writeByte(slot);
     rows().loadConstant(slot);
     packed(owner, method);
-    keeping.add(() -> call(code.aload(CURSOR).loadConstant(slot), Packing.class, "remember"));
+    keeping.add(() -> call(code.aload(CURSOR).loadConstant(slot), PackingSteps.class, "remember"));
   }
 
   private void nested(Item item, Hole.Nested nested, Spot from) {
@@ -312,14 +313,14 @@ final class SeriesCode {
       piece = form.all.pieces.size();
       form.all.pieces.add(new byte[0]);
       rows().loadConstant(piece);
-      packed(Packing.class, "piece");
+      packed(PackingSteps.class, "piece");
       code.iload(size).iflt(form.miss);
     }
     holes.writeByte(hole);
   }
 
   private void endPiece() {
-    call(code.aload(CURSOR).loadConstant(piece), Packing.class, "use");
+    call(code.aload(CURSOR).loadConstant(piece), PackingSteps.class, "use");
     form.all.pieces.set(piece, holes.toArray());
   }
 }

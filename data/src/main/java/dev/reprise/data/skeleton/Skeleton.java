@@ -57,7 +57,7 @@ final class Skeleton {
    *
    * @param wanted the type to make of each line, or null to make nothing
    */
-  static @Nullable Skeleton learn(List<byte[]> lines, @Nullable Target wanted) {
+  static @Nullable Skeleton learn(List<byte[]> lines, @Nullable TargetType wanted) {
     var cursor = new LineCursor();
     List<Token> sample = new ArrayList<>();
     for (byte[] line : lines) {

@@ -86,7 +86,7 @@ public final class SkeletonLearner {
   /** Lines read the same without a skeleton, so none that can't be learned may stop a pipeline. */
   private @Nullable Skeleton learn(List<byte[]> lesson, boolean packs) {
     try {
-      var target = new Target(type, Shape.of(Codecs.of(type).schema()));
+      var target = new TargetType(type, Shape.of(Codecs.of(type).schema()));
       Skeleton next = Skeleton.learn(lesson, Constructors.areRepeatable(target) ? target : null);
       if (next != null) {
         next.compiled(packs);

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ValueCode(FormCode form, CodeBuilder code, Item item, Spot from, Spot to) {
   void push() {
-    Target target = item.target();
+    TargetType target = item.target();
     if (target == null) {
       return;
     }
@@ -44,7 +44,7 @@ record ValueCode(FormCode form, CodeBuilder code, Item item, Spot from, Spot to)
 
   /** As {@link #push}, for an object or an array whose code has left its result in a local. */
   void pushNested(Hole.Nested nested, int result) {
-    Target target = item.target();
+    TargetType target = item.target();
     if (target != null && nested.forms().getFirst().made() == null) {
       pushByGeneralParser(target);
     } else if (target != null) {
@@ -54,7 +54,7 @@ record ValueCode(FormCode form, CodeBuilder code, Item item, Spot from, Spot to)
   }
 
   /** Returns the type that it pushed, or null if it pushed nothing. */
-  private @Nullable Class<?> pushMatched(Target held) {
+  private @Nullable Class<?> pushMatched(TargetType held) {
     Hole hole = item.hole();
     boolean whole = hole instanceof Hole.Whole && item.sort() == Sort.NUMBER;
     return switch (held.kind()) {
@@ -72,19 +72,19 @@ record ValueCode(FormCode form, CodeBuilder code, Item item, Spot from, Spot to)
   }
 
   private Class<?> make(String method, Class<?> type) {
-    call(code.aload(CURSOR), Making.class, method);
+    call(code.aload(CURSOR), MakingSteps.class, method);
     return type;
   }
 
-  private Class<?> makeDouble(Target held) {
+  private Class<?> makeDouble(TargetType held) {
     pushPlace(held);
-    call(code, Making.class, "ofDouble");
+    call(code, MakingSteps.class, "ofDouble");
     return double.class;
   }
 
-  private Class<?> makeConstant(Target held) {
+  private Class<?> makeConstant(TargetType held) {
     form.maker.push(code.aload(CURSOR), held.raw().getEnumConstants(), Object[].class);
-    call(code, Making.class, "ofConstant");
+    call(code, MakingSteps.class, "ofConstant");
     return Object.class;
   }
 
@@ -96,7 +96,7 @@ record ValueCode(FormCode form, CodeBuilder code, Item item, Spot from, Spot to)
     } else if (ValueLearner.isPlain(item.before())) {
       from.push(code.aload(LINE));
       to.push(code);
-      call(code, Making.class, "ofPlain");
+      call(code, MakingSteps.class, "ofPlain");
     } else {
       from.push(code.aload(CURSOR).aload(LINE));
       form.maker.push(code, new WideString(item.before()), WideString.class);
@@ -105,9 +105,9 @@ record ValueCode(FormCode form, CodeBuilder code, Item item, Spot from, Spot to)
     return String.class;
   }
 
-  private void pushByGeneralParser(Target target) {
+  private void pushByGeneralParser(TargetType target) {
     pushPlace(target);
-    call(code, Making.class, "ofAny");
+    call(code, MakingSteps.class, "ofAny");
     Class<?> type = target.raw();
     if (form.carrier(item.field()) != TypeKind.REFERENCE) {
       code.checkcast(box(type));
@@ -117,15 +117,15 @@ record ValueCode(FormCode form, CodeBuilder code, Item item, Spot from, Spot to)
     }
   }
 
-  private void pushPlace(Target target) {
+  private void pushPlace(TargetType target) {
     from.push(code.aload(CURSOR).aload(LINE));
     form.maker.push(
         code, new JsonValues.OfType(target.type(), target.shape()), JsonValues.OfType.class);
   }
 
-  private void wrap(Target target) {
+  private void wrap(TargetType target) {
     if (target.isOptional()) {
-      call(code, Making.class, "optional");
+      call(code, MakingSteps.class, "optional");
     }
   }
 

@@ -6,7 +6,7 @@ import static dev.reprise.data.skeleton.PackedLines.UPPER_HEX;
 
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Shape;
-import dev.reprise.data.json.Names;
+import dev.reprise.data.json.MemberNames;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -55,7 +55,7 @@ final class ValueLearner {
   }
 
   /** {@code held} is what the values are read as, if anything. */
-  Guess guess(Token.Sort sort, List<String> texts, @Nullable Target held) {
+  Guess guess(Token.Sort sort, List<String> texts, @Nullable TargetType held) {
     return switch (sort) {
       case NULL -> Guess.fixed("null");
       case FLAG -> new Guess(new Hole.Flag());
@@ -72,7 +72,7 @@ final class ValueLearner {
     return slots++ % PackedLines.SLOTS;
   }
 
-  private Hole number(List<String> texts, @Nullable Target held) {
+  private Hole number(List<String> texts, @Nullable TargetType held) {
     boolean fractional =
         held != null && List.of(Kind.FLOAT, Kind.DOUBLE, Kind.DECIMAL).contains(held.kind());
     Hole whole = fractional ? null : whole(texts, 0, 0);
@@ -110,7 +110,7 @@ final class ValueLearner {
         small ? Hole.Coding.SMALL : negative ? Hole.Coding.SIGNED : Hole.Coding.UNSIGNED, 0);
   }
 
-  private Guess string(List<String> texts, @Nullable Target held) {
+  private Guess string(List<String> texts, @Nullable TargetType held) {
     Hole constant = held != null && held.kind() == Kind.ENUM ? constant(held) : null;
     if (constant != null) {
       return Guess.quoted(constant);
@@ -231,12 +231,12 @@ final class ValueLearner {
   }
 
   /** Null for an enum with too many constants, or with one that JSON does not write plainly. */
-  private @Nullable Hole constant(Target held) {
+  private @Nullable Hole constant(TargetType held) {
     List<String> names = held.shape().members().stream().map(Shape.Member::jsonName).toList();
     if (!enums.containsKey(held.raw())
         && words.size() + names.size() <= MAX_WORDS
         && names.stream().allMatch(name -> name.matches("[ -~&&[^\"\\\\]]*"))) {
-      enums.put(held.raw(), new Hole.Constant(new Names(names), words.size()));
+      enums.put(held.raw(), new Hole.Constant(new MemberNames(names), words.size()));
       words.addAll(names);
     }
     return enums.get(held.raw());

@@ -17,28 +17,28 @@ import java.util.stream.Stream;
 /** Where the pipeline's code attaches more steps: one point, or after a union several. */
 record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points) implements Flow<T> {
   /** A place in a stage's tree of steps. */
-  record Point(Stage stage, List<Step> steps) {}
+  record Point(Stage stage, List<FusedStep> steps) {}
 
   @Override
   public <R> Flow<R> map(Class<R> resultType, Function<? super T, ? extends R> function) {
-    return then(resultType, next -> new Step.Mapped<T, R>(function, next));
+    return then(resultType, next -> new FusedStep.Mapped<T, R>(function, next));
   }
 
   @Override
   public Flow<T> filter(Predicate<? super T> keep) {
-    return then(type, next -> new Step.Filtered<T>(keep, next));
+    return then(type, next -> new FusedStep.Filtered<T>(keep, next));
   }
 
   @Override
   public <R> Flow<R> flatMap(Class<R> resultType, BiConsumer<? super T, Emitter<R>> function) {
-    return then(resultType, next -> new Step.FlatMapped<T, R>(function, next));
+    return then(resultType, next -> new FusedStep.FlatMapped<T, R>(function, next));
   }
 
   @Override
   public <S extends T> Flow<S> only(Class<S> subtype) {
     // Unless the JIT knows the class, comparing it is far quicker than asking it.
     Predicate<T> keep = subtype.isRecord() ? it -> it.getClass() == subtype : subtype::isInstance;
-    return then(subtype, next -> new Step.Filtered<T>(keep, next));
+    return then(subtype, next -> new FusedStep.Filtered<T>(keep, next));
   }
 
   @Override
@@ -51,14 +51,14 @@ record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points) imp
   public Flow<T> operator(String name) {
     var carried = new CarriedType.One<>(type);
     for (Point point : points) {
-      point.steps.add(new Step.Forwarded<>(point.stage.portTo(name), carried));
+      point.steps.add(new FusedStep.Forwarded<>(point.stage.portTo(name), carried));
     }
     return builder.add(name, Logic.Processed.passing(Long.class, carried), type);
   }
 
   @Override
   public <K> KeyedFlow<K, T> keyBy(Class<K> keyType, Function<? super T, ? extends K> key) {
-    var keying = new Step.Keying<T, K, T>(keyType, key, new CarriedType.One<>(type), it -> it);
+    var keying = new FusedStep.Keying<T, K, T>(keyType, key, new CarriedType.One<>(type), it -> it);
     return KeyedBranch.of(builder, points, keying);
   }
 
@@ -72,16 +72,16 @@ record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points) imp
     Formats.writer(format, type); // Refuses an unsupported type now, rather than on a node.
     var port = new Plan.Port(true, output, Formats.describe(format, type, output));
     for (Point point : points) {
-      point.steps.add(new Step.ToSink<>(point.stage.addPort(port), type, format));
+      point.steps.add(new FusedStep.ToSink<>(point.stage.addPort(port), type, format));
     }
   }
 
   /** Another flow out of this one's operator, such as its late records. */
-  <S> Branch<S> beside(Class<S> otherType, List<Step> steps) {
+  <S> Branch<S> beside(Class<S> otherType, List<FusedStep> steps) {
     return new Branch<>(builder, otherType, List.of(new Point(points.getFirst().stage, steps)));
   }
 
-  private <R> Branch<R> then(Class<R> resultType, Function<List<Step>, Step> step) {
+  private <R> Branch<R> then(Class<R> resultType, Function<List<FusedStep>, FusedStep> step) {
     List<Point> after = new ArrayList<>();
     for (Point point : points) {
       after.add(new Point(point.stage, new ArrayList<>()));

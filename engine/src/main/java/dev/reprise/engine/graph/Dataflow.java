@@ -49,13 +49,13 @@ public final class Dataflow {
       if (stage.logic() instanceof Logic.Source<?> source) {
         ForeignAnnotations.refuse(source.format(), source.inputType(), false, stage.name());
       }
-      for (Step step : Step.leaves(stage.steps())) {
-        if (step instanceof Step.ToSink<?> it) {
+      for (FusedStep step : FusedStep.leaves(stage.steps())) {
+        if (step instanceof FusedStep.ToSink<?> it) {
           ForeignAnnotations.refuse(it.format(), it.type(), true, stage.target(it.port()));
         }
       }
     }
-    Revisions.check(this);
+    RevisionCheck.check(this);
     Plan plan = plan(1, Map.of());
     for (Stage stage : stages) {
       if (stage.logic() instanceof Logic.Processed<?, ?, ?, ?> it

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * tables that it reads.
  */
 record Feeds<K, T>(DataflowBuilder builder, List<Feed<K, T>> all, List<TableHandle<?, ?>> tables) {
-  record Feed<K, T>(Branch.Point point, Step.Keying<?, K, T> keying) {}
+  record Feed<K, T>(Branch.Point point, FusedStep.Keying<?, K, T> keying) {}
 
   Class<K> keyType() {
     return all.getFirst().keying.keyType();
@@ -48,7 +48,7 @@ record Feeds<K, T>(DataflowBuilder builder, List<Feed<K, T>> all, List<TableHand
   /** Adds the operator that they feed, and returns its results. */
   <R> Branch<R> into(String name, Logic logic, Class<R> resultType) {
     for (Feed<K, T> feed : all) {
-      feed.point.steps().add(new Step.ToEdge(feed.point.stage().portTo(name), feed.keying));
+      feed.point.steps().add(new FusedStep.ToEdge(feed.point.stage().portTo(name), feed.keying));
     }
     Branch<R> results = builder.add(name, logic, resultType);
     tables.forEach(results.points().getFirst().stage()::read);
@@ -58,7 +58,7 @@ record Feeds<K, T>(DataflowBuilder builder, List<Feed<K, T>> all, List<TableHand
   /**
    * Lets {@code attach} add to {@code steps}, which get these records that an operator found late.
    */
-  void late(Branch<?> results, List<Step> steps, Consumer<Flow<T>> attach) {
+  void late(Branch<?> results, List<FusedStep> steps, Consumer<Flow<T>> attach) {
     attach.accept(results.beside(recordClass(), steps));
   }
 

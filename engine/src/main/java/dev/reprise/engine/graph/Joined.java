@@ -20,8 +20,8 @@ public record Joined<K, A, B, R>(
     long latenessMillis,
     boolean outer,
     JoinedFlow.Result<A, @Nullable B, R> result,
-    List<Step> lateLeft,
-    List<Step> lateRight)
+    List<FusedStep> lateLeft,
+    List<FusedStep> lateRight)
     implements Logic.Keyed {
 
   /** Which times make a pair. */

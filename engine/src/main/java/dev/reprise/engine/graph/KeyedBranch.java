@@ -29,7 +29,7 @@ record KeyedBranch<K, T>(
   private static final Pattern FIELD_NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_]*");
 
   static <K, T> KeyedBranch<K, T> of(
-      DataflowBuilder builder, List<Branch.Point> points, Step.Keying<?, K, T> keying) {
+      DataflowBuilder builder, List<Branch.Point> points, FusedStep.Keying<?, K, T> keying) {
     var feeds = points.stream().map(point -> new Feeds.Feed<>(point, keying)).toList();
     return new KeyedBranch<>(new Feeds<>(builder, feeds, List.of()), List.of(), 0, null);
   }
@@ -103,7 +103,7 @@ record KeyedBranch<K, T>(
       OnRecord<T, S, R> onRecord,
       OnTimer<K, S, R> onTimer,
       @Nullable OnTimer<K, S, R> onEnd) {
-    List<Step> lateSteps = new ArrayList<>();
+    List<FusedStep> lateSteps = new ArrayList<>();
     var logic =
         new Logic.Processed<>(
             feeds.keyType(),

@@ -50,7 +50,7 @@ public sealed interface Logic {
    *
    * @param undecodable whether those that can't be decoded do, besides the {@code chosen}
    */
-  record DeadLetters(boolean undecodable, SetAside chosen, List<Step> steps) {}
+  record DeadLetters(boolean undecodable, SetAside chosen, List<FusedStep> steps) {}
 
   record Source<T>(
       Class<T> inputType,
@@ -83,7 +83,7 @@ public sealed interface Logic {
       Class<S> stateType,
       List<StateField<?>> fields,
       long lifetimeMillis,
-      @Nullable List<Step> outOfOrder,
+      @Nullable List<FusedStep> outOfOrder,
       KeyedFlow.OnRecord<T, S, R> onRecord,
       KeyedFlow.OnTimer<K, S, R> onTimer,
       KeyedFlow.@Nullable OnTimer<K, S, R> onEnd)
@@ -163,7 +163,7 @@ public sealed interface Logic {
       long latenessMillis,
       List<Aggregate<T, ?>> aggregates,
       WindowedFlow.Result<K, List<Object>, R> result,
-      List<Step> lateSteps)
+      List<FusedStep> lateSteps)
       implements Keyed {
     /** A key's panes, newest first, each with its start and totals; or, if many, a tree of them. */
     @Override

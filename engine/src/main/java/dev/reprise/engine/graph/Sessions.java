@@ -21,7 +21,7 @@ public record Sessions<K, T, R>(
     long latenessMillis,
     List<Aggregate<T, ?>> aggregates,
     WindowedFlow.Result<K, List<Object>, R> result,
-    List<Step> lateSteps)
+    List<FusedStep> lateSteps)
     implements Logic.Keyed {
 
   /** A key's newest session, and a tree of the older ones if it has any. */

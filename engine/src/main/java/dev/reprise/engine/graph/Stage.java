@@ -10,7 +10,7 @@ import java.util.List;
 public final class Stage {
   private final String name;
   private final Logic logic;
-  private final List<Step> steps = new ArrayList<>();
+  private final List<FusedStep> steps = new ArrayList<>();
   private final List<Plan.Port> ports = new ArrayList<>();
   private final List<TableHandle<?, ?>> tables = new ArrayList<>();
 
@@ -28,7 +28,7 @@ public final class Stage {
   }
 
   /** The steps that take each of the logic's results, in order. */
-  public List<Step> steps() {
+  public List<FusedStep> steps() {
     return steps;
   }
 

@@ -18,7 +18,7 @@ record WindowedBranch<K, T>(
         List<Aggregate<T, ?>> aggregates,
         Result<K, List<Object>, Object> result,
         long latenessMillis,
-        List<Step> lateSteps);
+        List<FusedStep> lateSteps);
   }
 
   @Override
@@ -63,7 +63,7 @@ record WindowedBranch<K, T>(
       Class<R> resultType,
       List<Aggregate<T, ?>> aggregates,
       Result<K, List<Object>, Object> result) {
-    List<Step> lateSteps = new ArrayList<>();
+    List<FusedStep> lateSteps = new ArrayList<>();
     Branch<R> results =
         feeds.into(name, division.of(aggregates, result, latenessMillis, lateSteps), resultType);
     feeds.late(results, lateSteps, late);

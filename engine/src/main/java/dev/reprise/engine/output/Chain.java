@@ -6,8 +6,8 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.format.Formats;
 import dev.reprise.data.record.Keys;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.FusedStep;
 import dev.reprise.engine.graph.Stage;
-import dev.reprise.engine.graph.Step;
 import dev.reprise.store.manifest.Plan;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +30,7 @@ public final class Chain {
   }
 
   /** An emitter that passes each record to all of the steps, in order. */
-  public Emitter<Object> link(List<Step> steps) {
+  public Emitter<Object> link(List<FusedStep> steps) {
     if (steps.isEmpty()) {
       return record -> {};
     }
@@ -40,15 +40,15 @@ public final class Chain {
         : specialized.create(ForkStep.class, first, link(steps.subList(1, steps.size())));
   }
 
-  private Emitter<Object> link(Step step) {
+  private Emitter<Object> link(FusedStep step) {
     return switch (step) {
-      case Step.Mapped<?, ?> map ->
+      case FusedStep.Mapped<?, ?> map ->
           specialized.create(MapStep.class, map.function(), link(map.next()));
-      case Step.Filtered<?> filter ->
+      case FusedStep.Filtered<?> filter ->
           specialized.create(FilterStep.class, filter.keep(), link(filter.next()));
-      case Step.FlatMapped<?, ?> flatMap ->
+      case FusedStep.FlatMapped<?, ?> flatMap ->
           specialized.create(FlatMapStep.class, flatMap.function(), link(flatMap.next()));
-      case Step.ToEdge edge ->
+      case FusedStep.ToEdge edge ->
           specialized.create(
               EdgeWriter.class,
               edge.keying(),
@@ -56,12 +56,13 @@ public final class Chain {
               firstRoute(edge.port()),
               consumers(edge.port()),
               keyGroups);
-      case Step.Forwarded<?> forward -> link(new Step.ToEdge(forward.port(), ownKey(forward)));
-      case Step.ToSink<?> sink -> link(sink);
+      case FusedStep.Forwarded<?> forward ->
+          link(new FusedStep.ToEdge(forward.port(), ownKey(forward)));
+      case FusedStep.ToSink<?> sink -> link(sink);
     };
   }
 
-  private <T> Emitter<Object> link(Step.ToSink<T> sink) {
+  private <T> Emitter<Object> link(FusedStep.ToSink<T> sink) {
     return specialized.create(
         SinkWriter.class,
         Formats.writer(sink.format(), sink.type()),
@@ -70,7 +71,7 @@ public final class Chain {
   }
 
   /** Gives every record the lowest number that belongs to the consumer with this task's index. */
-  private <T> Step.Keying<T, Long, T> ownKey(Step.Forwarded<T> forward) {
+  private <T> FusedStep.Keying<T, Long, T> ownKey(FusedStep.Forwarded<T> forward) {
     int consumers = consumers(forward.port());
     var bytes = new ByteWriter();
     for (long number = 0; ; number++) {
@@ -79,7 +80,7 @@ public final class Chain {
       int group = Keys.group(Keys.hash(bytes.array(), 0, bytes.size()), keyGroups);
       if (Keys.owner(group, keyGroups, consumers) == taskIndex % consumers) {
         Long key = number;
-        return new Step.Keying<>(Long.class, _ -> key, forward.type(), record -> record);
+        return new FusedStep.Keying<>(Long.class, _ -> key, forward.type(), record -> record);
       }
     }
   }

@@ -9,7 +9,7 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Codec;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.record.Keys;
-import dev.reprise.engine.graph.Step;
+import dev.reprise.engine.graph.FusedStep;
 import java.util.Objects;
 import java.util.function.Function;
 
@@ -28,7 +28,11 @@ final class EdgeWriter<S, K, T> implements Emitter<S> {
   private final ByteWriter key = new ByteWriter();
 
   EdgeWriter(
-      Step.Keying<S, K, T> keying, Outbox outbox, int firstRoute, int consumers, int keyGroups) {
+      FusedStep.Keying<S, K, T> keying,
+      Outbox outbox,
+      int firstRoute,
+      int consumers,
+      int keyGroups) {
     this.keyOf = keying.key();
     this.valueOf = keying.value();
     this.inlineKeys = InlineKeys.of(keying.keyType());

@@ -9,9 +9,9 @@ import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Shape;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.FusedStep;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.graph.Stage;
-import dev.reprise.engine.graph.Step;
 import dev.reprise.store.Json;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -42,13 +42,13 @@ public final class GainedFields {
     }
   }
 
-  private void addSinks(List<Step> steps) {
-    for (Step step : steps) {
+  private void addSinks(List<FusedStep> steps) {
+    for (FusedStep step : steps) {
       switch (step) {
-        case Step.Mapped<?, ?> map -> addSinks(map.next());
-        case Step.Filtered<?> filter -> addSinks(filter.next());
-        case Step.FlatMapped<?, ?> flatMap -> addSinks(flatMap.next());
-        case Step.ToSink<?> sink -> add(Shape.of(Codecs.of(sink.type()).schema()));
+        case FusedStep.Mapped<?, ?> map -> addSinks(map.next());
+        case FusedStep.Filtered<?> filter -> addSinks(filter.next());
+        case FusedStep.FlatMapped<?, ?> flatMap -> addSinks(flatMap.next());
+        case FusedStep.ToSink<?> sink -> add(Shape.of(Codecs.of(sink.type()).schema()));
         default -> {}
       }
     }

@@ -7,7 +7,7 @@ import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.api.connect.Source.Status;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
-import dev.reprise.data.format.Unreadable;
+import dev.reprise.data.format.UnreadableLine;
 import dev.reprise.data.record.Keys;
 import dev.reprise.data.record.Records;
 import dev.reprise.store.Checked;
@@ -295,11 +295,11 @@ final class FileReader implements Source.Reader {
     if (framed != null && !framed.framing.isLines()) {
       throw new IOException(
           "%s has a block or a record at byte %d that can't be passed over: %s"
-              .formatted(name, read.offset(), Unreadable.TOO_LONG));
+              .formatted(name, read.offset(), UnreadableLine.TOO_LONG));
     }
     var line = new ByteWriter();
-    Unreadable.write(
-        Unreadable.TOO_LONG, new Bytes(buffer, START, START + Records.MAX_BYTES), line);
+    UnreadableLine.write(
+        UnreadableLine.TOO_LONG, new Bytes(buffer, START, START + Records.MAX_BYTES), line);
     ReadSoFar before = read;
     for (long rest = left; rest > 0; ) {
       int got = fill(buffer, (int) Math.min(Records.MAX_BYTES, rest));

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A table's pages. Changed entries and clean ones are appended to separate tails. */
 final class EntryLog {
-  /** What {@link Table#NONE} refers to, so that touching it needs no branch. */
+  /** What {@link CellTable#NONE} refers to, so that touching it needs no branch. */
   private static final long NOWHERE = Arena.global().allocate(64, 8).address();
 
   private final MemoryBudget.Account account;
@@ -82,7 +82,7 @@ final class EntryLog {
   /** Makes room for an entry, and returns its reference. */
   int append(int size, boolean changed) {
     Page page = changed ? dirtyTail : cleanTail;
-    if (page == null || size > page.size - page.used - Entry.OVERRUN_BYTES) {
+    if (page == null || size > page.size - page.used - MemoryEntry.OVERRUN_BYTES) {
       page = addPage(size, changed);
     }
     page.used += size;
@@ -96,7 +96,7 @@ final class EntryLog {
       pages = Arrays.copyOf(pages, number * 2);
       bases = Arrays.copyOf(bases, number * 2);
     }
-    int size = Math.max(entrySize + Entry.OVERRUN_BYTES, PAGE_BYTES);
+    int size = Math.max(entrySize + MemoryEntry.OVERRUN_BYTES, PAGE_BYTES);
     var page = new Page(number, account.take(size), size, changed ? Phase.DIRTY : Phase.CLEAN);
     pages[number] = page;
     bases[number] = page.address + (changed ? 1 : 0);

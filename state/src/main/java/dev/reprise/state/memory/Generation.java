@@ -72,12 +72,13 @@ public final class Generation {
     private void collect(int page, int used) {
       for (int offset = 0; offset < used; ) {
         long entry = bases[page] + offset;
-        long layout = Entry.layout(entry);
-        if (!Entry.has(layout, Entry.UNWRITTEN)
-            && !(Entry.has(layout, Entry.FRESH) && Entry.isEmpty(entry, layout))) {
-          order[count++] = (Entry.hash(entry) & -1L << 32) | (long) page << 13 | offset >>> 3;
+        long layout = MemoryEntry.layout(entry);
+        if (!MemoryEntry.has(layout, MemoryEntry.UNWRITTEN)
+            && !(MemoryEntry.has(layout, MemoryEntry.FRESH)
+                && MemoryEntry.isEmpty(entry, layout))) {
+          order[count++] = (MemoryEntry.hash(entry) & -1L << 32) | (long) page << 13 | offset >>> 3;
         }
-        offset += Entry.size(layout);
+        offset += MemoryEntry.size(layout);
       }
     }
 
@@ -87,10 +88,11 @@ public final class Generation {
 
     private void sortTies(int from, int to) {
       Comparator<Long> byHash =
-          Comparator.comparing(item -> Entry.hash(address(item)), Long::compareUnsigned);
+          Comparator.comparing(item -> MemoryEntry.hash(address(item)), Long::compareUnsigned);
       Long[] ties = Arrays.stream(order, from, to).boxed().toArray(Long[]::new);
       Arrays.sort(
-          ties, byHash.thenComparing(item -> Entry.key(address(item)), Arrays::compareUnsigned));
+          ties,
+          byHash.thenComparing(item -> MemoryEntry.key(address(item)), Arrays::compareUnsigned));
       for (int i = from; i < to; i++) {
         order[i] = ties[i - from];
       }
@@ -107,23 +109,23 @@ public final class Generation {
         touch(Math.min(count, next + TOUCH_AHEAD));
       }
       long entry = address(order[next++]);
-      long layout = Entry.layout(entry);
-      hash = Entry.hash(entry);
-      wake = Entry.wake(entry);
-      keyLength = Entry.keyLength(layout);
-      valueLength = Entry.valueLength(layout);
+      long layout = MemoryEntry.layout(entry);
+      hash = MemoryEntry.hash(entry);
+      wake = MemoryEntry.wake(entry);
+      keyLength = MemoryEntry.keyLength(layout);
+      valueLength = MemoryEntry.valueLength(layout);
       int length = length();
       if (length + 32 > bytes.length) {
         bytes = new byte[length + 32 + length / 4];
       }
-      Entry.read(entry, layout, bytes);
+      MemoryEntry.read(entry, layout, bytes);
       return true;
     }
 
     private void touch(int to) {
       long sum = 0;
       for (int i = next; i < to; i++) {
-        sum += Entry.touch(address(order[i]));
+        sum += MemoryEntry.touch(address(order[i]));
       }
       touched = sum;
     }

@@ -18,7 +18,7 @@ public final class OpenValue {
 
   void open(long newEntry, int keyLength, int valueLength) {
     entry = newEntry;
-    address = newEntry + Entry.valueOffset(keyLength);
+    address = newEntry + MemoryEntry.valueOffset(keyLength);
     length = valueLength;
   }
 
@@ -72,11 +72,11 @@ public final class OpenValue {
   }
 
   public long wake() {
-    return Entry.wake(entry);
+    return MemoryEntry.wake(entry);
   }
 
   /** A timer that moves later needs no new place in the queue. */
   public void postponeWake(long time) {
-    Entry.wake(entry, Math.max(time, wake()));
+    MemoryEntry.wake(entry, Math.max(time, wake()));
   }
 }

@@ -16,7 +16,7 @@ public final class Prefetched {
   /** The same for the key that was last found due. */
   long due;
 
-  private final byte[] scratch = new byte[Entry.SHORT_BYTES + 32];
+  private final byte[] scratch = new byte[MemoryEntry.SHORT_BYTES + 32];
   private final OpenValue inPlace = new OpenValue();
   private final LongUnaryOperator locate;
   private long entry;
@@ -55,16 +55,16 @@ public final class Prefetched {
       return false;
     }
     long at = EntryLog.addressOf(place);
-    long layout = Entry.layout(at);
-    if (!Entry.isLiveAndShort(layout, length)
-        || Entry.hash(at) != hash
-        || !Native.matches(at + Entry.HEADER_BYTES, key, offset, length)) {
+    long layout = MemoryEntry.layout(at);
+    if (!MemoryEntry.isLiveAndShort(layout, length)
+        || MemoryEntry.hash(at) != hash
+        || !Native.matches(at + MemoryEntry.HEADER_BYTES, key, offset, length)) {
       return false;
     }
     entry = at;
-    valueAddress = at + Entry.valueOffset(length);
-    Native.readWords(valueAddress, scratch, 0, Entry.valueLength(layout));
-    value.reset(scratch, 0, Entry.valueLength(layout));
+    valueAddress = at + MemoryEntry.valueOffset(length);
+    Native.readWords(valueAddress, scratch, 0, MemoryEntry.valueLength(layout));
+    value.reset(scratch, 0, MemoryEntry.valueLength(layout));
     return true;
   }
 
@@ -88,35 +88,36 @@ public final class Prefetched {
       }
     }
     long at = EntryLog.addressOf(places[index]);
-    inPlace.open(at, length, Entry.valueLength(Entry.layout(at)));
-    return Entry.hash(at) == hash && Native.matches(at + Entry.HEADER_BYTES, key, offset, length);
+    inPlace.open(at, length, MemoryEntry.valueLength(MemoryEntry.layout(at)));
+    return MemoryEntry.hash(at) == hash
+        && Native.matches(at + MemoryEntry.HEADER_BYTES, key, offset, length);
   }
 
   private static boolean isLive(long place, int keyLength) {
     return EntryLog.isDirtyAt(place)
-        && Entry.isLiveWithValue(Entry.layout(EntryLog.addressOf(place)), keyLength);
+        && MemoryEntry.isLiveWithValue(MemoryEntry.layout(EntryLog.addressOf(place)), keyLength);
   }
 
   /** The wake time of the key that has just been opened. */
   public long wake() {
-    return Entry.wake(entry);
+    return MemoryEntry.wake(entry);
   }
 
   /** Changes the open key, unless that takes a new entry or a new timer. */
   public boolean update(byte[] value, int length, long wake) {
     long at = entry;
-    if (at == 0 || wake < Entry.wake(at)) {
+    if (at == 0 || wake < MemoryEntry.wake(at)) {
       return false;
     }
-    long layout = Entry.layout(at);
-    if (length != Entry.valueLength(layout)) {
-      if (!Entry.fits(layout, length)) {
+    long layout = MemoryEntry.layout(at);
+    if (length != MemoryEntry.valueLength(layout)) {
+      if (!MemoryEntry.fits(layout, length)) {
         return false;
       }
-      Entry.resize(at, layout, length);
+      MemoryEntry.resize(at, layout, length);
     }
     Native.writeWords(valueAddress, value, 0, length);
-    Entry.wake(at, wake);
+    MemoryEntry.wake(at, wake);
     return true;
   }
 }

@@ -46,7 +46,7 @@ final class SlotIndex {
     return Native.getLong(address(position));
   }
 
-  /** The reference in the first slot with a tag, or {@link Table#NONE}. */
+  /** The reference in the first slot with a tag, or {@link CellTable#NONE}. */
   int first(int tag) {
     int at = home(tag);
     long slot = get(at);

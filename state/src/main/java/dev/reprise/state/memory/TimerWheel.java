@@ -37,7 +37,7 @@ public final class TimerWheel {
   }
 
   private final MemoryBudget.Account account;
-  private final Table table;
+  private final CellTable table;
   private final List<Long> pages = new ArrayList<>();
   private long freeChunk;
 
@@ -70,7 +70,7 @@ public final class TimerWheel {
   private long touched;
 
   /** The table's entries are touched as their timers come near. */
-  public TimerWheel(MemoryBudget.Account account, Table table) {
+  public TimerWheel(MemoryBudget.Account account, CellTable table) {
     this.account = account;
     this.table = table;
   }

@@ -1,7 +1,7 @@
 package dev.reprise.store.manifest;
 
 import dev.reprise.store.Content;
-import dev.reprise.store.Renaming;
+import dev.reprise.store.RenamingStore;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashMap;
@@ -11,7 +11,7 @@ import java.util.UUID;
 import java.util.concurrent.Executor;
 
 /** Files called {@code MARK-ID}, which are renamed into view. A ticket is that hidden name. */
-record HiddenCopies(Renaming folder) implements OutputFolder.Hiding {
+record HiddenCopies(RenamingStore folder) implements OutputFolder.Hiding {
   @Override
   public String hide(String mark, String file, Content content) throws IOException {
     String hidden = mark + "-" + UUID.randomUUID();

@@ -7,7 +7,7 @@ import dev.reprise.store.Deferring;
 import dev.reprise.store.Identity;
 import dev.reprise.store.Json;
 import dev.reprise.store.Parallel;
-import dev.reprise.store.Renaming;
+import dev.reprise.store.RenamingStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
 import dev.reprise.store.Stores;
@@ -61,7 +61,7 @@ public final class OutputFolder {
     marks = hidden(pipeline) + output + "/.";
     hiding =
         switch (folder) {
-          case Renaming renaming -> new HiddenCopies(renaming);
+          case RenamingStore renaming -> new HiddenCopies(renaming);
           case Deferring deferring -> new Tickets(deferring);
           default -> throw new IOException(folder.url() + " can't be an output folder");
         };

@@ -9,7 +9,7 @@ import dev.reprise.store.Checked;
 import dev.reprise.store.Content;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.MemoryStore;
-import dev.reprise.store.Renaming;
+import dev.reprise.store.RenamingStore;
 import dev.reprise.store.Store;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -176,7 +176,7 @@ class OutputFolderTest {
         (Store)
             Proxy.newProxyInstance(
                 Store.class.getClassLoader(),
-                new Class<?>[] {Renaming.class},
+                new Class<?>[] {RenamingStore.class},
                 (_, method, arguments) -> {
                   if (!method.getName().equals("create")) {
                     return method.invoke(folder, arguments);
@@ -272,7 +272,7 @@ class OutputFolderTest {
     return (Store)
         Proxy.newProxyInstance(
             Store.class.getClassLoader(),
-            new Class<?>[] {Renaming.class},
+            new Class<?>[] {RenamingStore.class},
             (_, method, arguments) -> {
               if (calls.getAndIncrement() == beforeCall) {
                 interruption.run();

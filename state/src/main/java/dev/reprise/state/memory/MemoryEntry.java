@@ -17,7 +17,7 @@ import dev.reprise.state.run.Timer;
  * A value length of -1 means no value. An entry with neither value nor wake time is <em>empty</em>:
  * it says that the key is absent, whatever older runs hold.
  */
-final class Entry {
+final class MemoryEntry {
   static final int HEADER_BYTES = 24;
   static final int MAX_SPARE = 4095;
   static final int SHORT_BYTES = 127;
@@ -36,7 +36,7 @@ final class Entry {
 
   private static final int KEY_BITS = 17;
 
-  private Entry() {}
+  private MemoryEntry() {}
 
   static long hash(long entry) {
     return Native.getLong(entry);

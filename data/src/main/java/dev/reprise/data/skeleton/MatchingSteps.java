@@ -7,10 +7,10 @@ import static dev.reprise.data.bytes.Unchecked.getLong;
 import dev.reprise.data.bytes.Digits;
 import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.json.JsonValues;
-import dev.reprise.data.json.Names;
+import dev.reprise.data.json.MemberNames;
 
 /** The small steps of matching, which generated code calls by name. See {@link LineCursor}. */
-final class Matching {
+final class MatchingSteps {
   /** The line has something else here. */
   static final int NO = -1;
 
@@ -24,7 +24,7 @@ final class Matching {
   static final long TRUE = 0x65757274L;
   static final long FALSE = 0x65736C6166L;
 
-  private Matching() {}
+  private MatchingSteps() {}
 
   /** Whether the line has the first {@code length} bytes of these three words. */
   static boolean text(byte[] line, int at, int offset, long a, long b, long c, int length) {
@@ -84,7 +84,7 @@ final class Matching {
   }
 
   /** One of an enum's constants, in plain ASCII. */
-  static int constant(LineCursor cursor, byte[] line, int at, Names constants) {
+  static int constant(LineCursor cursor, byte[] line, int at, MemberNames constants) {
     int length =
         LittleEndian.firstMarked(
             specialInJson(getLong(line, at)), specialInJson(getLong(line, at + 8L)));

@@ -9,9 +9,9 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A stateless step inside a stage. Steps form a tree, whose leaves write to the stage's ports. */
-public sealed interface Step {
+public sealed interface FusedStep {
   /** The steps at the ends of a tree, which write to ports. */
-  static List<Step> leaves(List<Step> steps) {
+  static List<FusedStep> leaves(List<FusedStep> steps) {
     return steps.stream()
         .flatMap(step ->
             switch (step) {
@@ -23,12 +23,13 @@ public sealed interface Step {
         .toList();
   }
 
-  record Mapped<T, R>(Function<? super T, ? extends R> function, List<Step> next) implements Step {}
+  record Mapped<T, R>(Function<? super T, ? extends R> function, List<FusedStep> next)
+      implements FusedStep {}
 
-  record Filtered<T>(Predicate<? super T> keep, List<Step> next) implements Step {}
+  record Filtered<T>(Predicate<? super T> keep, List<FusedStep> next) implements FusedStep {}
 
-  record FlatMapped<T, R>(BiConsumer<? super T, Emitter<R>> function, List<Step> next)
-      implements Step {}
+  record FlatMapped<T, R>(BiConsumer<? super T, Emitter<R>> function, List<FusedStep> next)
+      implements FusedStep {}
 
   /** How a record of type {@code S} becomes a key and a value. */
   record Keying<S, K, T>(
@@ -41,10 +42,10 @@ public sealed interface Step {
     }
   }
 
-  record ToEdge(int port, Keying<?, ?, ?> keying) implements Step {}
+  record ToEdge(int port, Keying<?, ?, ?> keying) implements FusedStep {}
 
   /** To the task of the next operator that has this task's index. */
-  record Forwarded<T>(int port, CarriedType<T> type) implements Step {}
+  record Forwarded<T>(int port, CarriedType<T> type) implements FusedStep {}
 
-  record ToSink<T>(int port, Class<T> type, Format<? super T> format) implements Step {}
+  record ToSink<T>(int port, Class<T> type, Format<? super T> format) implements FusedStep {}
 }

@@ -20,7 +20,7 @@ import java.util.function.IntConsumer;
  *
  * <p>Entries are named by references, which last until the next call that changes the table.
  */
-public final class Table {
+public final class CellTable {
   /** The reference of no entry. */
   public static final int NONE = 0;
 
@@ -44,7 +44,7 @@ public final class Table {
   @SuppressWarnings("UnusedVariable") // Keeps loads alive whose purpose is to fill the cache.
   private long touched;
 
-  public Table(MemoryBudget.Account account) {
+  public CellTable(MemoryBudget.Account account) {
     index = new SlotIndex(account);
     log = new EntryLog(account);
   }
@@ -87,10 +87,10 @@ public final class Table {
       places[i] = placeOf(hashes[i]);
     }
     for (int i = 0; large && i < count; i++) {
-      sum += Entry.touch(EntryLog.addressOf(places[i]));
+      sum += MemoryEntry.touch(EntryLog.addressOf(places[i]));
     }
     for (int i = 0; large && i < count; i++) {
-      sum += Entry.touchEnd(EntryLog.addressOf(places[i]));
+      sum += MemoryEntry.touchEnd(EntryLog.addressOf(places[i]));
     }
     touched = sum;
     return places;
@@ -105,8 +105,8 @@ public final class Table {
     for (int at = index.home((int) hash); (slot = index.get(at)) != 0; at = index.next(at)) {
       if (SlotIndex.tag(slot) == (int) hash) {
         long entry = log.address((int) slot);
-        if (Entry.hash(entry) == hash) {
-          if (Entry.hasKey(entry, key, offset, length)) {
+        if (MemoryEntry.hash(entry) == hash) {
+          if (MemoryEntry.hasKey(entry, key, offset, length)) {
             return (int) slot;
           }
           collided = true;
@@ -122,7 +122,7 @@ public final class Table {
     long slot;
     for (int at = index.home((int) hash); (slot = index.get(at)) != 0; at = index.next(at)) {
       if (SlotIndex.tag(slot) == (int) hash
-          && Entry.hash(log.address((int) slot)) == hash
+          && MemoryEntry.hash(log.address((int) slot)) == hash
           && (first == NONE || wakesBefore(log.address((int) slot), log.address(first)))) {
         first = (int) slot;
         if (!collided) {
@@ -134,23 +134,23 @@ public final class Table {
   }
 
   private static boolean wakesBefore(long entry, long other) {
-    return Entry.wake(entry) != Entry.wake(other)
-        ? Entry.wake(entry) < Entry.wake(other)
-        : Arrays.compareUnsigned(Entry.key(entry), Entry.key(other)) < 0;
+    return MemoryEntry.wake(entry) != MemoryEntry.wake(other)
+        ? MemoryEntry.wake(entry) < MemoryEntry.wake(other)
+        : Arrays.compareUnsigned(MemoryEntry.key(entry), MemoryEntry.key(other)) < 0;
   }
 
   /** Gives the key of an entry whose timer is about to fire, and notes where that entry is. */
   public void takeDue(int reference, ByteWriter out) {
     prefetched.due = log.locate(reference);
-    Entry.appendKey(log.address(reference), out);
+    MemoryEntry.appendKey(log.address(reference), out);
   }
 
   public long wake(int reference) {
-    return Entry.wake(log.address(reference));
+    return MemoryEntry.wake(log.address(reference));
   }
 
   public boolean hasValue(int reference) {
-    return Entry.valueLength(Entry.layout(log.address(reference))) >= 0;
+    return MemoryEntry.valueLength(MemoryEntry.layout(log.address(reference))) >= 0;
   }
 
   public boolean isDirty(int reference) {
@@ -160,39 +160,43 @@ public final class Table {
   /** Points {@code value} at a copy of the entry's value, if it has one. */
   public boolean read(int reference, ByteReader value) {
     long entry = log.address(reference);
-    long layout = Entry.layout(entry);
-    int length = Entry.valueLength(layout);
+    long layout = MemoryEntry.layout(entry);
+    int length = MemoryEntry.valueLength(layout);
     if (length < 0) {
       return false;
     }
     if (length + 32 > scratch.length) {
       scratch = new byte[length + 32 + length / 4];
     }
-    Entry.readValue(entry, layout, scratch);
+    MemoryEntry.readValue(entry, layout, scratch);
     value.reset(scratch, 0, length);
     return true;
   }
 
   public StoredCell copy(int reference) {
     long entry = log.address(reference);
-    long layout = Entry.layout(entry);
-    var bytes = new byte[Entry.keyLength(layout) + Math.max(Entry.valueLength(layout), 0)];
-    Entry.read(entry, layout, bytes);
+    long layout = MemoryEntry.layout(entry);
+    var bytes =
+        new byte[MemoryEntry.keyLength(layout) + Math.max(MemoryEntry.valueLength(layout), 0)];
+    MemoryEntry.read(entry, layout, bytes);
     return new StoredCell(
-        Entry.hash(entry),
+        MemoryEntry.hash(entry),
         bytes,
-        Entry.keyLength(layout),
-        Entry.valueLength(layout),
-        Entry.wake(entry));
+        MemoryEntry.keyLength(layout),
+        MemoryEntry.valueLength(layout),
+        MemoryEntry.wake(entry));
   }
 
   /** Adds a cell as the runs have it. Its value follows its key in {@code bytes}. */
   public int load(long hash, byte[] bytes, int offset, int keyLength, int valueLength, long wake) {
     int reference = append(hash, keyLength, valueLength, 0, wake, 0, false);
     long entry = log.address(reference);
-    Native.writeWords(entry + Entry.HEADER_BYTES, bytes, offset, keyLength);
+    Native.writeWords(entry + MemoryEntry.HEADER_BYTES, bytes, offset, keyLength);
     Native.writeWords(
-        entry + Entry.valueOffset(keyLength), bytes, offset + keyLength, Math.max(valueLength, 0));
+        entry + MemoryEntry.valueOffset(keyLength),
+        bytes,
+        offset + keyLength,
+        Math.max(valueLength, 0));
     index.add((int) hash, reference);
     return reference;
   }
@@ -203,29 +207,30 @@ public final class Table {
    * @param fresh whether it is known that no run has a cell for the key
    */
   public int create(byte[] key, int offset, int length, long hash, int valueBytes, boolean fresh) {
-    int reference = append(hash, length, -1, valueBytes, NO_WAKE, fresh ? Entry.FRESH : 0, true);
-    Native.writeWords(log.address(reference) + Entry.HEADER_BYTES, key, offset, length);
+    int reference =
+        append(hash, length, -1, valueBytes, NO_WAKE, fresh ? MemoryEntry.FRESH : 0, true);
+    Native.writeWords(log.address(reference) + MemoryEntry.HEADER_BYTES, key, offset, length);
     index.add((int) hash, reference);
     return reference;
   }
 
   /**
-   * Appends a header. Room beyond {@link Entry#MAX_SPARE} can't be spare, so it counts as a value,
-   * which the caller must then write.
+   * Appends a header. Room beyond {@link MemoryEntry#MAX_SPARE} can't be spare, so it counts as a
+   * value, which the caller must then write.
    */
   private int append(
       long hash, int keyLength, int valueLength, int room, long wake, int flags, boolean changed) {
-    int length = room > Entry.MAX_SPARE / 2 ? room : valueLength;
+    int length = room > MemoryEntry.MAX_SPARE / 2 ? room : valueLength;
     int needed = Math.max(room, Math.max(length, 0));
-    int slack = changed ? Math.min(1 + needed / 8, Entry.MAX_SPARE / 4) : 0;
-    int size = Math.max(32, (Entry.valueOffset(keyLength) + needed + slack + 7) & ~7);
-    int spare = size - Entry.valueOffset(keyLength) - Math.max(length, 0);
-    long layout = Entry.layout(keyLength, length, spare, flags);
+    int slack = changed ? Math.min(1 + needed / 8, MemoryEntry.MAX_SPARE / 4) : 0;
+    int size = Math.max(32, (MemoryEntry.valueOffset(keyLength) + needed + slack + 7) & ~7);
+    int spare = size - MemoryEntry.valueOffset(keyLength) - Math.max(length, 0);
+    long layout = MemoryEntry.layout(keyLength, length, spare, flags);
     int reference = log.append(size, changed);
     long entry = log.address(reference);
     Native.putLong(entry, hash);
-    Entry.wake(entry, wake);
-    Entry.layout(entry, layout);
+    MemoryEntry.wake(entry, wake);
+    MemoryEntry.layout(entry, layout);
     if (!changed && length < 0 && wake == NO_WAKE) {
       log.page(reference).emptyBytes += size;
     }
@@ -235,11 +240,12 @@ public final class Table {
   /** Sets the value, or with a length of -1 removes it. Returns the entry's new reference. */
   public int write(int reference, byte[] value, int offset, int length) {
     int current = reference;
-    if (!log.isDirty(reference) || !Entry.fits(Entry.layout(log.address(reference)), length)) {
+    if (!log.isDirty(reference)
+        || !MemoryEntry.fits(MemoryEntry.layout(log.address(reference)), length)) {
       current = copyToTail(reference, -1, Math.max(length, 0));
     }
     long entry = log.address(current);
-    Entry.writeValue(entry, Entry.layout(entry), value, offset, length);
+    MemoryEntry.writeValue(entry, MemoryEntry.layout(entry), value, offset, length);
     return current;
   }
 
@@ -247,36 +253,41 @@ public final class Table {
   public int wake(int reference, long time) {
     int current = reference;
     if (!log.isDirty(reference)) {
-      current = copyToTail(reference, Entry.valueLength(Entry.layout(log.address(reference))), 0);
+      current =
+          copyToTail(
+              reference, MemoryEntry.valueLength(MemoryEntry.layout(log.address(reference))), 0);
     }
-    Entry.wake(log.address(current), time);
+    MemoryEntry.wake(log.address(current), time);
     return current;
   }
 
   /** Makes a dirty copy of the key, the wake time, and {@code valueLength} bytes of the value. */
   private int copyToTail(int reference, int valueLength, int room) {
     long old = log.address(reference);
-    long layout = Entry.layout(old);
+    long layout = MemoryEntry.layout(old);
     Page page = log.page(reference);
     boolean fresh =
         page.phase == Phase.DIRTY
-            ? Entry.has(layout, Entry.FRESH)
-            : page.phase == Phase.CLEAN && Entry.isEmpty(old, layout);
-    long hash = Entry.hash(old);
-    int keyLength = Entry.keyLength(layout);
-    int flags = fresh ? Entry.FRESH : 0;
-    int copy = append(hash, keyLength, valueLength, room, Entry.wake(old), flags, true);
-    int bytes = Entry.valueOffset(keyLength) - Entry.HEADER_BYTES + Math.max(valueLength, 0);
-    Native.copyWords(old + Entry.HEADER_BYTES, log.address(copy) + Entry.HEADER_BYTES, bytes);
+            ? MemoryEntry.has(layout, MemoryEntry.FRESH)
+            : page.phase == Phase.CLEAN && MemoryEntry.isEmpty(old, layout);
+    long hash = MemoryEntry.hash(old);
+    int keyLength = MemoryEntry.keyLength(layout);
+    int flags = fresh ? MemoryEntry.FRESH : 0;
+    int copy = append(hash, keyLength, valueLength, room, MemoryEntry.wake(old), flags, true);
+    int bytes =
+        MemoryEntry.valueOffset(keyLength) - MemoryEntry.HEADER_BYTES + Math.max(valueLength, 0);
+    Native.copyWords(
+        old + MemoryEntry.HEADER_BYTES, log.address(copy) + MemoryEntry.HEADER_BYTES, bytes);
     index.replace((int) hash, reference, copy);
     kill(page, old, layout);
     return copy;
   }
 
   private static void kill(Page page, long entry, long layout) {
-    int flags = page.phase == Phase.DIRTY ? Entry.DEAD | Entry.UNWRITTEN : Entry.DEAD;
-    Entry.layout(entry, layout | (long) flags << 32);
-    page.deadBytes += Entry.size(layout);
+    int flags =
+        page.phase == Phase.DIRTY ? MemoryEntry.DEAD | MemoryEntry.UNWRITTEN : MemoryEntry.DEAD;
+    MemoryEntry.layout(entry, layout | (long) flags << 32);
+    page.deadBytes += MemoryEntry.size(layout);
   }
 
   /**
@@ -287,17 +298,17 @@ public final class Table {
    */
   public int emptied(int reference, boolean complete) {
     long entry = log.address(reference);
-    long layout = Entry.layout(entry);
-    if (!Entry.isEmpty(entry, layout)) {
+    long layout = MemoryEntry.layout(entry);
+    if (!MemoryEntry.isEmpty(entry, layout)) {
       return reference;
     }
     Page page = log.page(reference);
-    if (complete && Entry.has(layout, Entry.FRESH)) {
-      index.remove((int) Entry.hash(entry), reference);
+    if (complete && MemoryEntry.has(layout, MemoryEntry.FRESH)) {
+      index.remove((int) MemoryEntry.hash(entry), reference);
       kill(page, entry, layout);
       return NONE;
     }
-    page.emptyBytes = Math.min(page.size, page.emptyBytes + Entry.size(layout));
+    page.emptyBytes = Math.min(page.size, page.emptyBytes + MemoryEntry.size(layout));
     return reference;
   }
 
@@ -360,16 +371,16 @@ public final class Table {
       touchSlots(page);
       for (int offset = 0; offset < page.used; ) {
         long entry = page.address + offset;
-        long layout = Entry.layout(entry);
-        if (!Entry.has(layout, Entry.DEAD)) {
-          boolean empty = Entry.isEmpty(entry, layout);
+        long layout = MemoryEntry.layout(entry);
+        if (!MemoryEntry.has(layout, MemoryEntry.DEAD)) {
+          boolean empty = MemoryEntry.isEmpty(entry, layout);
           if (empty ? keepEmpty : keep) {
-            move(page, offset, Entry.size(layout), empty);
+            move(page, offset, MemoryEntry.size(layout), empty);
           } else {
-            index.remove((int) Entry.hash(entry), page.reference(offset));
+            index.remove((int) MemoryEntry.hash(entry), page.reference(offset));
           }
         }
-        offset += Entry.size(layout);
+        offset += MemoryEntry.size(layout);
       }
     }
     log.release(page);
@@ -378,11 +389,11 @@ public final class Table {
   private void touchSlots(Page page) {
     long sum = 0;
     for (int offset = 0; offset < page.used; ) {
-      long layout = Entry.layout(page.address + offset);
-      if (!Entry.has(layout, Entry.DEAD)) {
-        sum += index.touch((int) Entry.hash(page.address + offset));
+      long layout = MemoryEntry.layout(page.address + offset);
+      if (!MemoryEntry.has(layout, MemoryEntry.DEAD)) {
+        sum += index.touch((int) MemoryEntry.hash(page.address + offset));
       }
-      offset += Entry.size(layout);
+      offset += MemoryEntry.size(layout);
     }
     touched = sum;
   }
@@ -390,7 +401,7 @@ public final class Table {
   private void move(Page page, int offset, int size, boolean empty) {
     int moved = log.append(size, page.phase == Phase.DIRTY);
     Native.copyWords(page.address + offset, log.address(moved), size);
-    index.replace((int) Entry.hash(page.address + offset), page.reference(offset), moved);
+    index.replace((int) MemoryEntry.hash(page.address + offset), page.reference(offset), moved);
     log.page(moved).emptyBytes += empty ? size : 0;
   }
 
@@ -402,8 +413,8 @@ public final class Table {
             page,
             reference -> {
               long entry = log.address(reference);
-              if (Entry.wake(entry) != NO_WAKE) {
-                timers.add(Entry.wake(entry), Entry.hash(entry));
+              if (MemoryEntry.wake(entry) != NO_WAKE) {
+                timers.add(MemoryEntry.wake(entry), MemoryEntry.hash(entry));
               }
             });
       }
@@ -416,7 +427,7 @@ public final class Table {
       forEach(
           page,
           reference -> {
-            if (range.contains(Entry.hash(log.address(reference)))) {
+            if (range.contains(MemoryEntry.hash(log.address(reference)))) {
               action.accept(reference);
             }
           });
@@ -425,11 +436,11 @@ public final class Table {
 
   private static void forEach(Page page, IntConsumer action) {
     for (int offset = 0; offset < page.used; ) {
-      long layout = Entry.layout(page.address + offset);
-      if (!Entry.has(layout, Entry.DEAD)) {
+      long layout = MemoryEntry.layout(page.address + offset);
+      if (!MemoryEntry.has(layout, MemoryEntry.DEAD)) {
         action.accept(page.reference(offset));
       }
-      offset += Entry.size(layout);
+      offset += MemoryEntry.size(layout);
     }
   }
 

@@ -14,8 +14,8 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a version can start from another's snapshots. */
-public final class Succession {
-  private Succession() {}
+public final class UpgradeCheck {
+  private UpgradeCheck() {}
 
   /**
    * Why it can't, or null if it can.

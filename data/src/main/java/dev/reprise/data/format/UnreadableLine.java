@@ -20,14 +20,14 @@ import java.util.List;
  * line = 0x1F | a message line, whose key says what is wrong and whose value is the input
  * </pre>
  */
-public final class Unreadable {
+public final class UnreadableLine {
   public static final String TOO_LONG =
       "it is longer than the limit of " + Records.MAX_BYTES + " bytes";
 
   static final byte MARK = 0x1F;
   private static final int KEPT_BYTES = 1 << 20;
 
-  private Unreadable() {}
+  private UnreadableLine() {}
 
   public static void write(String problem, Bytes input, ByteWriter out) {
     int kept = Math.min(input.length(), KEPT_BYTES);

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.Map;
 
 /** A store in which an object can lose one name and gain another in a single step. */
-public interface Renaming extends Store {
+public interface RenamingStore extends Store {
   /**
    * Moves each key's object, if it exists, to the value's name. On return the moves are durable,
    * and so are those that another caller made of the same names.

@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** The Java type that a value is read as. */
-record Target(Type type, Shape shape) {
+record TargetType(Type type, Shape shape) {
   Kind kind() {
     return shape.kind();
   }
@@ -28,29 +28,31 @@ record Target(Type type, Shape shape) {
   }
 
   /** What it is when it is not null. */
-  Target held() {
-    return isNullable() ? new Target(isOptional() ? argument(0) : type, shape.element()) : this;
+  TargetType held() {
+    return isNullable() ? new TargetType(isOptional() ? argument(0) : type, shape.element()) : this;
   }
 
   /** A record's fields, a sealed type's cases, or what a collection or a nullable holds. */
-  List<Target> parts() {
+  List<TargetType> parts() {
     return switch (kind()) {
       case RECORD -> {
         var components = raw().getRecordComponents();
         yield IntStream.range(0, components.length)
-            .mapToObj(i -> new Target(components[i].getGenericType(), shape.member(i).shape()))
+            .mapToObj(i -> new TargetType(components[i].getGenericType(), shape.member(i).shape()))
             .toList();
       }
       case SEALED -> {
         List<Class<?>> cases = Schemas.cases(raw());
         yield IntStream.range(0, cases.size())
-            .mapToObj(i -> new Target(cases.get(i), shape.member(i).shape()))
+            .mapToObj(i -> new TargetType(cases.get(i), shape.member(i).shape()))
             .toList();
       }
       case NULLABLE -> List.of(held());
-      case LIST, SET -> List.of(new Target(argument(0), shape.element()));
+      case LIST, SET -> List.of(new TargetType(argument(0), shape.element()));
       case MAP ->
-          List.of(new Target(argument(0), shape.key()), new Target(argument(1), shape.element()));
+          List.of(
+              new TargetType(argument(0), shape.key()),
+              new TargetType(argument(1), shape.element()));
       default -> List.of();
     };
   }

@@ -6,13 +6,13 @@ import java.util.function.Supplier;
 
 /** Rewrites one Avro value of some schema as the bytes of a shape. */
 @FunctionalInterface
-public interface Copier {
-  Copier NOTHING = (_, _, _) -> {};
+public interface AvroCopier {
+  AvroCopier NOTHING = (_, _, _) -> {};
 
   void copy(ByteReader in, ByteWriter out, int depth);
 
   /** Writes the value as a branch of a union. */
-  default Copier asBranch(int index) {
+  default AvroCopier asBranch(int index) {
     return (in, out, depth) -> {
       Scalars.writeIndex(index, out);
       copy(in, out, depth);
@@ -20,14 +20,14 @@ public interface Copier {
   }
 
   /** Reads a union, with a copier for each of its branches. */
-  static Copier union(Copier... branches) {
+  static AvroCopier union(AvroCopier... branches) {
     return (in, out, depth) ->
         branches[Scalars.readIndex(in, branches.length)].copy(in, out, depth);
   }
 
   /** A map, or with {@link #NOTHING} for its values, a list or a set. */
-  static Copier items(
-      Shape wanted, Copier key, Copier value, Supplier<RuntimeException> repeatedKey) {
+  static AvroCopier items(
+      Shape wanted, AvroCopier key, AvroCopier value, Supplier<RuntimeException> repeatedKey) {
     return (in, out, depth) -> {
       var items = new CollectionWriter(wanted, out);
       for (int left = CollectionWriter.readCount(in);

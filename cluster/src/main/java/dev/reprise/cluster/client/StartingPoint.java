@@ -23,12 +23,12 @@ import java.util.Objects;
 import java.util.Set;
 
 /** The snapshots that an epoch started from, and the version that took them. */
-record Start(long epoch, Version version, List<TaskSnapshot> snapshots) {
-  static Start of(Store store, History history, long epoch) throws IOException {
+record StartingPoint(long epoch, Version version, List<TaskSnapshot> snapshots) {
+  static StartingPoint of(Store store, History history, long epoch) throws IOException {
     String pipeline = history.version().submission().name();
     long next = history.lastEpoch() + 1;
     if (epoch == next && (next == 1 || !history.snapshots().isEmpty())) {
-      return new Start(epoch, history.committed(), history.snapshots());
+      return new StartingPoint(epoch, history.committed(), history.snapshots());
     }
     List<Long> retained =
         history.epochs().stream()
@@ -47,21 +47,22 @@ record Start(long epoch, Version version, List<TaskSnapshot> snapshots) {
                       : ", from " + retained.getFirst() + " to " + retained.getLast()));
     }
     Epoch own = history.epoch(epoch).orElseThrow();
-    return new Start(
+    return new StartingPoint(
         epoch,
         history.startingVersion(own),
         new Manifest(store, pipeline).startingSnapshots(history, own));
   }
 
   /** The same, but bound to find again all that the pipeline has read since. */
-  Start readingAgain(Store store, History history) throws IOException {
+  StartingPoint readingAgain(Store store, History history) throws IOException {
     Set<String> followed = new HashSet<>();
     for (var input : version.submission().inputs().entrySet()) {
       if (Connectors.isFolder(input.getValue()) && FolderUrl.parse(input.getValue()).follow()) {
         followed.add(input.getKey());
       }
     }
-    return new Start(epoch, version, ReadSince.addTo(snapshots, followed, epoch, store, history));
+    return new StartingPoint(
+        epoch, version, ReadSince.addTo(snapshots, followed, epoch, store, history));
   }
 
   /**

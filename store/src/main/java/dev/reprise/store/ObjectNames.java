@@ -1,8 +1,8 @@
 package dev.reprise.store;
 
 /** The rule for object names, which is the same in every store. */
-public final class Names {
-  private Names() {}
+public final class ObjectNames {
+  private ObjectNames() {}
 
   /** Returns {@code name} if it is a path that stays inside its store. */
   public static String check(String name) {

@@ -6,8 +6,8 @@ package dev.reprise.engine.graph;
  * <p>A window with an allowed lateness gives its result again for each late record. A window,
  * session or join further on can't tell that from another record, and can't take the first back.
  */
-final class Revisions {
-  private Revisions() {}
+final class RevisionCheck {
+  private RevisionCheck() {}
 
   static void check(Dataflow dataflow) {
     for (Stage stage : dataflow.stages()) {
@@ -19,10 +19,10 @@ final class Revisions {
   }
 
   private static void follow(Dataflow dataflow, String origin, Stage stage) {
-    for (Step step : Step.leaves(stage.steps())) {
-      if (step instanceof Step.ToEdge it) {
+    for (FusedStep step : FusedStep.leaves(stage.steps())) {
+      if (step instanceof FusedStep.ToEdge it) {
         arrive(dataflow, origin, dataflow.stage(stage.target(it.port())));
-      } else if (step instanceof Step.Forwarded<?> it) {
+      } else if (step instanceof FusedStep.Forwarded<?> it) {
         arrive(dataflow, origin, dataflow.stage(stage.target(it.port())));
       }
     }

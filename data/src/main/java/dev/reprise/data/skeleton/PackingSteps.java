@@ -10,8 +10,8 @@ import dev.reprise.data.bytes.Varints;
  * The small steps of packing, which generated code calls by name. Most take an offset in the rows,
  * and return the next. See {@link LineCursor}.
  */
-final class Packing {
-  private Packing() {}
+final class PackingSteps {
+  private PackingSteps() {}
 
   /** The number that defines a piece, and under which it is noted as used. */
   static int numberOfPiece(int piece) {
@@ -22,10 +22,10 @@ final class Packing {
     return 2 * word + 2;
   }
 
-  /** Starts a piece, or returns {@link Matching#NO} if the rows have no room for one. */
+  /** Starts a piece, or returns {@link MatchingSteps#NO} if the rows have no room for one. */
   static int piece(LineCursor cursor, int at, int piece) {
     return at > cursor.limit
-        ? Matching.NO
+        ? MatchingSteps.NO
         : Varints.put(PackedLines.FIRST_PIECE + piece, cursor.rows, at);
   }
 

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * gives other keys, and aggregates or a join's sides that have changed places. It tries both
  * versions on real records.
  */
-public final class Meanings {
+public final class StateMeaningCheck {
   /** One version of a pipeline. */
   public record Code(
       Supplier<PipelineDefinition> definition, Map<String, String> parameters, Plan plan) {}
@@ -31,10 +31,10 @@ public final class Meanings {
     List<DryRun.Sample> of(String operator) throws IOException;
   }
 
-  private Meanings() {}
+  private StateMeaningCheck() {}
 
   /**
-   * Why the new version should not take over the snapshots, or null. {@link Succession} must have
+   * Why the new version should not take over the snapshots, or null. {@link UpgradeCheck} must have
    * found no fault.
    *
    * @param kept the operators whose state is to be kept whatever it now means

@@ -20,7 +20,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Puts one request to one node, and waits a few seconds for its reply. */
-final class Calls implements Transport.Listener, AutoCloseable {
+final class NodeCalls implements Transport.Listener, AutoCloseable {
   /** The node may or may not have acted on the request. */
   static final class Unanswered extends Exception {
     private static final long serialVersionUID = 1;
@@ -38,7 +38,7 @@ final class Calls implements Transport.Listener, AutoCloseable {
   private final Map<Long, Waiting> waiting = new ConcurrentHashMap<>();
   private final Transport transport;
 
-  Calls(Secret secret) {
+  NodeCalls(Secret secret) {
     transport = new Transport(secret, 1, this);
   }
 

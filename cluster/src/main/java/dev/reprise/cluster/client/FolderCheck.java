@@ -18,10 +18,10 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /** Refuses a job whose folders would lose output, or mix it with something else. */
-final class Folders {
+final class FolderCheck {
   private static final List<String> STORES_OWN = List.of("cluster/", "pipelines/", Store.PRIVATE);
 
-  private Folders() {}
+  private FolderCheck() {}
 
   private static Map<String, String> folders(Map<String, String> urls) {
     Map<String, String> folders = new TreeMap<>(urls);

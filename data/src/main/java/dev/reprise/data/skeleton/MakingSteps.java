@@ -6,7 +6,7 @@ import dev.reprise.data.bytes.Ascii;
 import dev.reprise.data.bytes.Digits;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.data.json.JsonValues;
-import dev.reprise.data.json.Names;
+import dev.reprise.data.json.MemberNames;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -25,10 +25,10 @@ import org.jspecify.annotations.Nullable;
  * Makes Java's values of what has just been matched. Generated code calls these by name. One that
  * throws sends the line to the general parser, which says what is wrong.
  */
-final class Making {
+final class MakingSteps {
   private static final double[] POWERS = DoubleStream.iterate(1, x -> x * 10).limit(19).toArray();
 
-  private Making() {}
+  private MakingSteps() {}
 
   static long ofLong(LineCursor cursor) {
     return cursor.number;
@@ -62,7 +62,8 @@ final class Making {
       throw new BadLine("the time has no zone");
     }
     long east = 60L * (zone == PackedLines.WEST ? -cursor.offsetMinutes : cursor.offsetMinutes);
-    long nanos = cursor.more * Matching.POWERS[9 - (cursor.head & PackedLines.FRACTION_DIGITS)];
+    long nanos =
+        cursor.more * MatchingSteps.POWERS[9 - (cursor.head & PackedLines.FRACTION_DIGITS)];
     return Instant.ofEpochSecond(cursor.number - east, nanos);
   }
 
@@ -135,7 +136,7 @@ final class Making {
 
   /** The lowest 63 bits stand for fields, and the highest for the name of a case. */
   static void require(
-      LineCursor cursor, byte[] line, int from, long seen, long required, Names fields) {
+      LineCursor cursor, byte[] line, int from, long seen, long required, MemberNames fields) {
     if ((required & ~seen) != 0) {
       throw BadLine.missing();
     }

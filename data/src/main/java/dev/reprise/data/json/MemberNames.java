@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Finds a shape's member by its name in JSON, without making a string of an ASCII name. */
-public final class Names {
+public final class MemberNames {
   public static final int UNKNOWN = -1;
 
   /** {@code head} and {@code tail} are the name's first and last eight bytes, or fewer. */
@@ -23,23 +23,23 @@ public final class Names {
   private final Entry[] table;
   private final FieldSpelling spelling;
 
-  public Names(List<String> names) {
+  public MemberNames(List<String> names) {
     this(names, FieldSpelling.EXACT);
   }
 
-  Names(List<String> names, FieldSpelling spelling) {
+  MemberNames(List<String> names, FieldSpelling spelling) {
     this(names, names, spelling);
   }
 
   /** A member answers to its JSON name and, unless that was chosen, to its Java name. */
-  public Names(Shape shape) {
+  public MemberNames(Shape shape) {
     this(
         shape.members().stream().map(Shape.Member::jsonName).toList(),
         shape.members().stream().map(m -> m.jsonNameIsChosen() ? m.jsonName() : m.name()).toList(),
         shape.kind() == Kind.RECORD ? new FieldSpelling(shape) : FieldSpelling.EXACT);
   }
 
-  private Names(List<String> names, List<String> otherSpellings, FieldSpelling spelling) {
+  private MemberNames(List<String> names, List<String> otherSpellings, FieldSpelling spelling) {
     this.spelling = spelling;
     this.names = names;
     for (int i = 0; i < names.size(); i++) {
