@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.Address;
-import dev.reprise.api.connect.Sink;
+import dev.reprise.api.connect.ParallelSink;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -26,12 +26,9 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** One topic. Committed output goes through a few {@link Lane}s side by side. */
-final class KafkaSink implements Sink {
+/** One topic. Each share of an epoch goes through the {@link Lane} of its number. */
+final class KafkaSink implements ParallelSink {
   static final String ID_HEADER = "reprise-id";
-
-  /** It can never change: each lane's marker is about the tasks in that lane. */
-  private static final int LANES = 4;
 
   /**
    * Tells an offset that is an epoch from one that somebody has reset. After a space comes the time
@@ -72,25 +69,24 @@ final class KafkaSink implements Sink {
   }
 
   @Override
-  public void publish(Output output) throws IOException {
-    var places = topics.await(topics.partitions());
-    var first = new TopicPartition(topic, 0);
-    String doneGroup = id(output, "done");
+  public boolean has(Output output) throws IOException {
     if (done < 0) {
-      done = done(topics.offsetsOf(doneGroup).get(first), output.commits());
+      done =
+          done(
+              topics.offsetsOf(id(output, "done")).get(new TopicPartition(topic, 0)),
+              output.commits());
     }
-    if (output.epoch() > done) {
-      publish(output, places);
-      // It only spares a successor from reading back, so a stale leader may lower it.
-      topics.await(
-          topics.setOffsets(
-              doneGroup,
-              Map.of(
-                  first,
-                  new OffsetAndMetadata(
-                      output.epoch(), EPOCH + " " + output.committed().toEpochMilli()))));
-      done = output.epoch();
-    }
+    return output.epoch() <= done;
+  }
+
+  /** It only spares a successor from reading back, so a stale leader may lower it. */
+  @Override
+  public void published(Output output) throws IOException {
+    var epoch =
+        new OffsetAndMetadata(output.epoch(), EPOCH + " " + output.committed().toEpochMilli());
+    topics.await(
+        topics.setOffsets(id(output, "done"), Map.of(new TopicPartition(topic, 0), epoch)));
+    done = output.epoch();
   }
 
   private static long done(@Nullable OffsetAndMetadata stored, Commits commits) throws IOException {
@@ -103,10 +99,12 @@ final class KafkaSink implements Sink {
     return stored.offset();
   }
 
-  private void publish(Output output, Map<TopicPartition, Topics.Place> places) throws IOException {
+  @Override
+  public void publishShares(Output output) throws IOException {
+    var places = topics.await(topics.partitions());
     List<Callable<Boolean>> work = new ArrayList<>();
     output.parts().stream()
-        .collect(groupingBy(part -> part.task() % LANES))
+        .collect(groupingBy(Part::share))
         .forEach((number, parts) ->
             work.add(() -> {
               lanes

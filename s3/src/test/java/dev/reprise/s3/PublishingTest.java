@@ -3,6 +3,7 @@ package dev.reprise.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import dev.reprise.fixtures.Minio;
 import dev.reprise.fixtures.NeedsMinio;
@@ -71,9 +72,10 @@ class PublishingTest {
     for (int call = 0; ; call++) {
       taken.clear();
       try (Store folder =
-          servers == 1
-              ? newFolder()
-              : new ShardedStore("several" + call, servers, _ -> newFolder())) {
+          claimed(
+              servers == 1
+                  ? newFolder()
+                  : new ShardedStore("several" + call, servers, _ -> newFolder()))) {
         var callsLeft = new AtomicInteger(call);
         Store stalling =
             interrupted(
@@ -104,7 +106,7 @@ class PublishingTest {
 
   @Test
   void leadersThatRaceLoseNoFile() throws Exception {
-    try (Store folder = newFolder();
+    try (Store folder = claimed(newFolder());
         var leaders = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int round = 1; round <= 10; round++) {
         int epoch = round;
@@ -142,7 +144,7 @@ class PublishingTest {
 
   @Test
   void theUploadsOfALeaderThatDiedAreAborted() throws IOException {
-    try (var folder = (Deferring) newFolder()) {
+    try (var folder = claimed((Deferring) newFolder())) {
       String ticket = folder.defer("p-1-put", target -> target.put(bytes("p-1-put")));
 
       publish(folder, 1);
@@ -154,10 +156,10 @@ class PublishingTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void uploadsThatMayHaveExpiredStopTheOutputUntilSomeoneSays(boolean seen) throws IOException {
-    try (var folder = (Deferring) newFolder()) {
+    try (var folder = claimed((Deferring) newFolder())) {
       Interruption death =
           call -> {
-            if (call.getName().equals("redeem") && folder.has(".reprise/p/out/.0000000001")) {
+            if (call.getName().equals("redeem")) {
               throw new IOException("died");
             }
           };
@@ -203,9 +205,15 @@ class PublishingTest {
                     }
                     return again ? true : result;
                   });
-      assertThat(succeeds(lenient)).isEqualTo(!revives);
-      assertThat(folder.list("p-", "")).hasSize(revives ? 0 : 2);
+      IOException refusal = catchIOException(() -> claimed(lenient));
+      assertThat(String.valueOf(refusal).contains("brings a deleted file back")).isEqualTo(revives);
+      assertThat(folder.list("", "")).as("the owner").hasSize(revives ? 0 : 1);
     }
+  }
+
+  private <S extends Store> S claimed(S folder) throws IOException {
+    OutputFolder.claim(store, "p", "out", folder);
+    return folder;
   }
 
   private static Store newFolder() {
@@ -234,7 +242,7 @@ class PublishingTest {
         Map.of(
             copied, target -> target.copy(staging, Checked.describe(staged, bytes(copied))),
             put, target -> target.put(bytes(put)));
-    OutputFolder.claim(store, "p", "out", folder)
+    OutputFolder.join(store, "p", "out", folder)
         .publish(
             epoch,
             Instant.ofEpochMilli(epoch),

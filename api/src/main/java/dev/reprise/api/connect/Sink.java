@@ -41,11 +41,22 @@ public interface Sink extends Closeable {
 
   /** Some consecutive records of one task. Any thread may read them. */
   interface Part {
+    /** How many {@link #share shares} an epoch has at most, for each node that ran it. */
+    int SHARES_A_NODE = 4;
+
     /** A name that no other part of the pipeline has. */
     String name();
 
     /** The task's index in its operator. Within an epoch, a key's records come from one task. */
     int task();
+
+    /**
+     * The number of its group within the epoch, which has all its task's parts. It is the same
+     * whenever the epoch is given, but may differ in the next.
+     */
+    default int share() {
+      return task() % SHARES_A_NODE;
+    }
 
     long records();
 

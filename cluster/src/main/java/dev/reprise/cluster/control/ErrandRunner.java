@@ -51,7 +51,7 @@ final class ErrandRunner {
     Runnable work =
         () ->
             env.io(
-                () -> env.outputs().run(errand, env.threads(), progress),
+                () -> env.outputs().run(errand, env::sink, env.threads(), progress),
                 tickets -> end(key, run, new ErrandNews(key.id, 0, tickets, null)),
                 failure -> end(key, run, new ErrandNews(key.id, 0, null, failure.toString())));
     var _ = env.outputs().prepare(errand, progress).thenRun(() -> env.schedule(0, work));

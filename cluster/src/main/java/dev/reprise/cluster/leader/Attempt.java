@@ -4,6 +4,7 @@ import static dev.reprise.cluster.protocol.Context.BEAT_MILLIS;
 import static dev.reprise.cluster.protocol.Context.SILENCE_MILLIS;
 import static java.util.stream.Collectors.toCollection;
 
+import dev.reprise.api.connect.Sink;
 import dev.reprise.cluster.protocol.Context;
 import dev.reprise.cluster.protocol.Member;
 import dev.reprise.cluster.protocol.Message;
@@ -218,6 +219,7 @@ public final class Attempt {
     List<TaskSnapshot> snapshots =
         nodes.values().stream()
             .flatMap(node -> Objects.requireNonNull(node.checkpoint).stream())
+            .map(task -> task.sharedAmong(Sink.Part.SHARES_A_NODE * nodes.size()))
             .sorted(
                 Comparator.comparingInt((TaskSnapshot task) -> order.indexOf(task.operator()))
                     .thenComparingInt(TaskSnapshot::index))

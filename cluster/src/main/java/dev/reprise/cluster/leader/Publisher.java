@@ -8,12 +8,13 @@ import dev.reprise.cluster.protocol.Environment;
 import dev.reprise.cluster.protocol.Job;
 import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.runtime.connect.OutputUrl;
+import dev.reprise.runtime.sink.CommittedParts;
+import dev.reprise.runtime.sink.ConnectorSink;
 import dev.reprise.runtime.sink.Crew;
 import dev.reprise.runtime.sink.Destination;
 import dev.reprise.runtime.sink.FolderSink;
 import dev.reprise.runtime.sink.OutgoingPart;
 import dev.reprise.runtime.sink.PartSink;
-import dev.reprise.runtime.sink.StagedOutput;
 import dev.reprise.store.Identity;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
@@ -24,7 +25,6 @@ import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.Version;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -188,44 +188,24 @@ final class Publisher {
         context.env.threads(),
         targets,
         target -> {
-          List<OutgoingPart> own = requireNonNull(parts.get(target.output));
-          var output =
-              new Sink.Output(
-                  publisher,
-                  epoch.number(),
-                  Instant.ofEpochMilli(epoch.commitMillis()),
-                  StagedOutput.of(store, own),
-                  (number, committed) -> checkOwn(history, target.output, number, committed));
+          var to = new Destination(submission.name(), target.output, target.url);
           publish(
-              history.destination(epoch, target.output).submission(), target, output, own, crew);
+              history.destination(epoch, target.output).submission(),
+              target,
+              CommittedParts.of(
+                  to, publisher, history, epoch.number(), requireNonNull(parts.get(target.output))),
+              crew);
         });
     return epoch.number();
   }
 
-  /** A leader that has been replaced may be refused here too, until it finds that out. */
-  private static void checkOwn(
-      History history, String output, long epoch, @Nullable Instant committed) throws IOException {
-    if (epoch > history.lastEpoch()
-        || (committed != null
-            && history.epoch(epoch).stream()
-                .anyMatch(own -> own.commitMillis() != committed.toEpochMilli()))) {
-      throw new IOException(
-          ("the output '%s' already has an epoch %d that this store did not commit, as when a store"
-                  + " is restored from a backup. To go on, which repeats what was published since"
-                  + " the backup, give it another place: `reprise upgrade %s --out %s=URL"
-                  + " --redirect %s`")
-              .formatted(output, epoch, history.version().submission().name(), output, output));
-    }
-  }
-
   /** A sink that fails is opened again, with its secrets as they then are. */
-  private void publish(
-      Submission submission, Target target, Sink.Output output, List<OutgoingPart> parts, Crew crew)
+  private void publish(Submission submission, Target target, CommittedParts output, Crew crew)
       throws IOException {
     PartSink kept = sinks.remove(target);
     PartSink sink = kept != null ? kept : open(submission, target);
     try {
-      sink.publish(output, parts, crew);
+      sink.publish(output, crew);
     } catch (IOException | RuntimeException e) {
       try (sink) {
         throw e;
@@ -236,13 +216,10 @@ final class Publisher {
 
   private PartSink open(Submission submission, Target target) throws IOException {
     Environment env = context.env;
-    if (!Connectors.isFolder(target.url)) {
-      return PartSink.of(env.sink(submission, target.output, target.url));
-    }
-    return new FolderSink(
-        env.store(),
-        env.open(OutputUrl.parse(target.url).url()),
-        new Destination(submission.name(), target.output, target.url),
-        env.threads());
+    var to = new Destination(submission.name(), target.output, target.url);
+    return Connectors.isFolder(target.url)
+        ? new FolderSink(
+            env.store(), env.open(OutputUrl.parse(target.url).url()), to, env.threads())
+        : new ConnectorSink(env.outputs(), env::sink, submission, to, env.threads());
   }
 }

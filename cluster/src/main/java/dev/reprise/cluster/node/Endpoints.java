@@ -6,6 +6,7 @@ import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.runtime.Planner;
 import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.runtime.connect.OutputUrl;
+import dev.reprise.runtime.sink.LoadedSink;
 import dev.reprise.store.Json;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Submission;
@@ -53,7 +54,7 @@ final class Endpoints {
     }
   }
 
-  Sink sink(Submission submission, String output, String url) throws IOException {
+  LoadedSink sink(Submission submission, String output, String url) throws IOException {
     var loan = new Loan(submission.code());
     Sink sink;
     try {
@@ -62,19 +63,7 @@ final class Endpoints {
       loan.close();
       throw e;
     }
-    return new Sink() {
-      @Override
-      public void publish(Output epoch) throws IOException {
-        sink.publish(epoch);
-      }
-
-      @Override
-      public void close() throws IOException {
-        try (loan) {
-          sink.close();
-        }
-      }
-    };
+    return new LoadedSink(sink, loan);
   }
 
   /** Answers a query if it is a survey, and returns whether it was. */

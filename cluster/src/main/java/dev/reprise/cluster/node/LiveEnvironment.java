@@ -1,6 +1,5 @@
 package dev.reprise.cluster.node;
 
-import dev.reprise.api.connect.Sink;
 import dev.reprise.cluster.control.ControlPlane;
 import dev.reprise.cluster.net.Messages;
 import dev.reprise.cluster.net.Query;
@@ -16,6 +15,7 @@ import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.Worker;
+import dev.reprise.runtime.sink.LoadedSink;
 import dev.reprise.runtime.sink.NodeOutputs;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
@@ -177,7 +177,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   }
 
   @Override
-  public Sink sink(Submission submission, String output, String url) throws IOException {
+  public LoadedSink sink(Submission submission, String output, String url) throws IOException {
     return endpoints.sink(submission, output, url);
   }
 

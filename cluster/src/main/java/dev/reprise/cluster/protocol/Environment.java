@@ -1,9 +1,9 @@
 package dev.reprise.cluster.protocol;
 
-import dev.reprise.api.connect.Sink;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.Report;
+import dev.reprise.runtime.sink.LoadedSink;
 import dev.reprise.runtime.sink.NodeOutputs;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Submission;
@@ -48,7 +48,7 @@ public interface Environment {
   Store open(String url) throws IOException;
 
   /** Likewise, opens an output that is not a folder. */
-  Sink sink(Submission submission, String output, String url) throws IOException;
+  LoadedSink sink(Submission submission, String output, String url) throws IOException;
 
   /** Runs {@code work} on a thread of its own, then one of the callbacks. */
   <T> void io(Work<T> work, Consumer<T> done, Consumer<Exception> failed);

@@ -138,7 +138,8 @@ public final class SentErrands {
     shunnedUntil.values().removeIf(until -> now >= until);
     for (Sent sent : List.copyOf(open.values())) {
       boolean silent = now - sent.heardAt > Context.SILENCE_MILLIS;
-      if (silent || now - sent.movedAt > STUCK_MILLIS) {
+      boolean stuck = now - sent.movedAt > STUCK_MILLIS && !sent.node.equals(context.self);
+      if (silent || stuck) {
         shunnedUntil.put(sent.node, now + SHUNNED_MILLIS);
         giveUp(sent, silent ? "it has gone silent" : "it is getting nowhere");
       } else if (now - sent.sentAt >= Context.BEAT_MILLIS) {

@@ -8,6 +8,7 @@ import dev.reprise.runtime.AttemptLogs;
 import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.Gauge;
 import dev.reprise.runtime.Report;
+import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.sink.Destination;
@@ -232,7 +233,9 @@ final class ModelTasks implements Deployment {
         if (to > from) {
           byte[] range = (p + " " + from + " " + to).getBytes(US_ASCII);
           var part = new StagedPart("out", 0, upload(Kind.OUTPUT, range, checkpoint), to - from);
-          copyEarly(task, staged, part, range);
+          if (Connectors.isFolder(assignment.submission().outputs().get("out"))) {
+            copyEarly(task, staged, part, range);
+          }
           staged.add(part);
         }
       }
@@ -254,6 +257,7 @@ final class ModelTasks implements Deployment {
             Layout.published(pipeline, attempt, epoch, operator, task.index(), before.size())
                 + ".jsonl",
             task.index(),
+            0,
             part.lines(),
             Layout.outputIds(operator, task.index(), attempt, epoch, 0),
             before.stream().mapToLong(StagedPart::lines).sum(),

@@ -67,8 +67,11 @@ class RemoteStore implements Store {
   }
 
   @Override
-  public int read(String name, long offset, ByteBuffer into) {
-    throw new UnsupportedOperationException("the control plane reads whole objects");
+  public int read(String name, long offset, ByteBuffer into) throws IOException {
+    byte[] bytes = read(name);
+    int count = (int) Math.min(into.remaining(), bytes.length - offset);
+    into.put(bytes, (int) offset, count);
+    return count;
   }
 
   @Override

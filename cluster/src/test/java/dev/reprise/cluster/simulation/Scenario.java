@@ -60,7 +60,7 @@ final class Scenario {
 
   private void run() {
     var faults = new Faults(world);
-    submit("first");
+    submit(time.chance(0.3) ? World.TO_A_SINK : "first");
     if (time.chance(0.3)) {
       submit("second");
     }

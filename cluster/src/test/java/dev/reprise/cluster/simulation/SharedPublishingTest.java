@@ -6,6 +6,7 @@ import dev.reprise.store.Store;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,6 +45,19 @@ class SharedPublishingTest {
     assertThat(ledger.history().published()).isGreaterThanOrEqualTo(before + 4);
     assertThat(traffic.publishers).containsExactlyInAnyOrderElementsOf(rig.world.nodes);
     assertThat(traffic.readers).isEmpty();
+  }
+
+  @Test
+  void eachNodeSendsItsOwnSharesToAParallelSink() {
+    var rig = new Rig(1, 4);
+    Ledger ledger = rig.start(World.TO_A_SINK, 4);
+    long before = ledger.history().published();
+    var traffic = new Traffic(rig.world);
+
+    rig.time.run(5 * Rig.EPOCH_MILLIS);
+
+    assertThat(ledger.history().published()).isGreaterThanOrEqualTo(before + 4);
+    assertThat(traffic.publishers).containsExactlyInAnyOrderElementsOf(rig.world.nodes);
   }
 
   @ParameterizedTest

@@ -1,6 +1,5 @@
 package dev.reprise.cluster.simulation;
 
-import dev.reprise.api.connect.Sink;
 import dev.reprise.cluster.control.ControlPlane;
 import dev.reprise.cluster.protocol.Environment;
 import dev.reprise.cluster.protocol.Member;
@@ -8,6 +7,7 @@ import dev.reprise.cluster.protocol.Message;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.Report;
+import dev.reprise.runtime.sink.LoadedSink;
 import dev.reprise.runtime.sink.NodeOutputs;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Submission;
@@ -85,8 +85,8 @@ final class SimulatedNode extends Host implements Environment {
   }
 
   @Override
-  public Sink sink(Submission submission, String output, String url) {
-    throw new AssertionError("simulated outputs are folders");
+  public LoadedSink sink(Submission submission, String output, String url) {
+    return new LoadedSink(new ModelSink(this, submission.name()), () -> {});
   }
 
   @Override

@@ -34,6 +34,9 @@ final class World {
   /** Whether the output folder is a directory rather than S3. */
   final boolean outputRenames;
 
+  /** Pipelines whose names start so publish through a {@link ModelSink}. */
+  static final String TO_A_SINK = "sunk";
+
   /** The chance that a deployment's code throws. */
   double crashChance;
 
@@ -116,7 +119,7 @@ final class World {
             new StoredObject(Layout.code(name, "0"), 0, 0),
             Map.of("lines", Long.toString(millis)),
             Map.of(),
-            Map.of("out", "simulated:"),
+            Map.of("out", name.startsWith(TO_A_SINK) ? "simulated://" : "simulated:"),
             epochMillis,
             capture,
             retention);

@@ -1,6 +1,7 @@
 package dev.reprise.runtime.connect;
 
 import dev.reprise.api.connect.Connector;
+import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.api.connect.Source;
 import dev.reprise.data.host.Secrets;
@@ -28,7 +29,9 @@ final class ConnectorGuard {
   }
 
   Sink around(Sink sink) {
-    return around(Sink.class, sink);
+    return sink instanceof ParallelSink
+        ? around(ParallelSink.class, sink)
+        : around(Sink.class, sink);
   }
 
   private <T> T around(Class<T> type, Object target) {

@@ -1,5 +1,7 @@
 package dev.reprise.runtime.sink;
 
+import dev.reprise.api.connect.ParallelSink;
+import dev.reprise.store.manifest.Submission;
 import java.util.List;
 import java.util.Map;
 
@@ -16,4 +18,16 @@ public sealed interface Errand {
   /** Bring these copies, which the epoch's mark names, into view. */
   record Show(Destination to, long epoch, long madeMillis, Map<String, String> tickets)
       implements Errand {}
+
+  /**
+   * Give these parts, which make up whole shares, to a {@link ParallelSink}.
+   *
+   * @param submission the one whose code has the sink
+   */
+  record Send(Submission submission, CommittedParts shares) implements Errand {
+    @Override
+    public Destination to() {
+      return shares.to();
+    }
+  }
 }

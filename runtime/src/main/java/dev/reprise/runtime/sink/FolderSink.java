@@ -1,6 +1,5 @@
 package dev.reprise.runtime.sink;
 
-import dev.reprise.api.connect.Sink;
 import dev.reprise.store.Content;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.OutputFolder;
@@ -43,17 +42,15 @@ public final class FolderSink implements PartSink {
   }
 
   @Override
-  public void publish(Sink.Output output, List<OutgoingPart> parts, Crew crew) throws IOException {
+  public void publish(CommittedParts output, Crew crew) throws IOException {
     Map<String, Content> files = new TreeMap<>();
     var makers = new Makers(output.epoch(), crew);
-    for (OutgoingPart part : parts) {
+    for (OutgoingPart part : output.parts()) {
       PartFile file = PartFile.of(store, part, to);
       files.put(file.name(), file);
       makers.files.computeIfAbsent(part.task() % crew.size(), _ -> new ArrayList<>()).add(file);
     }
-    claimed()
-        .publish(
-            output.epoch(), output.committed(), files, output.commits()::check, makers, threads);
+    claimed().publish(output.epoch(), output.committed(), files, output::checkOwn, makers, threads);
   }
 
   /** Each node hides and shows the files of its own tasks. */

@@ -1,7 +1,10 @@
 package dev.reprise.runtime.sink;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.OutputFolder;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -31,6 +34,7 @@ public final class NodeOutputs implements AutoCloseable {
 
   final Store store;
   final OpenFolders folders;
+  private final OpenSinks sinks;
   private final LongSupplier millis;
   private final Map<Key, EarlyCopy> copies = new LinkedHashMap<>();
 
@@ -39,6 +43,7 @@ public final class NodeOutputs implements AutoCloseable {
     this.store = store;
     this.millis = millis;
     folders = new OpenFolders(store, opener, millis);
+    sinks = new OpenSinks(store, millis);
   }
 
   /** Notes a copy that the caller will {@link EarlyCopy#make}. */
@@ -56,9 +61,9 @@ public final class NodeOutputs implements AutoCloseable {
   public synchronized CompletableFuture<?> prepare(Errand errand, Runnable progress) {
     List<CompletableFuture<?>> awaited = new ArrayList<>();
     if (errand instanceof Errand.Hide(var to, var epoch, var parts)) {
-      Set<OutgoingPart> wanted = Set.copyOf(parts);
+      Set<StoredObject> wanted = parts.stream().map(OutgoingPart::object).collect(toSet());
       for (EarlyCopy copy : copies.values()) {
-        if (copy.to.equals(to) && wanted.contains(copy.file.part())) {
+        if (copy.to.equals(to) && wanted.contains(copy.file.part().object())) {
           awaited.add(copy.ticket.thenAccept(made -> made.ifPresent(_ -> progress.run())));
         } else if (copy.to.equals(to) && copy.epoch < epoch) {
           copy.giveUp();
@@ -69,18 +74,24 @@ public final class NodeOutputs implements AutoCloseable {
   }
 
   /** Does an errand, and returns its tickets, if it has any. */
-  public Map<String, String> run(Errand errand, Executor threads, Runnable progress)
+  public Map<String, String> run(
+      Errand errand, LoadedSink.Opener opener, Executor threads, Runnable progress)
       throws IOException {
-    return folders.use(
-        errand.to(),
-        (folder, _) ->
-            switch (errand) {
-              case Errand.Hide hide -> hide(folder, hide, threads, progress);
-              case Errand.Show show -> {
+    return switch (errand) {
+      case Errand.Hide hide ->
+          folders.use(hide.to(), (folder, _) -> hide(folder, hide, threads, progress));
+      case Errand.Show show ->
+          folders.use(
+              show.to(),
+              (folder, _) -> {
                 folder.show(show.epoch(), show.madeMillis(), show.tickets(), threads);
-                yield Map.of();
-              }
-            });
+                return Map.of();
+              });
+      case Errand.Send send -> {
+        sinks.send(send, opener, progress);
+        yield Map.of();
+      }
+    };
   }
 
   private Map<String, String> hide(
@@ -103,7 +114,10 @@ public final class NodeOutputs implements AutoCloseable {
   private synchronized @Nullable String take(Destination to, OutgoingPart part) {
     var key = new Key(to, part.name());
     EarlyCopy copy = copies.get(key);
-    if (copy == null || !copy.file.part().equals(part) || !copy.ticket.isDone() || copy.expired()) {
+    if (copy == null
+        || !copy.file.part().object().equals(part.object())
+        || !copy.ticket.isDone()
+        || copy.expired()) {
       return null;
     }
     copies.remove(key);
@@ -116,10 +130,12 @@ public final class NodeOutputs implements AutoCloseable {
         copies.values().stream().filter(copy -> copy.ticket.isDone() && copy.expired()).toList();
     expired.forEach(copy -> copies.remove(new Key(copy.to, copy.file.part().name())));
     List<Store> idle = folders.takeIdle(false);
-    return expired.isEmpty() && idle.isEmpty()
+    List<LoadedSink> unused = sinks.takeIdle(false);
+    return expired.isEmpty() && idle.isEmpty() && unused.isEmpty()
         ? null
         : () -> {
           idle.forEach(Store::close);
+          unused.forEach(OpenSinks::close);
           expired.forEach(EarlyCopy::discard);
         };
   }
@@ -128,5 +144,6 @@ public final class NodeOutputs implements AutoCloseable {
   @Override
   public void close() {
     folders.takeIdle(true).forEach(Store::close);
+    sinks.takeIdle(true).forEach(OpenSinks::close);
   }
 }

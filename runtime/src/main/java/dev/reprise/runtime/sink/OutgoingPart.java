@@ -1,5 +1,7 @@
 package dev.reprise.runtime.sink;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.reprise.api.connect.Sink;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.format.Outgoing;
@@ -23,12 +25,14 @@ import org.jspecify.annotations.Nullable;
  * A staged part, and all that a node needs to publish it.
  *
  * @param name that of its file in a folder, less any extension for compression
+ * @param share as {@link Sink.Part#share}, once its epoch has committed
  * @param ids the start of each of its records' ids, which end in a count from {@code first}
  */
 public record OutgoingPart(
     StoredObject object,
     String name,
     int task,
+    int share,
     long records,
     String ids,
     long first,
@@ -55,6 +59,7 @@ public record OutgoingPart(
                     part.object(),
                     Layout.published(pipeline, epoch, task, i, OutputFile.extension(encoding)),
                     task.index(),
+                    requireNonNullElse(part.share(), task.index() % Sink.Part.SHARES_A_NODE),
                     part.lines(),
                     Layout.outputIds(
                         task.operator(),
@@ -89,7 +94,7 @@ public record OutgoingPart(
       return this;
     }
     var moved = new Encoding.RegistryAvro(own.schema(), registry.url(), registry.subject());
-    return new OutgoingPart(object, name, task, records, ids, first, moved);
+    return new OutgoingPart(object, name, task, share, records, ids, first, moved);
   }
 
   /** Passes on the records in its staged lines. */

@@ -20,17 +20,21 @@ import java.util.stream.Stream;
  * A committed part in the store, as a sink sees it.
  *
  * @param buffers shared by the epoch's parts, which bounds the heap that publishing takes
+ * @param progress is called each time that it has been read
  */
-public record StagedOutput(Store store, OutgoingPart part, BlockingQueue<ByteWriter> buffers)
+public record StagedOutput(
+    Store store, OutgoingPart part, BlockingQueue<ByteWriter> buffers, Runnable progress)
     implements Sink.Part {
   private static final int READ_AT_ONCE = 4;
   private static final int MEGABYTE = 1 << 20;
   private static final int MAX_PART_BYTES = 1 << 30;
 
-  public static List<Sink.Part> of(Store store, List<OutgoingPart> parts) {
+  public static List<Sink.Part> of(Store store, List<OutgoingPart> parts, Runnable progress) {
     BlockingQueue<ByteWriter> buffers =
         new LinkedBlockingQueue<>(Stream.generate(ByteWriter::new).limit(READ_AT_ONCE).toList());
-    return parts.stream().<Sink.Part>map(part -> new StagedOutput(store, part, buffers)).toList();
+    return parts.stream()
+        .<Sink.Part>map(part -> new StagedOutput(store, part, buffers, progress))
+        .toList();
   }
 
   @Override
@@ -41,6 +45,11 @@ public record StagedOutput(Store store, OutgoingPart part, BlockingQueue<ByteWri
   @Override
   public int task() {
     return part.task();
+  }
+
+  @Override
+  public int share() {
+    return part.share();
   }
 
   @Override
@@ -63,6 +72,7 @@ public record StagedOutput(Store store, OutgoingPart part, BlockingQueue<ByteWri
         buffer = new ByteWriter();
       }
       part.pass(read(store, part.object(), buffer), receiver);
+      progress.run();
     } finally {
       buffers.add(buffer);
     }

@@ -91,7 +91,7 @@ public final class TaskOutput {
       String ids = Layout.outputIds(operator, task.index(), shared.attempt, epoch, route);
       var part =
           new OutgoingPart(
-              object, file, task.index(), cut.lines(), ids, cut.firstLine(), port.encoding());
+              object, file, task.index(), 0, cut.lines(), ids, cut.firstLine(), port.encoding());
       FolderFeed.Fed fed = feed.feed(epoch, part, content, staged);
       copies.add(fed.copy());
       unused = CompletableFuture.allOf(staged, fed.unused());

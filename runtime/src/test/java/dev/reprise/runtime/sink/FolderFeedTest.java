@@ -99,7 +99,7 @@ class FolderFeedTest {
   private FolderFeed.Fed feed(CompletableFuture<?> staged) {
     ByteBuffer bytes = nextBytes();
     var object = Checked.describe("staged" + parts.size(), bytes);
-    parts.add(new OutgoingPart(object, "file" + parts.size(), 0, 1, "", 0, null));
+    parts.add(new OutgoingPart(object, "file" + parts.size(), 0, 0, 1, "", 0, null));
     return feed.feed(1, parts.getLast(), new ByteBuffer[] {bytes}, staged);
   }
 
@@ -108,7 +108,7 @@ class FolderFeedTest {
     var errand = new Errand.Hide(to, 1, List.copyOf(parts));
     node.prepare(errand, () -> {}).join();
     List<String> contents = new ArrayList<>();
-    for (String ticket : node.run(errand, Runnable::run, () -> {}).values()) {
+    for (String ticket : node.run(errand, null, Runnable::run, () -> {}).values()) {
       contents.add(new String(folder.read(ticket), UTF_8));
     }
     return contents;

@@ -71,7 +71,7 @@ class PartFileTest {
     ByteBuffer lines = UTF_8.encode(LINES);
     store.put("staged", lines);
     var part =
-        new OutgoingPart(Checked.describe("staged", lines), "part", 0, 40_000, "", 0, encoding);
+        new OutgoingPart(Checked.describe("staged", lines), "part", 0, 0, 40_000, "", 0, encoding);
     var file = new PartFile(store, part, compression);
     file.writeTo(folder, file.name());
     file.from(new ByteBuffer[] {lines.slice(0, 13), lines.slice(13, lines.limit() - 13)})

@@ -78,6 +78,18 @@ public record TaskSnapshot(
         nowReadAgain);
   }
 
+  /** The same, with its staged output in one of so many shares. */
+  public TaskSnapshot sharedAmong(int shares) {
+    List<StagedPart> parts =
+        staged.stream()
+            .map(it ->
+                new StagedPart(it.output(), it.route(), it.object(), it.lines(), index % shares))
+            .toList();
+    return new TaskSnapshot(
+        operator, index, watermark, positions, runs, parts, events, late, drained, deleted,
+        readAgain);
+  }
+
   public TaskSnapshot withRuns(List<Run> others) {
     return new TaskSnapshot(
         operator, index, watermark, positions, others, staged, events, late, drained, deleted,

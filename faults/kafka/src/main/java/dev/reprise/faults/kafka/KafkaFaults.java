@@ -42,6 +42,8 @@ final class KafkaFaults {
     KILL_LEADER_IN_TRANSACTION,
     PAUSE_LEADER_AT_COMMIT,
     PAUSE_LEADER_IN_TRANSACTION,
+    KILL_WORKER_IN_TRANSACTION,
+    PAUSE_WORKER_IN_TRANSACTION,
     RESTART_BROKER_IN_TRANSACTION,
     BROKER_DOWN_PAST_THE_TIMEOUT
   }
@@ -134,6 +136,11 @@ final class KafkaFaults {
     try (var client = ClusterClient.connect(cluster.store())) {
       leader = cluster.nodes().get(cluster.nodeAt(client.status(NAME).leader()));
     }
+    List<NodeProcess> others = cluster.nodes().stream().filter(it -> !it.equals(leader)).toList();
+    NodeProcess victim =
+        blow == Blow.KILL_WORKER_IN_TRANSACTION || blow == Blow.PAUSE_WORKER_IN_TRANSACTION
+            ? others.get(random.nextInt(others.size()))
+            : leader;
     History before = history();
     Callable<Boolean> moment =
         switch (blow) {
@@ -148,14 +155,13 @@ final class KafkaFaults {
     }
     switch (blow) {
       case KILL_ANY_NODE -> cluster.nodes().get(random.nextInt(cluster.nodes().size())).kill();
-      case KILL_LEADER_IN_TRANSACTION -> leader.kill();
-      case PAUSE_LEADER_AT_COMMIT, PAUSE_LEADER_IN_TRANSACTION -> {
-        // It wakes, still holding its epoch, after another leader has published that and later
-        // ones.
-        leader.pause();
+      case KILL_LEADER_IN_TRANSACTION, KILL_WORKER_IN_TRANSACTION -> victim.kill();
+      case PAUSE_LEADER_AT_COMMIT, PAUSE_LEADER_IN_TRANSACTION, PAUSE_WORKER_IN_TRANSACTION -> {
+        // It wakes, still holding its epoch, after others have published that and later ones.
+        victim.pause();
         long at = history().lastEpoch();
         await(history -> history.published() > at + 1);
-        leader.resume();
+        victim.resume();
       }
       case RESTART_BROKER_IN_TRANSACTION -> broker.kill(random.nextInt(broker.count()));
       case BROKER_DOWN_PAST_THE_TIMEOUT -> {

@@ -71,8 +71,10 @@ class KafkaIT {
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
   void keysHeadersAndTombstonesPassThroughAndAnIdReplaysWithoutTheTopics() throws Exception {
     rig.topics("whole", 1);
+    // Kafka deletes records that are stamped long ago, half a minute after a broker starts.
+    long stamp = System.currentTimeMillis() - 3_600_000;
     for (String value : new String[] {"{\n\"n\":1}", null}) {
-      var record = new ProducerRecord<>("whole-in", 0, 1234L, "k\té", value);
+      var record = new ProducerRecord<>("whole-in", 0, stamp, "k\té", value);
       record.headers().add("trace", "t\n1".getBytes(UTF_8));
       rig.producer.send(record).get();
     }
@@ -85,7 +87,7 @@ class KafkaIT {
         .allSatisfy(record -> {
           assertThat(record.key()).asString(UTF_8).isEqualTo("k\té");
           assertThat(record.headers().lastHeader("trace").value()).asString().isEqualTo("t\n1");
-          assertThat(record.timestamp()).isEqualTo(1234);
+          assertThat(record.timestamp()).isEqualTo(stamp);
         });
     assertThat(out.get(0).value()).asString(UTF_8).endsWith("\"item\":{\"n\":1}}");
     assertThat(out.get(1).value()).isNull();
