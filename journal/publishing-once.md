@@ -38,11 +38,22 @@ Reports say that Amazon answers a repeated completion with success, where MinIO 
 | Uploads | 29 | 33, 36, 47 ms | 83, 84, 86 ms |
 
 These are medians of nine epochs in three alternating runs, after one to warm up, with MinIO sharing three cores. Twenty milliseconds is little
-beside the 2 s allowed from barrier to output. Amazon charges for the requests. `FleetTest`'s simulated store has no uploads, so its count of calls is of the old way.
+beside the 2 s allowed from barrier to output. Amazon charges for the requests.
 
 What is left is that a lifecycle rule, or MinIO by itself, may abort an upload after a day. "Upload gone, file absent" is then the same state whether
 the file was completed and moved away or never shown, and no further note can tell them apart, since none can be written in one step with the completion.
-It takes a leader that dies within those milliseconds, and no successor for 20 hours. We then repeat the file rather than lose it. A mark is emptied once its uploads are
+It takes a leader that dies within those milliseconds, and no successor for 20 hours. We first repeated the file, and now stop and ask. A mark is emptied once its uploads are
 complete; otherwise any cluster that was switched off for a weekend with `Published` unwritten would be in that state.
 
 On several servers, a pipeline's marks are kept on one, because a listing of several could miss both a mark that was being deleted and its successor.
+
+## A sink that is ahead of its store
+
+Marks were compared by epoch number alone, under the pipeline's name and the store's id. A pipeline that took a deleted one's name found Kafka's markers ahead of it, skipped every
+epoch, and reported them published. A store from a backup does the same to any sink.
+
+An id for each pipeline cures the first, for users' sinks too. It can't cure the second, since the backup has the id. Refusing a mark beyond the manifest's last epoch is not enough either, because
+eight more epochs may commit while the output waits. Comparing commit times by their order would rest on clocks. So a mark holds its epoch's commit time, and that must equal the manifest's.
+
+Whether a second completion brings a deleted file back is now asked of each server, with a hidden file, as a folder is claimed. Asking for the upload's state before each completion
+would have left a race, and the SDK's own retries.
