@@ -54,6 +54,10 @@ import java.util.stream.Stream;
 /** Records {@link Bank} with the engine's own worker, playing the leader to it. */
 public final class Recording implements AutoCloseable {
   public static final String NAME = "bank";
+
+  /** The output whose folder has zstd files. */
+  public static final String COMPRESSED = "running";
+
   public static final Set<String> ALL = Set.of("in", "ledger", "branches", "turnover");
   public static final long EPOCH_MILLIS = 3_600_000;
   private static final int PARTITIONS = 3;
@@ -106,7 +110,8 @@ public final class Recording implements AutoCloseable {
     inputs.put("in", dir.resolve("in") + "?follow=true");
     Map<String, String> outputs = new HashMap<>();
     for (String output : List.of("large", "posted", "running", "turnover")) {
-      outputs.put(output, dir.resolve(output).toString());
+      outputs.put(
+          output, dir.resolve(output) + (output.equals(COMPRESSED) ? "?compression=zstd" : ""));
     }
     this.submission =
         new Submission(

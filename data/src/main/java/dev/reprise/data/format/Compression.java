@@ -67,15 +67,14 @@ public enum Compression {
     };
   }
 
-  /** The content of such a file, up to {@code limit} bytes. */
+  /** The content of such a file, which is expanded to {@code limit} bytes at most. */
   public byte[] expand(byte[] file, int limit) throws IOException {
+    if (this == NONE) {
+      return file;
+    }
     var bytes = new ByteArrayInputStream(file);
     try (InputStream in =
-        switch (this) {
-          case NONE -> bytes;
-          case ZSTD -> new ZstdInputStreamNoFinalizer(bytes);
-          case GZIP -> new GZIPInputStream(bytes);
-        }) {
+        this == ZSTD ? new ZstdInputStreamNoFinalizer(bytes) : new GZIPInputStream(bytes)) {
       return in.readNBytes(limit);
     }
   }

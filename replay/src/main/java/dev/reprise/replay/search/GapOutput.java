@@ -1,11 +1,13 @@
 package dev.reprise.replay.search;
 
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.format.Compression;
 import dev.reprise.replay.OutputId;
 import dev.reprise.replay.bundle.ItemCursor;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.CommittedOutput;
 import dev.reprise.runtime.connect.Connectors;
+import dev.reprise.runtime.connect.OutputUrl;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Plan;
@@ -25,13 +27,15 @@ import java.util.stream.IntStream;
  * found by their names in the pipeline's output folders.
  */
 final class GapOutput {
+  private static final int MAX_PART_BYTES = 1 << 30;
   private static final Pattern NAME =
-      Pattern.compile("-e(\\d{10})-a(\\d{1,18})-(.+)-t(\\d{1,4})-p(\\d{6})\\.jsonl");
+      Pattern.compile("-e(\\d{10})-a(\\d{1,18})-(.+)-t(\\d{1,4})-p(\\d{6})\\.jsonl(.*)");
 
   /** A published part, which was the task's {@code place}th of the epoch. */
   private record Part(
       Store folder,
       Store.Listed file,
+      Compression compression,
       String output,
       long epoch,
       long attempt,
@@ -39,7 +43,12 @@ final class GapOutput {
       int task,
       int place) {
     Bytes read() throws IOException {
-      return Bytes.of(folder.read(file.name()));
+      return Bytes.of(compression.expand(folder.read(file.name()), MAX_PART_BYTES));
+    }
+
+    /** That of its lines. */
+    long length() throws IOException {
+      return compression == Compression.NONE ? file.length() : read().length();
     }
   }
 
@@ -67,7 +76,11 @@ final class GapOutput {
             .forEach(parts::add);
       }
     }
-    if (parts.stream().mapToLong(it -> it.file.length()).sum() != epoch.sizes().outputBytes()) {
+    long bytes = 0;
+    for (Part part : parts) {
+      bytes += part.length();
+    }
+    if (bytes != epoch.sizes().outputBytes()) {
       unsearched.add(epoch, OutputPart.OUT_OF_REACH);
     }
     parts.sort(Comparator.comparing(it -> it.file.name()));
@@ -81,14 +94,16 @@ final class GapOutput {
     Map<Long, List<Part>> byEpoch = listings.get(output + "=" + url);
     if (byEpoch == null) {
       byEpoch = new HashMap<>();
-      Store folder = committed.folder(url);
+      OutputUrl to = OutputUrl.parse(url);
+      Store folder = committed.folder(to.url());
       for (Store.Listed file : folder.list(archive.pipeline() + "-e", "")) {
         Matcher name = NAME.matcher(file.name().substring(archive.pipeline().length()));
-        if (name.matches()) {
+        if (name.matches() && name.group(6).equals(to.compression().extension())) {
           var part =
               new Part(
                   folder,
                   file,
+                  to.compression(),
                   output,
                   Long.parseLong(name.group(1)),
                   Long.parseLong(name.group(2)),

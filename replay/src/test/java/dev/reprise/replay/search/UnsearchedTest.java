@@ -2,6 +2,7 @@ package dev.reprise.replay.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.data.format.Compression;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.HeldRange;
 import dev.reprise.replay.Progress;
@@ -14,9 +15,11 @@ import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.StagedPart;
 import dev.reprise.store.manifest.TaskSnapshot;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,10 +49,13 @@ class UnsearchedTest {
     for (TaskSnapshot task : run.manifest.snapshots(gap)) {
       for (int place = 0; place < task.staged().size(); place++) {
         StagedPart part = task.staged().get(place);
+        Compression as =
+            part.output().equals(Recording.COMPRESSED) ? Compression.ZSTD : Compression.NONE;
+        ByteBuffer file = as.apply(ByteBuffer.wrap(run.store.read(part.object().name())));
         Files.write(
             Files.createDirectories(dir.resolve(part.output()))
-                .resolve(Layout.published(Recording.NAME, gap, task, place)),
-            run.store.read(part.object().name()));
+                .resolve(Layout.published(Recording.NAME, gap, task, place) + as.extension()),
+            Arrays.copyOf(file.array(), file.limit()));
       }
     }
     run.append(new Entry.Expired(1, 1, 0));
@@ -82,6 +88,7 @@ class UnsearchedTest {
   @Test
   void aSweptGapsLinesKeepTheirIdsAndAreUnknownOnceAReaderTakesThem() throws Exception {
     assertThat(inGap).hasSize(4);
+    assertThat(dir.resolve(Recording.COMPRESSED)).isDirectoryContaining("glob:**.jsonl.zst");
     assertThat(run.find("\"shed\"")).containsExactlyInAnyOrderElementsOf(inGap);
     assertThat(find("nobody", false, during(3)).complete()).isTrue();
 
