@@ -76,12 +76,16 @@ final class Sweeper {
     return sweptChange >= history.lastEviction();
   }
 
-  /** Whether it has swept, summarised and trimmed all of an ended pipeline's history. */
+  /**
+   * Whether it has swept, summarised and trimmed all of an ended pipeline's history, and has swept
+   * again some time later, for writes that timed out and then landed.
+   */
   boolean done(History history) {
     return sweeps.idle()
         && summaries.idle()
         && sweptChange == history.change()
-        && trimmed == history.change();
+        && trimmed == history.change()
+        && sweptAt - newsSweptAt >= Rests.AFTER_MILLIS;
   }
 
   long millisSinceEviction() {
