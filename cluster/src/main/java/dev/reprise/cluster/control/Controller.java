@@ -260,7 +260,9 @@ final class Controller {
       LOG.info("{} joined", member);
       rosterStale = true;
       joinedAt = context.now();
-      if (ready() && beat.roster() != 0) {
+      if (!ready()) {
+        context.env.schedule(GATHER_MILLIS, this::endGathering);
+      } else if (beat.roster() != 0) {
         returnedWritesLandBy = joinedAt + SILENCE_MILLIS;
       }
     }
@@ -311,6 +313,13 @@ final class Controller {
       rosterStale = true;
       doubt.departed(member, context.now());
       new TreeMap<>(node.appointed).forEach((pipeline, fence) -> appoint(pipeline, null, fence));
+    }
+  }
+
+  /** Every pipeline waits for this, so it does not wait for a tick. */
+  private void endGathering() {
+    if (!stopped) {
+      step();
     }
   }
 
