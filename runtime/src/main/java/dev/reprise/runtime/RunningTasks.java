@@ -1,6 +1,7 @@
 package dev.reprise.runtime;
 
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.capture.recorder.CompressionTrials;
 import dev.reprise.capture.recorder.Recording;
 import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.runtime.exchange.Barrier;
@@ -42,6 +43,7 @@ final class RunningTasks implements Deployment, Recording.Load {
   private final @Nullable TaskRunner[] byId;
   private final List<TaskRunner> runners = new ArrayList<>();
   private final List<SourceRunner> sources = new ArrayList<>();
+  private final CompressionTrials trials = new CompressionTrials();
   private final AtomicLong objects = new AtomicLong();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private volatile boolean closed;
@@ -158,6 +160,11 @@ final class RunningTasks implements Deployment, Recording.Load {
   /** Whether a source here has a backlog. */
   boolean behind() {
     return sources.stream().anyMatch(SourceRunner::behind);
+  }
+
+  @Override
+  public CompressionTrials trials() {
+    return trials;
   }
 
   @Override

@@ -17,18 +17,12 @@ public final class Recorder implements AutoCloseable {
   /** The chunks that wait for the packer. */
   final AtomicLong backlog = new AtomicLong();
 
-  final SpareCores spare;
   final BlockCompressor compressor = new BlockCompressor();
   final ExecutorService packer = Executors.newSingleThreadExecutor(Threads.shared("recorder"));
 
   public Recorder(long memoryBytes, LogDisk disk) {
-    this(memoryBytes, disk, new SpareCores());
-  }
-
-  Recorder(long memoryBytes, LogDisk disk, SpareCores spare) {
     this.chunks = new ChunkPool(memoryBytes);
     this.waiting = new WaitingLogs(chunks, disk);
-    this.spare = spare;
   }
 
   /** The fraction of this node's room for logs that waiting ones have taken. */

@@ -36,6 +36,9 @@ public final class Recording {
 
     /** Whether all of the pipeline's input has an end. */
     boolean boundedInput();
+
+    /** The same for each of their epochs. */
+    CompressionTrials trials();
   }
 
   record Sealed(
@@ -45,8 +48,6 @@ public final class Recording {
       return new Sealed(log, number, chunk, Checked.crc32c(chunk), LogIndex.Kind.ZSTD, rawLength);
     }
   }
-
-  private static final double SPARE_MEMORY = 0.25;
 
   private final Recorder recorder;
   private final Uploads uploads;
@@ -175,7 +176,7 @@ public final class Recording {
       return;
     }
     String name = namePrefix + names++;
-    blocks.replaceAll(block -> worthCompressing(block, tasks) ? compress(block) : block);
+    blocks.replaceAll(block -> compressIfWorthIt(block, tasks));
     // Whole chunks go first, so that they need not move. A log's stand together, so that one read
     // gets them all.
     blocks.sort(
@@ -247,20 +248,15 @@ public final class Recording {
     }
   }
 
-  /** Memory that waits for the store is no reason to stop: a slow store needs fewer bytes. */
-  private boolean worthCompressing(Sealed block, Load tasks) {
-    long backlog = recorder.backlog.get();
-    if (block.kind != LogIndex.Kind.PLAIN || recorder.chunks.share(backlog) >= SPARE_MEMORY) {
-      return false;
+  private Sealed compressIfWorthIt(Sealed block, Load tasks) {
+    double backlog = recorder.chunks.share(recorder.backlog.get());
+    if (block.kind != LogIndex.Kind.PLAIN
+        || !RecordingPolicy.mayCompress(tasks.busy(), backlog)
+        || !tasks.trials().worthTrying(block.log.operator, block.rawLength)) {
+      return block;
     }
-    return (recorder.spare.any() && backlog < RecordingPolicy.MOST_CHUNKS_AN_OBJECT)
-        || !tasks.busy();
-  }
-
-  private Sealed compress(Sealed block) {
-    long start = System.nanoTime();
     boolean smaller = recorder.compressor.compress(block.chunk);
-    recorder.spare.spend(System.nanoTime() - start);
+    tasks.trials().tried(block.log.operator, block.rawLength, block.chunk.remaining());
     Background.giveWay();
     return smaller ? block.compressed() : block;
   }

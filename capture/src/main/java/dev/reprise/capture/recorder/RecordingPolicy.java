@@ -5,6 +5,7 @@ package dev.reprise.capture.recorder;
  * <em>room</em>, which is the recorder's memory and then its disk.
  *
  * <ol>
+ *   <li>Logs are compressed only while no record waits for a core, and only if that pays.
  *   <li>A log waits for its node's state and output, in {@link
  *       dev.reprise.state.upload.UploadQueue}.
  *   <li>Once memory runs short, the newest logs move to the disk.
@@ -26,10 +27,11 @@ public final class RecordingPolicy {
   private static final double ROOM_TO_SPARE = 0.5;
 
   private static final double SHORT_OF_MEMORY = 0.5;
+  private static final double MOST_MEMORY_UNPACKED = 0.25;
   private static final double LARGEST_OBJECT = 1.0 / 16;
   private static final int LEAST_CHUNKS_AN_OBJECT = 4;
   private static final int CHUNKS_AN_OBJECT = 32;
-  static final int MOST_CHUNKS_AN_OBJECT = 256;
+  private static final int MOST_CHUNKS_AN_OBJECT = 256;
   private static final long GATHERING_NANOS = 100_000_000;
 
   private RecordingPolicy() {}
@@ -51,6 +53,15 @@ public final class RecordingPolicy {
    */
   static boolean sharesTheStore(double roomUsed, boolean boundedInput) {
     return boundedInput && roomUsed >= ROOM_TO_SPARE;
+  }
+
+  /**
+   * Whether there is time to compress a block.
+   *
+   * @param unpacked the fraction of memory that waits for the one thread that would do it
+   */
+  static boolean mayCompress(boolean tasksBusy, double unpacked) {
+    return !tasksBusy && unpacked < MOST_MEMORY_UNPACKED;
   }
 
   /**

@@ -26,7 +26,6 @@ import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,7 +38,12 @@ class RecordingTest {
   private static final int MEGABYTE = 1 << 20;
   private static final int MEMORY = 16 * MEGABYTE;
 
-  private record Tasks(boolean busy, boolean boundedInput) implements Recording.Load {}
+  private record Tasks(boolean busy, boolean boundedInput, CompressionTrials trials)
+      implements Recording.Load {
+    Tasks(boolean busy, boolean boundedInput) {
+      this(busy, boundedInput, new CompressionTrials());
+    }
+  }
 
   private final Store store = new MemoryStore();
   private final Store disk = new MemoryStore();
@@ -55,18 +59,30 @@ class RecordingTest {
   /** An epoch with one log, and the bytes that it should hold. */
   private record Epoch(Recording recording, Bytes entries) {}
 
-  @Test
-  void aPipelineWithABacklogIsCompressedWhileCoresAreIdle() throws Exception {
-    var now = new AtomicLong();
-    var idle = new SpareCores(64, now::get, () -> 64 * now.get(), () -> 0);
-    assertThat(idle.any()).isFalse();
-    now.set(SpareCores.PERIOD_NANOS);
-    try (var recorder = new Recorder(64 << 20, LogDisk.NONE, idle)) {
-      LogWriter log = recording(recorder, 1, 1).open("a", 0);
-      log.append(new LogEntry.Output(0, Bytes.of(new byte[9 << 20])));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void logsAreCompressedUnlessRecordsWaitForACore(boolean busy) throws Exception {
+    try (var recorder = recorder(64 << 20, LogDisk.NONE)) {
+      var recording = new Recording(recorder, 1, uploads, "log-", new Tasks(busy, false));
+      recording.open("a", 0).append(new LogEntry.Output(0, Bytes.of(new byte[9 << 20])));
       recorder.packer.submit(() -> {}).get();
-      assertThat(lengths).hasSize(1).allMatch(length -> length < 1 << 20);
+      assertThat(lengths).hasSize(1).allMatch(length -> (length < 1 << 20) != busy);
     }
+  }
+
+  @Test
+  void anOperatorWhoseLogsHardlyShrinkIsSeldomTried() {
+    var trials = new CompressionTrials();
+    int packedTries = 0;
+    for (int block = 0; block < 650; block++) {
+      assertThat(trials.worthTrying("text", 1000)).isTrue();
+      trials.tried("text", 1000, 400);
+      if (trials.worthTrying("packed", 1000)) {
+        trials.tried("packed", 1000, 800);
+        packedTries++;
+      }
+    }
+    assertThat(packedTries).isEqualTo(10);
   }
 
   @Test
@@ -179,7 +195,7 @@ class RecordingTest {
   }
 
   private static Recorder recorder(long memoryBytes, LogDisk disk) {
-    return new Recorder(memoryBytes, disk, new SpareCores(1, () -> 0, () -> 0, () -> 0));
+    return new Recorder(memoryBytes, disk);
   }
 
   private Recording recording(Recorder recorder, int epoch, int logs) {
