@@ -1,8 +1,8 @@
 package dev.reprise.runtime.exchange;
 
-import java.util.ArrayDeque;
+import dev.reprise.data.host.SpareBuffers;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
  * The arrays of batches that have been handled. Batches wait in queues for longer than a young
@@ -18,8 +18,10 @@ final class SpareArrays {
   private static final long KEPT_BYTES_A_SIZE =
       Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16 / SIZES);
 
-  private static final List<ArrayDeque<byte[]>> SPARE =
-      Stream.generate(ArrayDeque<byte[]>::new).limit(SIZES).toList();
+  private static final List<SpareBuffers<byte[]>> SPARE =
+      IntStream.range(0, SIZES)
+          .mapToObj(size -> new SpareBuffers<byte[]>(Math.ceilDiv(KEPT_BYTES_A_SIZE, length(size))))
+          .toList();
 
   private SpareArrays() {}
 
@@ -30,21 +32,16 @@ final class SpareArrays {
   /** An array of any content, for a length that this {@link #holds}. */
   static byte[] take(int length) {
     int size = sizeFor(length);
-    ArrayDeque<byte[]> spare = SPARE.get(size);
-    byte[] array;
-    synchronized (spare) {
-      array = spare.pollLast();
-    }
-    return array != null ? array : new byte[(SMALLEST_BYTES << size) + SLACK_BYTES];
+    byte[] array = SPARE.get(size).poll();
+    return array != null ? array : new byte[length(size)];
   }
 
   static void give(byte[] array) {
-    ArrayDeque<byte[]> spare = SPARE.get(sizeFor(array.length));
-    synchronized (spare) {
-      if ((long) spare.size() * array.length < KEPT_BYTES_A_SIZE) {
-        spare.addLast(array);
-      }
-    }
+    SPARE.get(sizeFor(array.length)).give(array);
+  }
+
+  private static int length(int size) {
+    return (SMALLEST_BYTES << size) + SLACK_BYTES;
   }
 
   private static int sizeFor(int length) {
