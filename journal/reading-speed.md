@@ -15,7 +15,7 @@ happened to end there. So did ties: with a lag of zero the watermark reached a r
 | Let the task spread the batch's watermark over its records | A record's watermark would depend on the records after it, so one key could not be replayed alone. |
 | Cut the batch before the task sees it | Chosen. |
 
-None of the first three was built. `Pacer` cuts a batch where the time changes, but only if the batch is in order, its watermark has kept up with it, and no
+None of the first three was built. `Pacer` cuts a batch between times, but only if the batch is in order, its watermark has kept up with it, and no
 other channel is live. Most batches of a real shuffle fail that test at their first record. The pieces are ordinary causes, so logs, bundles, slices and
 old recordings needed no change, and neither did the loop that handles records.
 
@@ -24,6 +24,16 @@ Three smaller things were needed before the result was exact.
 - A route that filled up in the middle of a read went with the watermark of the read before. A source with one partition now gives that of its last line.
 - A source's tasks that have no partition hold the watermark until they say so. The first batches raced with that, so they now wait for every channel.
 - The last read brought its lines and the end of input together, so timers that a slow reader fired in time saw the end instead. They are now two causes.
+
+## What it costs
+
+At first every new time began a piece. On one sorted file with a record each millisecond and 10,000 keys, a pipeline that keeps each key's first record for an
+hour then took 2,140 ns of the node's CPU a record, against 1,180 in release 0.2.0. Now a piece ends only before a record whose key has a timer or an expiry
+due, or that repeats a key where there are timers: 1,320 and 1,440 ns, against 1,180 and 1,470. These are runs of 8M records on a busy machine, with warm-up.
+Pieces are logged unpacked, so that run logs 34 bytes a record where an operator with no expiry logs 6.
+
+Code that reads `watermark()` for a record can see every rise, so it still gets a piece for each time. Nothing tells us that beforehand, so a task cuts its
+first 10,000 pieces finely and goes on if the code has asked. Code that first asks later than that sees an older watermark for the rest of that one piece.
 
 ## What failed
 

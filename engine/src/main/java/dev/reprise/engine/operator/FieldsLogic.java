@@ -279,6 +279,11 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
     }
   }
 
+  /** A key's timer comes less than this after some of its state has expired. */
+  public static long sweepMillis(long lifetimeMillis) {
+    return Math.ceilDiv(lifetimeMillis, SWEEPS);
+  }
+
   /** When a key that holds state must be visited, though it has asked for nothing. */
   private long ownWake() {
     if (process.lifetimeMillis() == 0) {
@@ -288,7 +293,7 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
     for (PartTree tree : expiring) {
       earliest = Math.min(earliest, tree.earliestTime());
     }
-    long step = Math.ceilDiv(process.lifetimeMillis(), SWEEPS);
+    long step = sweepMillis(process.lifetimeMillis());
     return earliest > Logic.MAX_TIME
         ? END
         : Math.ceilDiv(earliest + process.lifetimeMillis(), step) * step;

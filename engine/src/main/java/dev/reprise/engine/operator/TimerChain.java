@@ -45,7 +45,7 @@ final class TimerChain {
       throw new IllegalStateException(
           ended()
               ? "the input has ended, and this timer keeps setting another, so the pipeline would"
-                    + " never finish. Set none once state.watermark() is Long.MAX_VALUE"
+                  + " never finish. Set none once state.watermark() is Long.MAX_VALUE"
               : "this timer keeps setting another that is no later, so time would never move on");
     }
   }
@@ -56,7 +56,7 @@ final class TimerChain {
 
   /** How far the watermark is beyond a timer depends on the speed of reading, so none is told. */
   long watermark() {
-    slot.watermarkRead = true;
+    slot.watermarkRead |= !firing;
     return !firing ? slot.watermark : ended() ? Long.MAX_VALUE : time;
   }
 

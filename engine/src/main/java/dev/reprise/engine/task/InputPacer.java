@@ -8,7 +8,9 @@ import dev.reprise.data.record.Records;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.graph.Sessions;
+import dev.reprise.engine.operator.FieldsLogic;
 import dev.reprise.store.manifest.Plan;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +20,10 @@ import org.jspecify.annotations.Nullable;
  * its timers, its expiry and its watermark don't depend on the speed of reading.
  *
  * <p>A batch has one watermark, which holds after its records. If they are in order of time and the
- * watermark has kept up with them, the batch is cut where the time changes. Before each piece the
- * watermark rises to what the piece's time implies, and the timers that are then due fire. The
- * pieces are recorded as causes like any other, so a replay knows nothing of this.
+ * watermark has kept up with them, the batch is cut before each record whose key has a timer or
+ * state that falls due. Before each piece the watermark rises to what the piece's time implies, and
+ * the timers that are then due fire. The pieces are recorded as causes like any other, so a replay
+ * knows nothing of this.
  *
  * <p>Windows, sessions and joins need none of it: on ordered input no record is late, and that is
  * all that their results take from the watermark.
@@ -28,13 +31,15 @@ import org.jspecify.annotations.Nullable;
 public final class InputPacer {
   private static final long NEVER = 0;
 
-  /** Code without timers or expiry is paced for so many pieces, and then if it reads the time. */
+  /** So many pieces are cut at each new time, to see whether the code reads the watermark. */
   private static final int TRIAL_PIECES = 10_000;
 
   /** How far the watermark of an ordered input is behind its records. */
   private final long delay;
 
   private final boolean hasTimers;
+  private final long lifetime;
+  private final long[] keysInPiece = new long[32];
   private final boolean oneAtFirst;
   private final Rows rows = new Rows();
   private final Records cursor = new Records();
@@ -43,7 +48,9 @@ public final class InputPacer {
   /** The end of input, while it waits for the timers that were due before it. */
   private LogEntry.@Nullable Input end;
 
-  private boolean always;
+  /** Whether the batch is cut at each new time, since more than the key's state could show it. */
+  private boolean everyTime;
+
   private boolean cutting;
   private boolean visited;
   private int from;
@@ -57,10 +64,8 @@ public final class InputPacer {
             : null;
     this.delay = process == null || feeder == null ? NEVER : delayOf(dataflow, plan, feeder);
     this.hasTimers = process != null && !KeyedFlow.OnTimer.none().equals(process.onTimer());
-    this.always =
-        hasTimers
-            || (process != null && process.lifetimeMillis() > 0)
-            || (operator.parallelism() == 1 && feedsAProcess(plan, operator));
+    this.lifetime = process == null ? 0 : process.lifetimeMillis();
+    this.everyTime = operator.parallelism() == 1 && feedsAProcess(plan, operator);
     this.oneAtFirst =
         feeder != null && feeder.kind() == Plan.Kind.SOURCE && feeder.partitions().size() <= 1;
   }
@@ -106,13 +111,16 @@ public final class InputPacer {
    * @param alone whether no other channel holds the watermark back
    */
   public void take(LogEntry.Input next, KeyedTask task, BooleanSupplier alone) {
-    always |= task.watermarkRead();
+    everyTime |= task.watermarkRead();
     cutting =
         delay != NEVER
-            && (always || pieces < TRIAL_PIECES)
+            && (everyTime || pieces < TRIAL_PIECES || hasTimers || lifetime > 0)
             && !task.tables().isFedBy(next.channel())
             && alone.getAsBoolean()
             && isOrdered(next);
+    if (cutting) {
+      task.prefetch(rows);
+    }
     Bytes records = cutting ? Rows.canonical(next.records()) : next.records();
     batch = new LogEntry.Input(next.channel(), next.channelWatermark(), next.watermark(), records);
     from = records.from();
@@ -161,7 +169,7 @@ public final class InputPacer {
     cursor.reset(records.array(), from, records.to());
     boolean more = cursor.next();
     if (more && cursor.time() - delay <= task.watermark()) {
-      more = passTies();
+      more = passPiece(task);
     }
     var piece = new Bytes(records.array(), from, more ? cursor.start() : records.to());
     LogEntry.Alarms overdue = waits && !visited ? task.overdue(piece) : null;
@@ -181,19 +189,39 @@ public final class InputPacer {
   }
 
   /**
-   * Moves to the first record with a later time, and says whether there is one. A record may set a
-   * timer that is due at once, so with timers this also stops where a key may have come again.
+   * Moves to the first record that must wait for the watermark or for timers, and says whether
+   * there is one. A record may set a timer for any time, so with timers no key comes twice in a
+   * piece.
    */
-  private boolean passTies() {
-    long time = cursor.time();
-    long keys = 0;
+  private boolean passPiece(KeyedTask task) {
+    long first = cursor.time();
+    if (hasTimers) {
+      Arrays.fill(keysInPiece, 0);
+    }
     do {
-      long key = hasTimers ? 1L << cursor.keyHash() : 0;
-      if (cursor.time() != time || (keys & key) != 0) {
+      if ((hasTimers && mayHaveCome(cursor.keyHash()))
+          || (cursor.time() != first && needsItsTime(task, first))) {
         return true;
       }
-      keys |= key;
     } while (cursor.next());
     return false;
+  }
+
+  private boolean mayHaveCome(long hash) {
+    int word = (int) (hash >>> 6) & (keysInPiece.length - 1);
+    long before = keysInPiece[word];
+    keysInPiece[word] |= 1L << hash;
+    return before == keysInPiece[word];
+  }
+
+  /**
+   * Whether the record could tell its own watermark from that of the piece's {@code first} time.
+   */
+  private boolean needsItsTime(KeyedTask task, long first) {
+    long watermark = cursor.time() - delay;
+    return everyTime
+        || pieces < TRIAL_PIECES
+        || (lifetime > 0 && watermark >= first + lifetime)
+        || task.wakeOf(cursor) <= watermark + FieldsLogic.sweepMillis(lifetime);
   }
 }

@@ -306,12 +306,28 @@ public final class KeyedTask implements Task {
     var keys = new ByteWriter();
     for (var all = new Records().reset(records.array(), records.from(), records.to());
         all.next(); ) {
-      state.select(all.array(), all.keyOffset(), all.keyLength(), all.keyHash());
-      if (state.wake() != NO_WAKE && state.wake() <= slot.watermark) {
-        Records.begin(keys, all.array(), all.keyOffset(), all.keyLength(), state.wake());
+      long wake = wakeOf(all);
+      if (wake != NO_WAKE && wake <= slot.watermark) {
+        Records.begin(keys, all.array(), all.keyOffset(), all.keyLength(), wake);
       }
     }
     return keys.size() == 0 ? null : new LogEntry.Alarms(Bytes.of(keys));
+  }
+
+  /** The timer of the key at a cursor. */
+  long wakeOf(Records record) {
+    state.select(record.array(), record.keyOffset(), record.keyLength(), record.keyHash());
+    return state.wake();
+  }
+
+  /** Has the state of a batch's keys fetched together, before the batch comes in pieces. */
+  void prefetch(Rows batch) {
+    for (int first = 0; first < batch.count(); first += AHEAD) {
+      int count = Math.min(AHEAD, batch.count() - first);
+      batch.moveTo(first);
+      batch.readKeys(count, keyOffsets, keyLengths, hashes);
+      state.prefetch(batch.keys(), keyOffsets, keyLengths, hashes, count);
+    }
   }
 
   /** Whether the pipeline's code has ever asked this task for its watermark. */

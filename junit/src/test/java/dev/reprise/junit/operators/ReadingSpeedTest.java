@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * One ordered input gives every operator the same results, whether each record is handled before
@@ -38,7 +39,7 @@ class ReadingSpeedTest {
   /** What an operator observed. */
   record Seen(String operator, String key, String what) {}
 
-  private record Code(long lag, long span, long lateness, boolean oneTask)
+  private record Code(long lag, long span, long lateness, boolean oneTask, boolean blind)
       implements PipelineDefinition {
     @Override
     public void define(Pipeline pipeline) {
@@ -49,6 +50,24 @@ class ReadingSpeedTest {
               .eventTime(Event::time, ofMillis(lag))
               .filter(event -> event.id() % 7 != 0);
       KeyedFlow<String, Event> keyed = events.keyBy(Event::key);
+      timeouts("timeout", keyed);
+      fields("fields", keyed.keeping(IDS, DUE).expireAfter(ofMillis(span)));
+      if (blind) {
+        keyed
+            .expireAfter(ofMillis(span))
+            .process(
+                "first",
+                Long.class,
+                Seen.class,
+                (event, state, out) -> {
+                  see("first", event.key(), event, state, out);
+                  if (state.get() == null) {
+                    state.set(event.id());
+                  }
+                })
+            .writeTo("seen");
+        return;
+      }
       keyed
           .process(
               "plain",
@@ -56,8 +75,6 @@ class ReadingSpeedTest {
               Seen.class,
               (event, state, out) -> see("plain", event.key(), event, state, out))
           .writeTo("seen");
-      timeouts("timeout", keyed);
-      fields("fields", keyed.keeping(IDS, DUE).expireAfter(ofMillis(span)));
       fields("ordered", keyed.keeping(IDS, DUE).expireAfter(ofMillis(span)).inTimeOrder("late"));
       totals("tumbling", keyed.window(Windows.tumbling(ofMillis(span))));
       totals("sliding", keyed.window(new Windows(3 * span + 1, span)));
@@ -90,11 +107,11 @@ class ReadingSpeedTest {
       }
     }
 
-    private static void see(
+    private void see(
         String operator, String key, Object event, KeyState<Long> state, Emitter<Seen> out) {
       // Only an operator that reads the input itself is told exactly when that ended.
       boolean direct = !operator.equals("second") && !operator.equals("results");
-      long watermark = direct || event instanceof Event ? state.watermark() : 0;
+      long watermark = !blind && (direct || event instanceof Event) ? state.watermark() : 0;
       out.emit(
           new Seen(
               operator, key, event + " " + state.time() + " " + state.get() + " " + watermark));
@@ -167,10 +184,24 @@ class ReadingSpeedTest {
     var script = new Script(seed);
     int tasks = (int) script.any(1, 1, 2, 4);
     var code =
-        new Code(script.any(0, 0, 3, 40), script.any(2, 9, 60), script.any(0, 20), tasks == 1);
+        new Code(
+            script.any(0, 0, 3, 40), script.any(2, 9, 60), script.any(0, 20), tasks == 1, false);
     int keys = (int) script.any(1, 4, 30);
+    check(script, seed, code, tasks, keys, 300);
+  }
+
+  /** Once code has gone for long without reading the watermark, batches are cut more rarely. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void norDoThoseOfCodeThatNeverReadsTheWatermark(long seed) {
+    var script = new Script(seed);
+    var code = new Code(script.any(0, 40), 30L << (2 * seed), 0, false, true);
+    check(script, seed, code, 1, 10 << seed, 20_000);
+  }
+
+  private static void check(Script script, long seed, Code code, int tasks, int keys, int count) {
     List<Event> events = new ArrayList<>();
-    for (long time = -100; events.size() < 300; time += script.any(0, 0, 0, 1, 1, 5, 70)) {
+    for (long time = -100; events.size() < count; time += script.any(0, 0, 0, 1, 1, 5, 70)) {
       events.add(new Event(events.size(), "k" + script.random.nextInt(keys), time));
     }
 
@@ -182,8 +213,10 @@ class ReadingSpeedTest {
 
       assertThat(found.keySet()).isEqualTo(expected.keySet());
       expected.forEach((key, seen) -> assertThat(found.get(key)).as(key).isEqualTo(seen));
-      assertThat(slow.lines("late")).isEmpty();
-      assertThat(fast.lines("late")).isEmpty();
+      if (!code.blind) {
+        assertThat(slow.lines("late")).isEmpty();
+        assertThat(fast.lines("late")).isEmpty();
+      }
     }
   }
 
