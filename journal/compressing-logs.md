@@ -38,3 +38,24 @@ It stops short of 160 because one thread compresses, and that run logs 900 MB/s.
 
 Four saturated cores have nothing to spare, and write over 1 GB/s. On a disk that takes 420 MB/s they still have gaps. No coding of
 logs would help, as their output alone is about that much.
+
+## After rows and lines were packed
+
+Packing took most of what zstd used to find. These are level 1 on each stored block, in bytes an event without filters and indexes,
+and in the compressing thread's CPU on a busy machine:
+
+| Traffic | Raw | Compressed | Saved | ns an event |
+|---|---|---|---|---|
+| parcel-eta, saturated, 4 tasks | 72 | 58 | 19% | 280 |
+| The same, 64 tasks | 86 | 64 | 26% | 295 |
+| At 400,000 a second | 76 | 60 | 22% | 270 |
+| At 15,000 a second, in small batches | 135 | 76 | 44% | 485 |
+| order-ledger at 150,000 a second | 340 | 267 | 21% | 1,800 |
+
+So at speed it spends 20 ns for each byte saved, and sending that byte costs 0.03 to 1.3 ns. zstd's `--fast=1` saved 9% of parcel-eta's logs
+for over half of the time. Neither is worth an idle core, so the rationing of idle time (af40871) was removed (b8509a7), and nothing is
+compressed under a backlog.
+
+Removing compression altogether was the simpler choice. But slow pipelines are most of a fleet, keep their captures for days, and nearly
+halve; and lines that fit no skeleton are logged as they are. So an operator's logs are compressed while they shrink by a third, and
+otherwise one byte in 65 is tried. The cost is that such unpacked text now goes out raw under a backlog, even beside idle cores.

@@ -120,3 +120,47 @@ plain 206 goes to the SDK, so retries and errors are written once. With 64 tasks
 
 That is less than was hoped. At that width a part is 1.5 MB, and what remains is mostly for each file: 32 threads contend for the lock of
 the folder that holds drafts. It also speeds up the unrecorded side, so it makes the share that recording costs a little larger.
+
+## After logs were packed: does the raw client stay, and what of TLS?
+
+With 68 bytes of log a scan, not 333, we expected the splicing client to have become needless. A throw-away program sent 8 MB objects
+from four threads to MinIO on other cores, 1 GB a round. These are the process's CPU in ns a byte, on a machine that was very busy and
+has BBR, so only the ratios mean much.
+
+| Way | First round | The next four |
+|---|---|---|
+| `http`, the SDK | 5.0 | 3.4 to 3.9 |
+| `http`, Netty on a kept connection | 2.4 | 0.9 to 1.6 |
+| `http`, splicing | 1.7, 1.8 | 0.35 to 0.7 |
+| `https`, the SDK | 5.6, 7.1 | 2.2 to 3.3 |
+| `https`, Netty with the JDK's cipher | 7.5 | 1.4 to 2.4 |
+| `https`, Netty with BoringSSL | 3.4 | 1.2 to 2.3 |
+| `https`, BoringSSL over the splicing client's socket (b3765b0) | 3.8, 4.0 | 1.1 to 1.7 |
+
+The guess was wrong. The pipeline got faster as its logs shrank, and its output, which is twice the logs, goes the same way. Through the
+SDK, logs alone would cost about 240 ns of a scan's 1,500 on that machine, against 35. So the raw client stays.
+
+The SDK is cheaper over TLS than without, because only over `http` does it hash the body. For TLS, the last two rows are close. The last
+won because it fits under the SDK as its HTTP client, so that Amazon's addressing, signing, encryption headers and retries are not written
+again, and because it shares the socket that avoids BBR. Netty's rows were never in the product. The plain client could move under the SDK in the
+same way, if the SDK could be kept from hashing; that was not tried.
+
+A log's byte is now checksummed once, in the task while it is in cache, and the object's checksum is computed from its blocks'. It is
+copied once into a chunk, and once more if its entry is short or its block is partial. Nothing copies it again to a directory or over
+`http`. TLS adds two copies within the cache, the cipher and the kernel's copy.
+
+### What recording costs after that
+
+`bench/run --store STORE --parallelism N --capture all|none --no-check`, 40M scans in memory on four cores, with the three stores side by
+side on an otherwise idle 32-core machine. Throughput lost, in each of three pairs:
+
+| Store | 4 tasks | 64 tasks |
+|---|---|---|
+| A directory | 26, 14, 12% | 13, 15, 12% |
+| MinIO | 18, 9, 5% | 13, 16, 26% |
+| MinIO over TLS | 20, 20, 7% | 17, 16, 18% |
+
+The 10% is missed. Runs of 15 to 35 s are too short to resolve it, as the recorded side often pays for one more barrier, and the recorded
+run always went first. But a directory, whose uploads are nearly free, loses about as much as MinIO. So most of what is left is in the
+tasks, which pack lines and write traces and filters, and not on the way to the store. Over TLS a recorded run with 4 tasks took 22.5 to 25.4 s,
+against 26.1 and 29.0 s before these changes and others that came with them.

@@ -77,3 +77,7 @@ so it also measured capture's need at three times the truth.
 
 On real processes the failure is rare. `--only 'slow node'` cost no gap in 28 faults with the change, but none in 28 without it
 either, so the evidence for the fix is the simulation's. The command that had failed passed, in one run.
+
+## Since then
+
+All of these rules were replaced when [logs learnt to wait](late-captures.md).
