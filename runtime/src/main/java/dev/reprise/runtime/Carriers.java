@@ -6,9 +6,11 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.InaccessibleObjectException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * Runs tasks' virtual threads {@link ReadyTasks in turn}, on a platform thread for each core.
@@ -77,6 +79,11 @@ final class Carriers {
     } catch (ReflectiveOperationException | InaccessibleObjectException _) {
       return Thread.ofVirtual();
     }
+  }
+
+  /** How many times each carrier has begun or ended a turn, so an odd count while it has one. */
+  static synchronized Map<Object, Long> turns() {
+    return ALL.stream().collect(Collectors.toMap(carrier -> carrier, carrier -> carrier.turns));
   }
 
   /** Nothing preempts a task, so each carrier that one has long held gets another in its place. */

@@ -77,6 +77,10 @@ public final class Worker implements AutoCloseable {
     return outputs;
   }
 
+  public int uploadsUnderWay() {
+    return uploads.underWay();
+  }
+
   /** Closes every deployment, and waits for its tasks to stop. */
   @Override
   public void close() {

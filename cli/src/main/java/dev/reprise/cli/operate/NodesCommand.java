@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -25,17 +26,19 @@ public final class NodesCommand implements Callable<Integer> {
       double load,
       boolean controller,
       boolean draining,
+      @Nullable String sick,
       List<String> leads) {
     @Override
     public String toString() {
-      return "%s  cores: %d  load: %d%%%s%s%s"
+      return "%s  cores: %d  load: %d%%%s%s%s%s"
           .formatted(
               address,
               cores,
               Math.round(100 * load),
               controller ? "  controller" : "",
               draining ? "  draining" : "",
-              leads.isEmpty() ? "" : "  leads " + String.join(", ", leads));
+              leads.isEmpty() ? "" : "  leads " + String.join(", ", leads),
+              sick == null ? "" : "  sick: " + sick);
     }
   }
 
@@ -64,6 +67,7 @@ public final class NodesCommand implements Callable<Integer> {
                     cluster.loads().getOrDefault(node.id(), 0.0),
                     node.equals(cluster.controller()),
                     cluster.draining().contains(node.id()),
+                    cluster.sick().get(node.id()),
                     leads)));
       }
     }

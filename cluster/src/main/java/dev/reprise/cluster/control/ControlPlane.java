@@ -36,6 +36,7 @@ public final class ControlPlane {
   private final Workers workers;
   private final ErrandRunner errands;
   private final Drain drain;
+  private final Patient patient;
 
   /** A leader that has stopped stays here, so that its fence is never used twice. */
   private final Map<String, Leader> leaders = new TreeMap<>();
@@ -58,6 +59,7 @@ public final class ControlPlane {
     heldLogs = new HeldLogs(context, () -> lastController);
     workers = new Workers(context, heldLogs);
     errands = new ErrandRunner(context);
+    patient = new Patient(context, this::heartbeat);
     drain = new Drain(context, this::work);
   }
 
@@ -235,6 +237,7 @@ public final class ControlPlane {
             resting,
             demands,
             drain.wanted(),
+            patient.condition(),
             context.env.storeFull(),
             context.storeSilentMillis()));
   }
@@ -248,6 +251,7 @@ public final class ControlPlane {
     if (change != null && (change.base() == 0 || change.base() == context.roster().version())) {
       context.roster(change.applyTo(change.base() == 0 ? Roster.NONE : context.roster()));
     }
+    patient.examine(orders.checkup());
     context.placement.advise(orders.advice());
     orders
         .drop()

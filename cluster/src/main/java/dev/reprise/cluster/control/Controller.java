@@ -92,6 +92,7 @@ final class Controller {
   private final boolean inherited;
   private final long electedAt;
   private final Rosters rosters;
+  private final Health health;
   private final Balancer balancer = new Balancer();
   private long joinedAt;
   private long balancedAt;
@@ -119,6 +120,7 @@ final class Controller {
     electedAt = context.now();
     joinedAt = electedAt;
     rosters = new Rosters(term, context.roster());
+    health = new Health(term, context.roster().sick());
     awaited = new LinkedHashSet<>(context.roster().members());
     inherited = !awaited.isEmpty();
     awaited.add(context.self);
@@ -148,6 +150,7 @@ final class Controller {
         leaders,
         loads,
         draining(),
+        health.sick(),
         List.copyOf(resting.keySet()));
   }
 
@@ -202,6 +205,12 @@ final class Controller {
         .forEach(node -> remove(node.member, "has gone silent"));
     if (discoveredAt < 0 || context.now() - discoveredAt > DISCOVER_MILLIS) {
       discover();
+    }
+    if (ready()) {
+      health.tick(context.now()).stream()
+          .map(member -> Objects.requireNonNull(nodes.get(member)))
+          .forEach(node -> context.env.send(node.member, orders(node.member, node.last)));
+      rosterStale |= !health.sick().equals(rosters.newest().sick());
     }
     step();
     countQuiet();
@@ -275,6 +284,7 @@ final class Controller {
     // A node that can't hear the controller is of no use, however well it is heard.
     node.heardAt = context.now() - Math.max(0, beat.silentMillis() - Context.BEAT_MILLIS);
     awaited.remove(member);
+    health.heard(member, beat.condition(), context.now());
     beat.leading()
         .forEach((pipeline, fence) -> {
           // A node that was given up keeps what has not yet been given to another.
@@ -311,6 +321,7 @@ final class Controller {
     if (node != null) {
       LOG.warn("{} {}, and is out of the cluster", member, why);
       rosterStale = true;
+      health.left(member);
       doubt.departed(member, context.now());
       new TreeMap<>(node.appointed).forEach((pipeline, fence) -> appoint(pipeline, null, fence));
     }
@@ -346,7 +357,7 @@ final class Controller {
       if (!ready() || context.now() - rosterAt >= ROSTER_MILLIS_PER_NODE * nodes.size()) {
         toTell.addAll(nodes.values());
       }
-      rosters.issue(nodes.keySet(), draining());
+      rosters.issue(nodes.keySet(), draining(), health.sick());
       rosterStale = false;
       rosterAt = context.now();
     }
@@ -381,7 +392,7 @@ final class Controller {
   }
 
   private List<Node> takingWork() {
-    return nodes.values().stream().filter(node -> !rosters.newest().drains(node.member)).toList();
+    return nodes.values().stream().filter(node -> rosters.newest().takesWork(node.member)).toList();
   }
 
   private List<String> draining() {
@@ -421,7 +432,7 @@ final class Controller {
   /** Orders that only ask for a heartbeat. */
   private Orders summons() {
     return new Orders(
-        term, null, Map.of(), Map.of(), advice(Set.of()), context.now() < storeFullUntil);
+        term, null, Map.of(), Map.of(), advice(Set.of()), 0, context.now() < storeFullUntil);
   }
 
   private Orders orders(Member member, Heartbeat beat) {
@@ -443,7 +454,8 @@ final class Controller {
     beat.resting().keySet().forEach(pipeline -> drop.put(pipeline, fence(pipeline)));
     Roster.Change news = ready() && rosters.newest().version() != has ? rosters.since(has) : null;
     Advice advice = advice(node == null ? Set.of() : node.appointed.keySet());
-    return new Orders(term, news, lead, drop, advice, context.now() < storeFullUntil);
+    return new Orders(
+        term, news, lead, drop, advice, health.round(member), context.now() < storeFullUntil);
   }
 
   private Advice advice(Set<String> led) {

@@ -34,11 +34,11 @@ final class Rosters {
     return recent.getLast();
   }
 
-  void issue(Collection<Member> live, List<String> draining) {
+  void issue(Collection<Member> live, List<String> draining, Map<String, String> sick) {
     Set<Member> inOrder = new LinkedHashSet<>(newest().members());
     inOrder.retainAll(live);
     inOrder.addAll(live);
-    recent.add(new Roster(term, (term << 32) + ++issued, List.copyOf(inOrder), draining));
+    recent.add(new Roster(term, (term << 32) + ++issued, List.copyOf(inOrder), draining, sick));
     if (recent.size() > KEPT) {
       recent.removeFirst();
     }

@@ -10,6 +10,7 @@ import dev.reprise.cluster.protocol.Message;
 import dev.reprise.cluster.protocol.Message.Deploy;
 import dev.reprise.cluster.protocol.Message.Steer;
 import dev.reprise.runtime.Deployment;
+import dev.reprise.runtime.Gauge;
 import dev.reprise.runtime.Report;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +34,9 @@ final class Workers {
 
   private static final long LEADER_SILENCE_MILLIS = 3 * SILENCE_MILLIS;
 
+  /** A deployment or checkpoint that takes longer is a reason to check this node's health. */
+  private static final long LATE_MILLIS = 2_000;
+
   private final class Share {
     final Member leader;
     final String pipeline;
@@ -46,6 +50,10 @@ final class Workers {
     long steeredAt = context.now();
     long startedAt = -1;
     long injected;
+
+    /** When the deployment or the checkpoint that the leader waits for began, or -1. */
+    long awaitedSince = context.now();
+
     int reports;
 
     Share(Member leader, Deploy deploy) {
@@ -156,6 +164,7 @@ final class Workers {
           if (share.current()) {
             share.deployment = deployment;
             share.logs = heldLogs.add(leader, deploy, deployment.logs());
+            share.awaitedSince = -1;
             progress(share);
           } else {
             deployment.close();
@@ -165,6 +174,7 @@ final class Workers {
           if (share.current() && share.deployment != null) {
             abandon(share, String.valueOf(failure.getMessage()), null);
           } else if (share.current()) {
+            context.trouble();
             LOG.warn("Can't deploy {}", share.pipeline, failure);
             abandon(share, "can't deploy it: " + failure, null);
           }
@@ -180,6 +190,7 @@ final class Workers {
         deployment.start();
       }
       if (steer.barrier() != null && steer.barrier().epoch() > share.injected) {
+        share.awaitedSince = context.now();
         share.injected = steer.barrier().epoch();
         deployment.inject(steer.barrier());
       }
@@ -190,6 +201,11 @@ final class Workers {
   }
 
   private void progress(Share share) {
+    List<Gauge> gauges = share.deployment == null ? List.of() : share.deployment.gauges();
+    if ((share.awaitedSince >= 0 && context.now() - share.awaitedSince > LATE_MILLIS)
+        || gauges.stream().anyMatch(Gauge::behind)) {
+      context.trouble();
+    }
     context.env.send(
         share.leader,
         new Message.Progress(
@@ -197,7 +213,7 @@ final class Workers {
             share.attempt,
             share.deployment != null,
             share.reports,
-            share.deployment == null ? List.of() : share.deployment.gauges(),
+            gauges,
             context.env.logRoomUsed(),
             context.storeSilentMillis()));
   }
@@ -208,6 +224,7 @@ final class Workers {
     }
     if (share.current()) {
       share.reports++;
+      share.awaitedSince = report instanceof Report.Checkpointed ? -1 : share.awaitedSince;
       context.env.send(share.leader, new Message.Reported(share.pipeline, share.attempt, report));
     }
   }

@@ -133,6 +133,12 @@ public final class Leader {
   }
 
   public void tick() {
+    if (writer.delay() != null || publisher.delay() != null) {
+      context.trouble();
+    }
+    if (!stopped && spread.leaderMustGo()) {
+      handOver();
+    }
     if (attempt != null) {
       attempt.tick();
       if (history != null && attempt.phase() != Phase.OVER) {
@@ -221,10 +227,14 @@ public final class Leader {
       write(now);
     }
     if (writer.idle() && spread.leaderLeaves() && settled(now)) {
-      LOG.info("Handing {} over to another leader", pipeline);
-      stop();
-      context.resigned.run();
+      handOver();
     }
+  }
+
+  private void handOver() {
+    LOG.info("Handing {} over to another leader", pipeline);
+    stop();
+    context.resigned.run();
   }
 
   private boolean tasksRun() {

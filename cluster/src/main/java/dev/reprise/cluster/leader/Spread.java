@@ -27,8 +27,16 @@ public final class Spread {
 
   private static final double LARGE_LOAD = 0.25;
 
+  /** Having outgrown one node, it stays spread for this long, and twice that the next time. */
+  private static final long FIRST_STAY_MILLIS = 600_000;
+
+  private static final long LONGEST_STAY_MILLIS = 86_400_000;
+
   /** Load is averaged over about this long, and trusted once an attempt has run for twice that. */
   private static final double AVERAGE_MILLIS = 15_000;
+
+  /** How long a sick node has to reach a last barrier, and then to hand over as a leader. */
+  private static final long SICK_PATIENCE_MILLIS = 2_500;
 
   private final Context context;
   private final String pipeline;
@@ -42,10 +50,15 @@ public final class Spread {
   private long measuredFor;
   private long measuredAt;
   private double load;
+  private int outgrown;
+  private long spreadUntil;
+  private long fitAt;
+  private long leaderFitAt;
 
   Spread(Context context, String pipeline) {
     this.context = context;
     this.pipeline = pipeline;
+    leaderFitAt = context.now();
     demand = new Demand(Map.of(context.self.address(), LEAST_LOAD), false);
   }
 
@@ -56,6 +69,14 @@ public final class Spread {
   /** Whether another node should lead the pipeline. */
   boolean leaderLeaves() {
     return context.placement.reasonToLeave(pipeline, context.self, context.now()) != null;
+  }
+
+  /** Whether this node has been sick for too long to wait for a tidy handover. Ask at each tick. */
+  boolean leaderMustGo() {
+    if (context.roster().sickness(context.self) == null) {
+      leaderFitAt = context.now();
+    }
+    return context.now() - leaderFitAt > 2 * SICK_PATIENCE_MILLIS;
   }
 
   List<Member> choose(History history) {
@@ -75,18 +96,30 @@ public final class Spread {
     List<Member> nodes = attempt.members();
     if (Boolean.TRUE.equals(together) && load > LARGE_LOAD && measuredFor > AVERAGE_MILLIS / 3) {
       together = false;
+      spreadUntil = now + Context.backOff(FIRST_STAY_MILLIS, outgrown++, LONGEST_STAY_MILLIS);
       if (placement.couldSpread(width(history), nodes.size(), now)) {
         attempt.retire("it outgrew one node", true);
       }
-    } else if (nodes.size() > 1 && measured() && load < SMALL_LOAD && placement.crowded()) {
+    } else if (nodes.size() > 1
+        && measured()
+        && load < SMALL_LOAD
+        && now >= spreadUntil
+        && placement.crowded()) {
       together = true;
       attempt.retire("it is small enough for one node", false);
     }
+    String sickness = null;
     for (Member node : nodes) {
       String why = placement.reasonToLeave(pipeline, node, now);
       if (why != null) {
         attempt.retire(why, true);
       }
+      sickness = context.roster().sickness(node) == null ? sickness : why;
+    }
+    if (sickness == null) {
+      fitAt = now;
+    } else if (now - fitAt > SICK_PATIENCE_MILLIS) {
+      attempt.close(new Attempt.Outcome(sickness, true, null));
     }
     if (placement.couldSpread(width(history), nodes.size(), now)) {
       attempt.retire("more nodes became available", false);
@@ -107,6 +140,7 @@ public final class Spread {
       cores.clear();
       measuredAttempt = attempt.number();
       measuredFor = 0;
+      fitAt = now;
       measuredAt = now;
     }
     long millis = attempt.phase() == Attempt.Phase.RUNNING ? now - measuredAt : 0;

@@ -1,10 +1,13 @@
 package dev.reprise.cluster.node;
 
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -17,6 +20,7 @@ import java.util.UUID;
  */
 final class JarCache {
   private static final int KEPT_UNUSED = 16;
+  private static final int LEAST_TRIAL_BYTES = 64 << 10;
 
   /** Marks the files that are ours to delete, whatever folder the node was given. */
   private static final String SUFFIX = ".cached.jar";
@@ -26,6 +30,8 @@ final class JarCache {
 
   /** Jars that no attempt is using, oldest first. */
   private final SequencedMap<StoredObject, Path> unused = new LinkedHashMap<>();
+
+  private volatile int neededBytes = LEAST_TRIAL_BYTES;
 
   JarCache(Store store, Path folder) throws IOException {
     this.store = store;
@@ -50,6 +56,23 @@ final class JarCache {
       Files.deleteIfExists(cached);
     }
     byte[] bytes = Checked.read(store, jar);
+    neededBytes = Math.max(LEAST_TRIAL_BYTES, bytes.length);
+    Path file = write(bytes);
+    neededBytes = LEAST_TRIAL_BYTES;
+    return file;
+  }
+
+  /** Writes through to the disk as much as the last jar that could not be written, or a little. */
+  void tryWriting() throws IOException {
+    Path file = write(new byte[neededBytes]);
+    try (var channel = FileChannel.open(file, WRITE)) {
+      channel.force(false);
+    } finally {
+      Files.delete(file);
+    }
+  }
+
+  private Path write(byte[] bytes) throws IOException {
     Path file = Files.createDirectories(folder).resolve(UUID.randomUUID() + SUFFIX);
     try {
       return Files.write(file, bytes);

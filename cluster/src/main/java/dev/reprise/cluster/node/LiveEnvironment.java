@@ -5,6 +5,7 @@ import dev.reprise.cluster.net.Messages;
 import dev.reprise.cluster.net.Query;
 import dev.reprise.cluster.net.Secret;
 import dev.reprise.cluster.net.Transport;
+import dev.reprise.cluster.protocol.Checkup;
 import dev.reprise.cluster.protocol.Environment;
 import dev.reprise.cluster.protocol.Farewell;
 import dev.reprise.cluster.protocol.Member;
@@ -52,6 +53,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   private final Sampling sampling;
   private final Worker worker;
   private final Deployer deployer;
+  private final Examiner examiner;
   private final Endpoints endpoints;
   private final Node.Service service;
   private final Semaphore queries = new Semaphore(QUERIES_AT_ONCE);
@@ -81,6 +83,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
     this.control = new ControlThread(onCrash);
     int cores = Runtime.getRuntime().availableProcessors();
     this.transport = new Transport(secret, Math.ceilDiv(cores, CORES_A_NETWORK_THREAD), this);
+    this.examiner = new Examiner(store, jars, worker, threads);
     this.deployer = new Deployer(worker, jars, transport, threads);
   }
 
@@ -220,6 +223,11 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   @Override
   public Executor threads() {
     return threads;
+  }
+
+  @Override
+  public void examine(Consumer<@Nullable Checkup> done) {
+    io(examiner::examine, done::accept, _ -> done.accept(null));
   }
 
   @Override

@@ -12,6 +12,8 @@ public final class Context {
 
   private static final long STORE_SILENCE_MILLIS = 9_000;
 
+  private static final long TROUBLE_MILLIS = 6_000;
+
   public final Member self;
   public final Environment env;
   public final Placement placement;
@@ -27,6 +29,7 @@ public final class Context {
   private long tickedAtMonotonic;
   private long storeAnsweredAt;
   private long storeSteadySince;
+  private long troubledUntil;
 
   public Context(Member self, Environment env, Runnable resigned) {
     this.resigned = resigned;
@@ -45,8 +48,20 @@ public final class Context {
   }
 
   public void tick() {
+    if (env.monotonicMillis() - tickedAtMonotonic > 2 * TICK_MILLIS) {
+      trouble();
+    }
     tickedAt = now();
     tickedAtMonotonic = env.monotonicMillis();
+  }
+
+  /** Notes that work here is late or has failed, so that this node's health is worth checking. */
+  public void trouble() {
+    troubledUntil = now() + TROUBLE_MILLIS;
+  }
+
+  public boolean troubled() {
+    return now() < troubledUntil;
   }
 
   public Roster roster() {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that the control plane knows of the world, so that a simulation can stand in for it.
@@ -72,6 +73,9 @@ public interface Environment {
 
   /** The fraction of this node's room for logs that waiting ones have taken. */
   double logRoomUsed();
+
+  /** Takes a second or two. The result is null if this node could not even do that. */
+  void examine(Consumer<@Nullable Checkup> done);
 
   default Sampling sampling() {
     return Sampling.NONE;

@@ -69,6 +69,7 @@ public final class Job {
           running = false;
           resting = true;
           failure = thrown;
+          context.trouble();
           if (thrown instanceof RuntimeException) {
             LOG.error("A leader can't {}", purpose, thrown);
           } else if (failures == 0) {

@@ -40,9 +40,18 @@ public sealed interface Message {
       Map<String, Rest> resting,
       Map<String, Demand> demands,
       boolean draining,
+      Condition condition,
       boolean storeFull,
       long storeSilentMillis)
       implements Message {}
+
+  /**
+   * What a node knows of its health.
+   *
+   * @param troubled whether its work has lately gone badly, for whatever reason
+   * @param checkup the one that it took for {@code round}, once that is over
+   */
+  record Condition(boolean troubled, long round, @Nullable Checkup checkup) {}
 
   /**
    * From the controller to a node.
@@ -50,6 +59,7 @@ public sealed interface Message {
    * @param roster null if the node has the newest
    * @param lead the pipelines to start leading
    * @param drop the pipelines that have a later leader, and its fence; or that rest
+   * @param checkup the round for which to take one, or 0
    */
   record Orders(
       long term,
@@ -57,6 +67,7 @@ public sealed interface Message {
       Map<String, Fence> lead,
       Map<String, Fence> drop,
       Advice advice,
+      long checkup,
       boolean storeFull)
       implements Message {}
 

@@ -60,6 +60,9 @@ public final class Placement {
     if (roster.drains(node)) {
       return node + " was drained";
     }
+    if (roster.sickness(node) != null) {
+      return node + " was sick: " + roster.sickness(node);
+    }
     Move move = advice.moves().get(pipeline);
     return move != null && move.from().equals(node.address()) && usable(move.to(), now)
         ? node + " had more than its share"
@@ -127,7 +130,7 @@ public final class Placement {
 
   private boolean usable(Member node, long now) {
     return joinedAt.containsKey(node)
-        && !roster.drains(node)
+        && roster.takesWork(node)
         && now >= bans.getOrDefault(node, new Ban(0, 0)).until;
   }
 

@@ -12,6 +12,7 @@ public sealed interface Reply {
    *     Unknown}
    * @param loads what each node carries for each of its cores, by id
    * @param draining the ids of the nodes that take no work
+   * @param sick why each of the nodes that are unfit for work is, by id
    * @param resting the ended pipelines that need no leader, for which the controller answers
    */
   record Cluster(
@@ -20,6 +21,7 @@ public sealed interface Reply {
       Map<String, Member> leaders,
       Map<String, Double> loads,
       List<String> draining,
+      Map<String, String> sick,
       List<String> resting)
       implements Reply {}
 

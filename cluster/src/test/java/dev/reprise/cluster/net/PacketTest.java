@@ -3,6 +3,7 @@ package dev.reprise.cluster.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.reprise.cluster.protocol.Checkup;
 import dev.reprise.cluster.protocol.Member;
 import dev.reprise.cluster.protocol.Message;
 import dev.reprise.cluster.protocol.Roster;
@@ -121,7 +122,8 @@ class PacketTest {
         List.of(
             new Message.Orders(
                 1,
-                new Roster.Change(1, 1, 2, members, List.of("b"), List.of("a")),
+                new Roster.Change(
+                    1, 1, 2, members, List.of("b"), List.of("a"), Map.of("c", "slow")),
                 Map.of("p", new Fence(1, 1)),
                 Map.of(),
                 new Message.Advice(
@@ -129,6 +131,7 @@ class PacketTest {
                     List.of("h:5"),
                     Map.of("p", new Message.Move("h:6", members.getFirst())),
                     Map.of("q", List.of("h:5"))),
+                1,
                 false),
             new Message.Heartbeat(
                 1,
@@ -139,6 +142,10 @@ class PacketTest {
                 Map.of(),
                 Map.of("p", new Message.Demand(Map.of("a", 0.5), true)),
                 true,
+                new Message.Condition(
+                    true,
+                    1,
+                    new Checkup(0.5, new Checkup.Write(1, null), new Checkup.Write(2, "no"), 3)),
                 false,
                 4),
             new Message.Canvassed(1, true),

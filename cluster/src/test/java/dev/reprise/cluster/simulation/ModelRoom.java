@@ -54,7 +54,11 @@ final class ModelRoom {
   private void send(Logs logs) {
     sending = false;
     boolean wanted = waiting.contains(logs);
-    boolean reaches = !world.shared.down && !node.store.cutOff && !node.logsStuck;
+    boolean reaches =
+        !world.shared.down
+            && !node.store.cutOff
+            && !node.logsStuck
+            && node.illness != Illness.CANNOT_WRITE;
     if (reaches && (wanted || world.time.chance(0.3))) {
       String lost = world.time.chance(world.logDamageChance) ? "it was damaged" : write(logs);
       if (wanted) {

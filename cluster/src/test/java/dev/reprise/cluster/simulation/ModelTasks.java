@@ -201,7 +201,9 @@ final class ModelTasks implements Deployment {
   /** A barrier passes only while this node hears every other. */
   private void align(Barrier barrier) {
     if (nodeOfTask.stream().allMatch(peer -> node.world.network.joined(peer, node.member))) {
-      later(node.barrierDelayMillis + time.between(0, 10), () -> endEpoch(barrier));
+      later(
+          node.barrierDelayMillis + node.illness.barrierMillis() + time.between(0, 10),
+          () -> endEpoch(barrier));
     } else {
       later(200, () -> align(barrier));
     }
@@ -332,7 +334,7 @@ final class ModelTasks implements Deployment {
   private StoredObject upload(Kind kind, byte[] content, Group group) {
     String name = name(kind);
     group.outstanding++;
-    node.after(time.between(1, 40), () -> land(name, content, group));
+    node.after(time.between(1, 40) + node.illness.uploadMillis(), () -> land(name, content, group));
     return Checked.describe(name, ByteBuffer.wrap(content));
   }
 
@@ -342,7 +344,7 @@ final class ModelTasks implements Deployment {
       return;
     }
     try {
-      if (!node.world.shared.down && !node.store.cutOff) {
+      if (!node.world.shared.down && !node.store.cutOff && node.illness != Illness.CANNOT_WRITE) {
         node.world.shared.put(name, content);
         if (!closed) {
           group.landed();

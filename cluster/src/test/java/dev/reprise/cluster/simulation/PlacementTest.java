@@ -97,6 +97,20 @@ class PlacementTest {
     assertThat(rig.timeUntil(() -> history("p1").nodes().size() == 4)).isLessThan(10_000);
   }
 
+  /** On a saturated node a task's wait for a core counts as load, and comes and goes. */
+  @Test
+  void aPipelineWhoseLoadSwingsDoesNotKeepMoving() {
+    rig = new Rig(1, 6);
+    submit(12, 4, 0.001);
+    for (int swing = 0; swing < 20; swing++) {
+      rig.world.loads.put("p1", 0.001);
+      rig.time.run(150_000);
+      rig.world.loads.put("p1", 0.1);
+      rig.time.run(30_000);
+    }
+    assertThat(history("p1").attempt()).isLessThanOrEqualTo(8);
+  }
+
   @Test
   void pipelinesThatAreSubmittedTogetherGetDifferentNodes() {
     rig = new Rig(1, 40);

@@ -42,6 +42,7 @@ class RemoteStore implements Store {
     return call(
         name,
         () -> {
+          checkWritable();
           if (!bucket.has(name)) {
             bucket.put(name, content);
           }
@@ -110,9 +111,16 @@ class RemoteStore implements Store {
     call(
         name,
         () -> {
+          checkWritable();
           bucket.put(name, bytes);
           return true;
         });
+  }
+
+  private void checkWritable() throws IOException {
+    if (host instanceof SimulatedNode node && node.illness == Illness.CANNOT_WRITE) {
+      throw new IOException("the connection was reset");
+    }
   }
 
   <T> T call(String name, Effect<T> effect) throws IOException {

@@ -1,6 +1,7 @@
 package dev.reprise.cluster.simulation;
 
 import dev.reprise.cluster.control.ControlPlane;
+import dev.reprise.cluster.protocol.Checkup;
 import dev.reprise.cluster.protocol.Environment;
 import dev.reprise.cluster.protocol.Member;
 import dev.reprise.cluster.protocol.Message;
@@ -34,6 +35,11 @@ final class SimulatedNode extends Host implements Environment {
 
   /** Whether state and output leave the store no time for this node's logs. */
   boolean logsStuck;
+
+  Illness illness = Illness.NONE;
+
+  /** How many uploads share this node's link, each taking its part of it. */
+  int uploadsUnderWay;
 
   SimulatedNode(World world, Member member) {
     super(world, member);
@@ -132,6 +138,23 @@ final class SimulatedNode extends Host implements Environment {
   }
 
   @Override
+  public void examine(Consumer<Checkup> done) {
+    boolean refused = world.shared.down || store.cutOff || illness == Illness.CANNOT_WRITE;
+    long storeMillis = time.between(10, 40) * (1 + uploadsUnderWay) + illness.uploadMillis();
+    var checkup =
+        new Checkup(
+            illness == Illness.SLOW_PROCESSOR ? 0.2 : time.between(70, 100) / 100.0,
+            new Checkup.Write(
+                illness == Illness.SLOW_DISK ? 2_000 : time.between(1, 30),
+                illness == Illness.FULL_DISK ? "no space left on device" : null),
+            new Checkup.Write(
+                Math.min(2_000, storeMillis), refused ? "the store can't be reached" : null),
+            uploadsUnderWay);
+    long millis = Math.max(checkup.disk().millis(), checkup.store().millis());
+    after(Math.max(1_000, millis), () -> done.accept(checkup));
+  }
+
+  @Override
   public Executor threads() {
     return Runnable::run;
   }
@@ -158,6 +181,8 @@ final class SimulatedNode extends Host implements Environment {
         () -> {
           if (world.shared.down || store.cutOff) {
             failed.accept(new IOException("the jar can't be read"));
+          } else if (illness == Illness.FULL_DISK) {
+            failed.accept(new IOException("no space left on device"));
           } else {
             ready.accept(new ModelTasks(this, assignment, nodeOfTask, reports));
           }

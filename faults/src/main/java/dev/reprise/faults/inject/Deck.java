@@ -22,6 +22,7 @@ public final class Deck {
     faults =
         Stream.of(
                 NodeFaults.all(),
+                SickFaults.all(),
                 NetworkFaults.all(),
                 StoreFaults.all(),
                 LateLogFaults.all(),

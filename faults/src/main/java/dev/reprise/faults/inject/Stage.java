@@ -149,8 +149,11 @@ public final class Stage {
   /** Has the ledger begin a new attempt, at another parallelism. */
   void rescale() throws IOException, InterruptedException {
     int now = ledger.history().version().plan().operator("post").parallelism();
-    int next = 2 + Math.floorMod(now - 2 + 1 + random.nextInt(4), 5);
-    note("  rescales from " + now + " to " + next);
+    rescale(2 + Math.floorMod(now - 2 + 1 + random.nextInt(4), 5));
+  }
+
+  void rescale(int next) throws IOException, InterruptedException {
+    note("  rescales to " + next);
     cluster.cli().run("rescale", ledger.name(), "--parallelism", next).orThrow();
   }
 }

@@ -111,6 +111,18 @@ public final class NodeProcess {
     Machine.delete(disk);
   }
 
+  /** Puts a file where the running node keeps its jars, so that it can write no more there. */
+  public void blockDisk() throws IOException {
+    Files.move(disk.resolve("code"), disk.resolve("code-aside"));
+    Files.createFile(disk.resolve("code"));
+  }
+
+  public void unblockDisk() throws IOException {
+    Files.delete(disk.resolve("code"));
+    Files.move(disk.resolve("code-aside"), disk.resolve("code"));
+  }
+
+  /** Truncates each file, or changes bytes all through it. Returns how many there were. */
   public int damageDisk(RandomGenerator random) throws IOException {
     return damage(disk, random);
   }

@@ -229,6 +229,11 @@ public final class UploadQueue implements AutoCloseable {
     threads.shutdown();
   }
 
+  /** How many writes have begun and not yet landed. */
+  public synchronized int underWay() {
+    return lanes.values().stream().mapToInt(lane -> lane.running.size()).sum();
+  }
+
   private Lane lane(Priority priority) {
     return Objects.requireNonNull(lanes.get(priority));
   }

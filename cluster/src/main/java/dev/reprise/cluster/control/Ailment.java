@@ -1,0 +1,110 @@
+package dev.reprise.cluster.control;
+
+import dev.reprise.cluster.protocol.Checkup;
+import java.util.Collection;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ways in which a node can answer and yet be unfit for work. A node has one only if its {@link
+ * Checkup} is bad in itself, and far worse than its peers' at the same moment. So a store that is
+ * slow for all, or a cluster that is full, makes no node sick.
+ */
+enum Ailment {
+  FAILING_DISK,
+  CANNOT_WRITE,
+  SLOW_PROCESSOR,
+  SLOW_DISK,
+  SLOW_UPLOADS;
+
+  /** At over half its peers' speed, a node does more good than harm. */
+  private static final double SLOWER_PROCESSOR = 2.5;
+
+  /** Where most nodes get less than this, what each gets from moment to moment is chance. */
+  private static final double STARVED = 0.25;
+
+  private static final double SLOWER_WRITES = 5;
+  private static final long SLOW_DISK_MILLIS = 1_500;
+  private static final long SLOW_STORE_MILLIS = 500;
+  private static final long HUNG_MILLIS = 8_000;
+
+  /** What the checkup suggests, before it is compared with any other. */
+  static boolean anySign(Checkup checkup) {
+    for (Ailment each : values()) {
+      if (each.shows(checkup)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static @Nullable Ailment of(Checkup checkup, Collection<Checkup> peers) {
+    for (Ailment each : values()) {
+      if (!peers.isEmpty() && each.shows(checkup) && each.standsOut(checkup, peers)) {
+        return each;
+      }
+    }
+    return null;
+  }
+
+  /** Whether the node can do no work at all, rather than only too little. */
+  boolean disables() {
+    return this == FAILING_DISK || this == CANNOT_WRITE;
+  }
+
+  String describe(Checkup checkup) {
+    return switch (this) {
+      case FAILING_DISK -> "it can't write to its folder: " + checkup.disk().failure();
+      case CANNOT_WRITE ->
+          "it can't write to the store"
+              + (checkup.store().failure() == null ? "" : ": " + checkup.store().failure());
+      case SLOW_PROCESSOR ->
+          "it gets " + Math.round(100 * checkup.speed()) + "% of the processor time that it needs";
+      case SLOW_DISK -> "its disk took " + checkup.disk().millis() + " ms over a small write";
+      case SLOW_UPLOADS -> "its writes to the store are far slower than other nodes'";
+    };
+  }
+
+  private boolean shows(Checkup checkup) {
+    return switch (this) {
+      case FAILING_DISK -> checkup.disk().failure() != null;
+      case CANNOT_WRITE ->
+          checkup.store().failure() != null || checkup.store().millis() >= HUNG_MILLIS;
+      case SLOW_PROCESSOR -> checkup.speed() * SLOWER_PROCESSOR < 1;
+      case SLOW_DISK -> checkup.disk().millis() >= SLOW_DISK_MILLIS;
+      case SLOW_UPLOADS -> checkup.store().millis() >= SLOW_STORE_MILLIS;
+    };
+  }
+
+  private boolean standsOut(Checkup checkup, Collection<Checkup> peers) {
+    return switch (this) {
+      case FAILING_DISK -> peers.stream().anyMatch(peer -> !shows(peer));
+      case CANNOT_WRITE ->
+          peers.stream().anyMatch(peer -> !shows(peer) && !SLOW_UPLOADS.shows(peer));
+      case SLOW_PROCESSOR ->
+          exceeds(SLOWER_PROCESSOR, it -> 1 / it.speed(), checkup, peers)
+              && median(it -> 1 / it.speed(), peers) < 1 / STARVED;
+      case SLOW_DISK -> exceeds(SLOWER_WRITES, it -> millis(it.disk()), checkup, peers);
+      // A node that has much to upload is slow at each write, and none the worse for it.
+      case SLOW_UPLOADS ->
+          exceeds(SLOWER_WRITES, it -> millis(it.store()), checkup, peers)
+              && exceeds(
+                  SLOWER_WRITES, it -> millis(it.store()) / (1 + it.uploads()), checkup, peers);
+    };
+  }
+
+  private static double millis(Checkup.Write write) {
+    return write.failure() == null ? write.millis() : Double.POSITIVE_INFINITY;
+  }
+
+  /** Whether its cost is so many times the peers' median. */
+  private static boolean exceeds(
+      double times, ToDoubleFunction<Checkup> cost, Checkup own, Collection<Checkup> peers) {
+    return cost.applyAsDouble(own) > times * median(cost, peers);
+  }
+
+  private static double median(ToDoubleFunction<Checkup> cost, Collection<Checkup> peers) {
+    double[] costs = peers.stream().mapToDouble(cost).sorted().toArray();
+    return costs[(costs.length - 1) / 2];
+  }
+}
