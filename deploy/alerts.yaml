@@ -26,11 +26,16 @@ groups:
         annotations:
           summary: "{{ $labels.pipeline }} can't publish its output."
       - alert: RepriseLagging
-        expr: max by (pipeline) (reprise_operator_lag_seconds) > 600
-        for: 10m
+        expr: reprise_behind_for_seconds > 600
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.pipeline }} is ten minutes behind. The console shows what holds its watermark."
+          summary: "{{ $labels.pipeline }} has been behind its input for ten minutes. The console shows its bottleneck."
+      - alert: RepriseSickNode
+        expr: reprise_sick_nodes > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A node is sick, and takes no work. Run reprise nodes."
       - alert: RepriseNotRecording
         expr: delta(reprise_gap_epochs[15m]) > 3 or avg_over_time(reprise_shed_operators[15m]) > 0.5
         labels: {severity: ticket}

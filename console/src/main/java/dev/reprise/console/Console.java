@@ -46,10 +46,9 @@ public final class Console implements Site, AutoCloseable {
 
   private void route(Address address, Reply reply) throws IOException, CannotVerify {
     Connected to = connect();
-    long now = System.currentTimeMillis();
     switch (address.path()) {
       case "/" -> {
-        var page = Overview.of(to.cluster.status(), to.cluster.nodes().size(), now);
+        var page = Overview.of(to.cluster.status(), to.cluster.nodes().size());
         Pages.send(reply, 200, "overview", new Pages.Frame("Pipelines", "", true), page);
       }
       case "/pipeline" -> {
@@ -62,7 +61,8 @@ public final class Console implements Site, AutoCloseable {
       case "/key" -> new Forensics(to.store, address, reply).key();
       case "/bundle" -> new Forensics(to.store, address, reply).bundle();
       case "/metrics" ->
-          new Metrics(to.cluster.status(), to.cluster.nodes().size(), now).send(reply);
+          new Metrics(to.cluster.status(), to.cluster.overview(), System.currentTimeMillis())
+              .send(reply);
       case "/console.css" -> {
         try (InputStream style = Pages.resource("console.css")) {
           style.transferTo(reply.begin(new Head(200, "text/css", null)));

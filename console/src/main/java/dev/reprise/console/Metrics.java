@@ -1,6 +1,7 @@
 package dev.reprise.console;
 
 import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.cluster.protocol.Reply;
 import dev.reprise.cluster.protocol.Sampling;
 import dev.reprise.runtime.Gauge;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -21,9 +22,10 @@ final class Metrics {
   private final Map<String, CounterSnapshot.Builder> counters = new HashMap<>();
   private final long nowMillis;
 
-  Metrics(List<PipelineStatus> pipelines, int nodes, long nowMillis) {
+  Metrics(List<PipelineStatus> pipelines, Reply.Cluster cluster, long nowMillis) {
     this.nowMillis = nowMillis;
-    gauge("nodes", "Live nodes.", Labels.EMPTY, nodes);
+    gauge("nodes", "Live nodes.", Labels.EMPTY, cluster.nodes().size());
+    gauge("sick_nodes", "Live nodes that are unfit for work.", Labels.EMPTY, cluster.sick().size());
     pipelines.forEach(this::add);
   }
 
@@ -39,6 +41,20 @@ final class Metrics {
         "Whether status names a problem.",
         of,
         status.problem() == null ? 0 : 1);
+    PipelineStatus.Behind behind = status.behind();
+    gauge(
+        "behind_for_seconds",
+        "For how long the pipeline has been behind its input, or 0.",
+        of,
+        behind == null ? 0 : (nowMillis - behind.sinceMillis()) / 1e3);
+    Long by = behind == null ? Long.valueOf(0) : behind.byMillis();
+    if (by != null) {
+      gauge("behind_by_seconds", "How much input waits, in event time.", of, by / 1e3);
+    }
+    if (behind != null && behind.catchUpMillis() != null) {
+      gauge(
+          "catch_up_seconds", "How long catching up will take.", of, behind.catchUpMillis() / 1e3);
+    }
     counter("attempts", "Starts, restarts included.", of, status.attempt());
     counter("epochs", "Committed epochs.", of, status.epoch());
     counter("source_records", "Input records in committed epochs.", of, status.sourceRecords());

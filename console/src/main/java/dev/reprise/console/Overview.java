@@ -12,32 +12,32 @@ record Overview(String counts, List<Row> rows) {
       String name,
       String state,
       String rate,
-      String lag,
+      String behind,
       long epoch,
       long listed,
       long gaps,
       String stored,
       List<String> troubles) {}
 
-  static Overview of(List<PipelineStatus> pipelines, int nodes, long nowMillis) {
+  static Overview of(List<PipelineStatus> pipelines, int nodes) {
     return new Overview(
         Counts.of(pipelines.size(), "pipeline") + " on " + Counts.of(nodes, "node"),
         pipelines.stream()
-            .map(status -> row(status, nowMillis))
+            .map(Overview::row)
             .sorted(Comparator.comparing(row -> row.troubles.isEmpty()))
             .toList());
   }
 
-  private static Row row(PipelineStatus status, long nowMillis) {
+  private static Row row(PipelineStatus status) {
     List<Gauge> gauges = status.operators();
-    long watermark = gauges.stream().mapToLong(Gauge::watermark).min().orElse(Long.MIN_VALUE);
+    Long behind = status.behind() == null ? null : status.behind().byMillis();
     return new Row(
         status.name(),
-        Words.lowerCase(status.state()),
+        Troubles.state(status),
         gauges.isEmpty()
             ? ""
             : Words.rate(gauges.stream().mapToDouble(Gauge::eventsPerSecond).sum()),
-        Words.lag(watermark, nowMillis),
+        behind == null ? "" : Words.length(behind),
         status.epoch(),
         status.listed(),
         status.gaps(),

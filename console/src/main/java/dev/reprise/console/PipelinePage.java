@@ -21,7 +21,7 @@ record PipelinePage(
   static PipelinePage of(Store store, PipelineStatus status, long upToEpoch) throws IOException {
     History history = Archive.open(store, status.name()).history();
     return new PipelinePage(
-        Words.lowerCase(status.state()),
+        Troubles.state(status),
         "%s an operator on %s, %s, %s of captures"
             .formatted(
                 Counts.of(status.parallelism(), "task"),

@@ -4,10 +4,12 @@ import dev.reprise.replay.bundle.Counts;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Setbacks;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * A stretch of a pipeline's epochs, with the restarts and crashes among them.
@@ -23,6 +25,7 @@ record Timeline(List<Cell> cells, List<Cell> incidents, String span, String earl
       long epoch,
       String look,
       boolean restarted,
+      boolean behind,
       String time,
       String sizes,
       String search,
@@ -40,7 +43,7 @@ record Timeline(List<Cell> cells, List<Cell> incidents, String span, String earl
     long open = history.lastEpoch() + 1;
     List<String> failures = crashes(history, open);
     if (open <= upToEpoch && !failures.isEmpty()) {
-      cells.add(new Cell(open, "open", true, "not committed", "", "", failures));
+      cells.add(new Cell(open, "open", true, false, "not committed", "", "", failures));
     }
     return new Timeline(
         cells,
@@ -58,7 +61,19 @@ record Timeline(List<Cell> cells, List<Cell> incidents, String span, String earl
   private static Cell cell(String pipeline, History history, Epoch epoch, boolean restarted) {
     List<String> notes = new ArrayList<>(crashes(history, epoch.number()));
     if (restarted) {
-      notes.add("attempt " + epoch.attempt() + " began here");
+      notes.add(
+          history.setbacks().restarts().stream()
+              .filter(restart -> restart.attempt() == epoch.attempt())
+              .map(restart -> ": " + restart.reason())
+              .collect(Collectors.joining("", "attempt " + epoch.attempt() + " began here", "")));
+    }
+    List<Setbacks.Spell> spells =
+        history.setbacks().spells().stream().filter(spell -> spell.overlaps(epoch)).toList();
+    for (Setbacks.Spell spell : spells) {
+      if (history.epoch(epoch.number() + 1).filter(spell::overlaps).isEmpty()
+          && spell.toMillis() != 0) {
+        notes.add("it had been behind " + Words.behind(spell));
+      }
     }
     var missing = new TreeMap<String, List<String>>();
     new TreeMap<>(epoch.gaps())
@@ -70,6 +85,7 @@ record Timeline(List<Cell> cells, List<Cell> incidents, String span, String earl
         epoch.number(),
         partial ? "partial" : Words.lowerCase(epoch.status()),
         restarted,
+        !spells.isEmpty(),
         Words.time(epoch.commitMillis()),
         Counts.of(epoch.sizes().events(), "event")
             + ", "

@@ -8,10 +8,20 @@ import java.util.List;
 final class Troubles {
   private Troubles() {}
 
+  /** The state, unless the pipeline is running but behind. */
+  static String state(PipelineStatus status) {
+    return status.behind() != null && status.state() == PipelineStatus.State.RUNNING
+        ? "behind"
+        : Words.lowerCase(status.state());
+  }
+
   static List<String> of(PipelineStatus status) {
     List<String> troubles = new ArrayList<>();
     if (status.problem() != null) {
       troubles.add(status.problem());
+    }
+    if (status.behind() != null) {
+      troubles.add("behind " + Words.behind(status.behind()));
     }
     if (!status.shed().isEmpty()) {
       troubles.add("not recording " + String.join(", ", status.shed()));

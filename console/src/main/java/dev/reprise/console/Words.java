@@ -1,5 +1,7 @@
 package dev.reprise.console;
 
+import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.store.manifest.Setbacks;
 import java.text.NumberFormat;
 import java.time.Duration;
 import java.time.Instant;
@@ -14,7 +16,7 @@ public final class Words {
 
   private Words() {}
 
-  static String time(long millis) {
+  public static String time(long millis) {
     return TIME.format(Instant.ofEpochMilli(millis));
   }
 
@@ -24,17 +26,36 @@ public final class Words {
         : millis == Long.MAX_VALUE ? "ended" : time(millis);
   }
 
-  /** How far a watermark is behind the clock, or nothing if it has no time. */
-  static String lag(long watermark, long nowMillis) {
-    if (watermark == Long.MIN_VALUE || watermark == Long.MAX_VALUE) {
-      return "";
-    }
-    Duration lag = Duration.ofMillis(Math.max(0, nowMillis - watermark));
-    return lag.toDays() > 1
-        ? lag.toDays() + " d"
-        : lag.toHours() > 1
-            ? lag.toHours() + " h"
-            : lag.toMinutes() > 1 ? lag.toMinutes() + " min" : lag.toSeconds() + " s";
+  public static String length(long millis) {
+    Duration length = Duration.ofMillis(millis);
+    return length.toDays() > 1
+        ? length.toDays() + " d"
+        : length.toHours() > 1
+            ? length.toHours() + " h"
+            : length.toMinutes() > 1 ? length.toMinutes() + " min" : length.toSeconds() + " s";
+  }
+
+  /** What follows the word "behind". */
+  public static String behind(PipelineStatus.Behind behind) {
+    Long by = behind.byMillis();
+    Long catchUp = behind.catchUpMillis();
+    return "since "
+        + time(behind.sinceMillis())
+        + (by == null ? "" : ", by " + length(by) + " of input, ")
+        + (by == null
+            ? ""
+            : catchUp == null ? "and not catching up" : "catching up in about " + length(catchUp));
+  }
+
+  /** Likewise, for a spell that has ended. */
+  public static String behind(Setbacks.Spell spell) {
+    return "from %s for %s%s"
+        .formatted(
+            time(spell.fromMillis()),
+            length(spell.toMillis() - spell.fromMillis()),
+            spell.worstMillis() == 0
+                ? ""
+                : ", by up to " + length(spell.worstMillis()) + " of input");
   }
 
   public static String rate(double perSecond) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param behind whether a source has a backlog
  * @param idle whether the input of all is idle. Otherwise, the watermark leaves out those whose is
  * @param held what in a source's input keeps the records after it from being read
+ * @param live whether it is a source whose input arrives as time passes
  */
 public record Gauge(
     String operator,
@@ -33,7 +34,8 @@ public record Gauge(
     long stuckMillis,
     boolean behind,
     boolean idle,
-    @Nullable String held) {
+    @Nullable String held,
+    boolean live) {
 
   /** One gauge for each operator, in the order that they first appear. */
   public static List<Gauge> byOperator(Stream<Gauge> gauges) {
@@ -60,6 +62,7 @@ public record Gauge(
         Math.max(stuckMillis, other.stuckMillis),
         behind || other.behind,
         idle && other.idle,
-        held != null ? held : other.held);
+        held != null ? held : other.held,
+        live || other.live);
   }
 }

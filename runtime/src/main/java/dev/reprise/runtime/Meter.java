@@ -45,7 +45,7 @@ final class Meter {
   }
 
   synchronized Gauge read(
-      String operator, int task, boolean behind, @Nullable String held, long now) {
+      String operator, int task, boolean behind, @Nullable String held, boolean live, long now) {
     var totals =
         new Totals(now, events, spent(Activity.BUSY, now), spent(Activity.BACK_PRESSURED, now));
     if (now - newer.at >= WINDOW_NANOS) {
@@ -68,7 +68,8 @@ final class Meter {
         activity == Activity.BUSY ? Math.max(0, now - since) / 1_000_000 : 0,
         behind,
         idle,
-        held);
+        held,
+        live);
   }
 
   @SuppressWarnings("EnumOrdinal")

@@ -256,6 +256,11 @@ final class SourceRunner extends TaskRunner {
     return hasPartitions && System.nanoTime() - caughtUpAt >= BEHIND_AFTER_NANOS;
   }
 
+  /** As {@link Gauge#live}. Any thread may ask. */
+  boolean live() {
+    return !bounded || input.rate() > 0;
+  }
+
   /** As {@link Gauge#held}. Any thread may ask. */
   @Nullable String held() {
     FolderSource folder = followed;

@@ -417,7 +417,13 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   final Gauge gauge() {
     boolean behind = this instanceof SourceRunner source && source.behind();
     String held = this instanceof SourceRunner source ? source.held() : null;
-    return meter.read(self.operator().name(), self.index(), behind, held, System.nanoTime());
+    return meter.read(
+        self.operator().name(),
+        self.index(),
+        behind,
+        held,
+        this instanceof SourceRunner source && source.live(),
+        System.nanoTime());
   }
 
   final long threadId() {

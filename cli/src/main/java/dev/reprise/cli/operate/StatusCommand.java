@@ -8,6 +8,7 @@ import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.protocol.PipelineStatus;
 import dev.reprise.store.Store;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "status", description = "Show one pipeline, or all of them.")
+@Command(
+    name = "status",
+    description = "Show one pipeline, or all of them with those in trouble first.")
 public final class StatusCommand implements Callable<Integer> {
   @Parameters(arity = "0..1", paramLabel = "NAME", description = "The pipeline.")
   @Nullable String name;
@@ -28,7 +31,9 @@ public final class StatusCommand implements Callable<Integer> {
     try (Store store = storeOption.open();
         var client = ClusterClient.connect(store)) {
       List<PipelineStatus> all = name == null ? client.status() : List.of(client.status(name));
-      all.forEach(status -> Terminal.print(format.of(status)));
+      all.stream()
+          .sorted(Comparator.comparing(it -> it.problem() == null && it.behind() == null))
+          .forEach(status -> Terminal.print(format.of(status)));
       if (all.isEmpty()) {
         Terminal.note("The cluster is up, and has no pipelines. Start one with: reprise submit");
       }

@@ -8,6 +8,7 @@ import dev.reprise.replay.bundle.Counts;
 import dev.reprise.runtime.Gauge;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Hold;
+import dev.reprise.store.manifest.Setbacks;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,9 @@ final class StatusText {
                 + status.name()
                 + " --out OUTPUT=URL --redirect OUTPUT");
       }
+    }
+    if (status.behind() != null) {
+      lines.add("behind    " + Words.behind(status.behind()));
     }
     if (!status.nodes().isEmpty()) {
       lines.add(
@@ -65,6 +69,16 @@ final class StatusText {
               + ": not being recorded, as there is no room for the logs");
     }
     lines.addAll(samples(status));
+    for (Setbacks.Spell spell : status.setbacks().spells()) {
+      if (spell.toMillis() != 0) {
+        lines.add("was slow  behind " + Words.behind(spell));
+      }
+    }
+    for (Setbacks.Restart restart : status.setbacks().restarts()) {
+      lines.add(
+          "restart   attempt %s, at %s: %s"
+              .formatted(restart.attempt(), Words.time(restart.timeMillis()), restart.reason()));
+    }
     for (Hold hold : status.holds()) {
       lines.add(
           "hold      %s to %s, until %s"

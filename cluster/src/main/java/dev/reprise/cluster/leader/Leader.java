@@ -45,6 +45,8 @@ public final class Leader {
    */
   private static final long PUBLISHED_LINGER_MILLIS = 1_000;
 
+  private static final int SETBACKS_IN_STATUS = 3;
+
   private final Context context;
   private final String pipeline;
   private final Fence fence;
@@ -56,6 +58,7 @@ public final class Leader {
   private final Spread spread;
   private final PendingCaptures captures;
   private final Shedding shedding = new Shedding();
+  private final Backlog backlog;
   private @Nullable History history;
   private List<Epoch> pending = List.of();
   private long wroteAt;
@@ -91,6 +94,7 @@ public final class Leader {
     housekeeper = new Housekeeper(context, pipeline, manifest, captures, this::step);
     clients = new Clients(context, publisher, housekeeper);
     spread = new Spread(context, pipeline);
+    backlog = new Backlog(context);
     restartAt = context.env.monotonicMillis();
   }
 
@@ -143,6 +147,7 @@ public final class Leader {
       attempt.tick();
       if (history != null && attempt.phase() != Phase.OVER) {
         spread.tick(attempt, history);
+        backlog.observe(attempt.phase() == Phase.RUNNING ? attempt.gauges() : List.of());
       }
     }
     step();
@@ -345,6 +350,7 @@ public final class Leader {
     if (draft.history().state() != History.State.ABSENT) {
       proposeEpochs(draft);
       nodes = proposeAttempt(draft);
+      backlog.propose(draft);
       // The first change is written even if empty, because it fences earlier leaders.
       boolean writing = !draft.entries().isEmpty() || !base.fence().equals(fence);
       proposePublished(draft, writing);
@@ -510,6 +516,8 @@ public final class Leader {
         PipelineStatus.Pace.of(now),
         now.holds(),
         context.env.sampling().results(pipeline),
+        backlog.status(now),
+        now.setbacks().latest(SETBACKS_IN_STATUS),
         problem,
         now.crashes().isEmpty() ? null : now.crashes().getLast());
   }

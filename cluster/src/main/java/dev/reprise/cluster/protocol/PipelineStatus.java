@@ -5,6 +5,7 @@ import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Hold;
+import dev.reprise.store.manifest.Setbacks;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param captureBytes what captures alone keep in the store
  * @param pace null while no epoch is retained
  * @param samples how each operator has fared in the background audit
+ * @param behind null while it keeps up with its input
+ * @param setbacks the last few
  * @param problem what is holding the pipeline up
  * @param crash the last failure of a task
  */
@@ -49,8 +52,18 @@ public record PipelineStatus(
     @Nullable Pace pace,
     List<Hold> holds,
     List<Sampling.Result> samples,
+    @Nullable Behind behind,
+    Setbacks setbacks,
     @Nullable String problem,
     @Nullable Crash crash) {
+
+  /**
+   * A lasting backlog of live input.
+   *
+   * @param byMillis how much waits, in event time; null if the input has no time
+   * @param catchUpMillis how long that will take at the present pace; null if it is not shrinking
+   */
+  public record Behind(long sinceMillis, @Nullable Long byMillis, @Nullable Long catchUpMillis) {}
 
   /**
    * The last committed epoch.

@@ -148,12 +148,13 @@ final class ModelTasks implements Deployment {
                 0,
                 load,
                 task.index(),
-                0,
+                node.world.watermark.getAsLong(),
                 0,
                 0,
                 node.world.behind,
                 false,
-                null))
+                null,
+                node.world.live))
         .toList();
   }
 

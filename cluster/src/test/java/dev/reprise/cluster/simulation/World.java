@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** A simulated cluster, with its store, output folder and network. */
 final class World {
@@ -47,6 +48,9 @@ final class World {
 
   /** Whether those sources have a backlog. */
   boolean behind;
+
+  boolean live;
+  LongSupplier watermark = () -> 0;
 
   long captureDelayMillis = 30;
 

@@ -19,6 +19,7 @@ import java.util.Map;
   @JsonSubTypes.Type(Entry.Gap.class),
   @JsonSubTypes.Type(Entry.Published.class),
   @JsonSubTypes.Type(Entry.Crashed.class),
+  @JsonSubTypes.Type(Entry.Lagged.class),
   @JsonSubTypes.Type(Entry.Finished.class),
   @JsonSubTypes.Type(Entry.Cancelled.class),
   @JsonSubTypes.Type(Entry.Held.class),
@@ -37,6 +38,9 @@ public sealed interface Entry {
   record Stopped() implements Entry {}
 
   record Resumed() implements Entry {}
+
+  /** The pipeline has fallen behind its input, or the spell for which it had has ended. */
+  record Lagged(Setbacks.Spell spell) implements Entry {}
 
   /**
    * Ends every earlier attempt. The new one starts from the last committed epoch.

@@ -32,6 +32,7 @@ final class Fold {
   private long endMillis;
   private long replacedAttempt;
   private long switches;
+  private Setbacks setbacks;
 
   Fold(History base) {
     versions = new ArrayList<>(base.versions());
@@ -51,6 +52,7 @@ final class Fold {
     endMillis = base.endMillis();
     replacedAttempt = base.replacedAttempt();
     switches = base.switches();
+    setbacks = base.setbacks();
   }
 
   Fold apply(Change next) {
@@ -67,6 +69,8 @@ final class Fold {
     }
     if (next.entries().stream().anyMatch(Fold::releases)) {
       forget();
+      long retention = versions.getLast().submission().retention().millis();
+      setbacks = setbacks.without(time -> next.timeMillis() - time >= retention);
     }
     change = next.number();
     fence = next.fence();
@@ -92,7 +96,8 @@ final class Fold {
         lastEviction,
         endMillis,
         replacedAttempt,
-        switches);
+        switches,
+        setbacks);
   }
 
   private void apply(Entry entry, long now) {
@@ -122,7 +127,11 @@ final class Fold {
         require(state == State.ACTIVE && started.attempt() == attempt + 1, "misnumbers an attempt");
         attempt = started.attempt();
         nodes = started.nodes();
+        if (attempt > 1) {
+          setbacks = setbacks.with(new Setbacks.Restart(attempt, now, started.reason()));
+        }
       }
+      case Entry.Lagged(Setbacks.Spell spell) -> setbacks = setbacks.with(spell);
       case Entry.EpochCommitted committed -> commit(committed, now);
       case Entry.CaptureListed listed -> {
         require(
@@ -160,6 +169,7 @@ final class Fold {
         lastEviction = change + 1;
         epochs.replaceAll(epoch -> epoch.overlaps(from, to) ? epoch.expired(0) : epoch);
         crashes.removeIf(crash -> from <= crash.timeMillis() && crash.timeMillis() <= to);
+        setbacks = setbacks.without(time -> from <= time && time <= to);
       }
       case Entry.Collected collected -> collect(collected.epochs());
     }

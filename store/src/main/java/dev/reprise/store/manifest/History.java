@@ -3,6 +3,7 @@ package dev.reprise.store.manifest;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a manifest's changes add up to. It is immutable, and stored whole as a summary.
@@ -22,6 +23,7 @@ import java.util.Optional;
  * @param endMillis when the pipeline finished or was cancelled, or 0
  * @param replacedAttempt the last attempt that an upgrade ended, or 0
  * @param switches how many times it has been stopped or resumed
+ * @param storedSetbacks null in a summary of release 0.2.0 or earlier
  */
 public record History(
     long change,
@@ -40,7 +42,8 @@ public record History(
     long lastEviction,
     long endMillis,
     long replacedAttempt,
-    long switches) {
+    long switches,
+    @Nullable Setbacks storedSetbacks) {
 
   public enum State {
     /** Nothing was submitted under this name. */
@@ -68,7 +71,8 @@ public record History(
           0,
           0,
           0,
-          0);
+          0,
+          Setbacks.NONE);
 
   /**
    * This history with the next change.
@@ -77,6 +81,10 @@ public record History(
    */
   public History after(Change next) {
     return new Fold(this).apply(next).history();
+  }
+
+  public Setbacks setbacks() {
+    return storedSetbacks == null ? Setbacks.NONE : storedSetbacks;
   }
 
   /** The newest version. The pipeline must not be {@link State#ABSENT}. */

@@ -1,0 +1,103 @@
+package dev.reprise.cluster.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.cluster.protocol.PipelineStatus.Behind;
+import dev.reprise.cluster.protocol.Request;
+import dev.reprise.store.manifest.Setbacks;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What status says of a pipeline's backlog and restarts. */
+class KeepingUpTest {
+  private static final long USUAL_LAG_MILLIS = 30_000;
+
+  private final Rig rig = new Rig(1, 3);
+  private final World world = rig.world;
+  private long behindMillis;
+
+  @BeforeEach
+  void start() {
+    world.loads.put("p", 0.5);
+    world.live = true;
+    world.watermark = () -> rig.wall() - USUAL_LAG_MILLIS - behindMillis;
+    rig.start("p", 3);
+  }
+
+  /** Runs for so many seconds, in each of which the backlog grows by so much. */
+  private void run(int seconds, long growthMillis) {
+    for (int second = 0; second < seconds; second++) {
+      behindMillis += growthMillis;
+      rig.time.run(1_000);
+    }
+  }
+
+  @Test
+  void aQuietInputAndABurstAreNotBehind() {
+    run(600, 1_000);
+    world.behind = true;
+    run(5, 0);
+    world.behind = false;
+    run(20, 0);
+    assertThat(rig.status("p").behind()).isNull();
+    assertThat(rig.status("p").setbacks()).isEqualTo(Setbacks.NONE);
+  }
+
+  @Test
+  void boundedInputIsNotBehind() {
+    world.live = false;
+    world.behind = true;
+    run(60, 0);
+    assertThat(rig.status("p").behind()).isNull();
+  }
+
+  @Test
+  void aBacklogHasAStartASizeAndAnEnd() {
+    long since = rig.wall();
+    world.behind = true;
+    run(1_200, 500);
+    Behind growing = rig.status("p").behind();
+    assertThat(growing.sinceMillis()).isBetween(since, since + 1_000);
+    assertThat(growing.byMillis()).isBetween(598_000L, 602_000L);
+    assertThat(growing.catchUpMillis()).isNull();
+
+    run(30, -4_000);
+    assertThat(rig.status("p").behind().byMillis()).isBetween(478_000L, 486_000L);
+    assertThat(rig.status("p").behind().catchUpMillis()).isBetween(110_000L, 130_000L);
+
+    run(120, -4_000);
+    world.behind = false;
+    long until = rig.wall();
+    run(5, 0);
+    assertThat(rig.status("p").behind()).isNull();
+    Setbacks.Spell spell = rig.status("p").setbacks().spells().getFirst();
+    assertThat(spell.fromMillis()).isEqualTo(growing.sinceMillis());
+    assertThat(spell.toMillis()).isBetween(until, until + 1_000);
+    assertThat(spell.worstMillis()).isBetween(598_000L, 602_000L);
+  }
+
+  @Test
+  void aSpellOutlastsItsLeaderAndEachRestartHasItsReason() {
+    world.behind = true;
+    run(20, 500);
+    long since = rig.status("p").behind().sinceMillis();
+    SimulatedNode worker = rig.except(rig.leader("p")).getFirst();
+    world.kill(worker, false);
+    run(10, 500);
+    world.restart();
+    run(2, 500);
+    world.kill(rig.leader("p"), false);
+    run(8, 500);
+
+    assertThat(rig.status("p").behind().sinceMillis()).isEqualTo(since);
+    assertThat(rig.status("p").setbacks().restarts())
+        .extracting(Setbacks.Restart::reason)
+        .anyMatch(reason -> reason.contains(worker.member.address()))
+        .contains("its leader changed");
+
+    rig.status(new Request.Cancel("p"));
+    rig.status(new Request.Purge("p", 0, rig.wall()));
+    assertThat(rig.status("p").behind()).isNull();
+    assertThat(rig.status("p").setbacks().restarts()).isEmpty();
+  }
+}
