@@ -3,6 +3,7 @@ package dev.reprise.bench;
 import static java.util.stream.Collectors.toMap;
 
 import dev.reprise.bench.referee.Reference;
+import dev.reprise.cli.operate.EpochTime;
 import dev.reprise.cli.operate.SubmitCommand;
 import dev.reprise.cli.terminal.Units;
 import dev.reprise.cluster.client.Job;
@@ -42,7 +43,8 @@ final class RunOptions {
       names = "--epoch",
       paramLabel = "TIME",
       defaultValue = "10s",
-      description = "Time between commits.")
+      converter = EpochTime.class,
+      description = "Time between commits, or auto.")
   Duration epoch;
 
   @Option(

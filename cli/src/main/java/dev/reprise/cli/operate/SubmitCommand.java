@@ -77,8 +77,9 @@ public final class SubmitCommand implements Callable<Integer> {
   @Option(
       names = "--epoch",
       paramLabel = "TIME",
-      description = "Time between commits. Default: 30s.")
-  Duration epoch = Duration.ofSeconds(30);
+      converter = EpochTime.class,
+      description = "Time between commits. Default: auto, from 2s when busy to 30s when quiet.")
+  Duration epoch = Job.EPOCH_BY_WORK;
 
   @Option(
       names = "--capture",

@@ -32,7 +32,11 @@ final class UpgradeOptions {
   @Option(names = "--parallelism", paramLabel = "N", description = "Tasks for each operator.")
   int parallelism;
 
-  @Option(names = "--epoch", paramLabel = "TIME", description = "Time between commits.")
+  @Option(
+      names = "--epoch",
+      paramLabel = "TIME",
+      converter = EpochTime.class,
+      description = "Time between commits, or auto.")
   @Nullable Duration epoch;
 
   @Option(

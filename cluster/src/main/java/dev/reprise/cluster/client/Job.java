@@ -29,6 +29,9 @@ public record Job(
 
   public static final List<String> EVERY_OPERATOR = List.of("*");
 
+  /** Leaves it to the leader, which ends a busy epoch after seconds and a quiet one after 30. */
+  public static final Duration EPOCH_BY_WORK = Duration.ofMillis(Submission.BY_WORK);
+
   private static final Duration SHORTEST_EPOCH = Duration.ofMillis(10);
   private static final Duration LONGEST_EPOCH = Duration.ofDays(1);
 
@@ -37,7 +40,8 @@ public record Job(
     if (parallelism < 0) {
       throw new IllegalArgumentException("the parallelism can't be negative");
     }
-    if (epoch.compareTo(SHORTEST_EPOCH) < 0 || epoch.compareTo(LONGEST_EPOCH) > 0) {
+    if (!epoch.equals(EPOCH_BY_WORK)
+        && (epoch.compareTo(SHORTEST_EPOCH) < 0 || epoch.compareTo(LONGEST_EPOCH) > 0)) {
       throw new IllegalArgumentException("an epoch must last between 10 ms and 24 h");
     }
     inputs = Urls.forNodes("input", inputs);

@@ -28,7 +28,7 @@ final class Rules {
     String badName = Submission.refusalOfName(submission.name());
     if (badName != null) {
       return badName;
-    } else if (submission.epochMillis() < 1 || submission.epochMillis() > LONGEST_EPOCH_MILLIS) {
+    } else if (submission.epochMillis() < 0 || submission.epochMillis() > LONGEST_EPOCH_MILLIS) {
       return "an epoch lasts from a millisecond to a day";
     } else if (submission.retention().millis() < 1 || submission.retention().budgetBytes() < 1) {
       return "the retention and the capture budget must be above zero";

@@ -75,6 +75,7 @@ public final class Attempt {
   private final PendingCaptures captures;
   private final Shedding shedding;
   private WantedLogs wanted;
+  private final EpochLength length = new EpochLength();
   private Phase phase = Phase.DEPLOYING;
   private @Nullable Outcome outcome;
 
@@ -92,6 +93,8 @@ public final class Attempt {
   private long openedAtWall;
   private long closedStartWall;
   private long barrierDue;
+  private long openedAt;
+  private long weighedAt;
   private long steeredAt;
 
   /** Deploys the newest attempt of {@code history}. {@code wake} asks for a {@link #step}. */
@@ -269,6 +272,14 @@ public final class Attempt {
         lose(member, "has gone silent");
       }
     });
+    double load = 0;
+    for (var node : nodes.entrySet()) {
+      load = Math.max(load, EpochLength.load(node.getKey(), node.getValue().gauges));
+    }
+    length.worked(
+        phase == Phase.RUNNING ? load * (now - weighedAt) : 0,
+        gauges().stream().anyMatch(Gauge::behind));
+    weighedAt = now;
     if (phase != Phase.OVER && now - steeredAt >= BEAT_MILLIS) {
       steer();
     }
@@ -316,7 +327,9 @@ public final class Attempt {
   private void considerBarrier(History history) {
     boolean drained = nodes.values().stream().allMatch(node -> node.drained);
     boolean rescaled = history.version().firstAttempt() > number;
-    if (!drained && !rescaled && !hurried && context.env.monotonicMillis() < barrierDue) {
+    long now = context.env.monotonicMillis();
+    boolean due = now >= barrierDue || length.enough(history, now - openedAt);
+    if (!drained && !rescaled && !hurried && !due) {
       return;
     }
     if (rescaled) {
@@ -335,7 +348,10 @@ public final class Attempt {
   }
 
   private void planBarrier() {
-    long millis = version.submission().epochMillis();
+    length.epochEnded();
+    openedAt = context.env.monotonicMillis();
+    weighedAt = context.now();
+    long millis = version.submission().longestEpochMillis();
     if (context.placement.crowded()) {
       // Each pipeline has its own moment in the epoch, which it reaches by two shorter epochs.
       long moment = new SplittableRandom(pipeline.hashCode()).nextLong(millis);

@@ -443,7 +443,7 @@ public final class Leader {
             && next.pending().isEmpty();
     long linger =
         PUBLISHED_LINGER_MILLIS
-            + (context.placement.crowded() ? next.version().submission().epochMillis() : 0);
+            + (context.placement.crowded() ? next.version().submission().longestEpochMillis() : 0);
     if (publisher.published() > next.published()
         && (writing
             || finishing

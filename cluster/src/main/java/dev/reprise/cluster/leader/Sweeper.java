@@ -129,9 +129,13 @@ final class Sweeper {
     if (history.change() != sweptChange && muchToFree(history)) {
       return true;
     }
-    long epochMillis = history.version().submission().epochMillis();
-    long kept = history.epochs().stream().filter(epoch -> epoch.commitChange() != 0).count();
-    long gap = kept / SWEEPS_A_RETENTION * epochMillis;
+    long epochMillis = history.version().submission().longestEpochMillis();
+    long keptMillis =
+        history.epochs().stream()
+            .filter(epoch -> epoch.commitChange() != 0)
+            .mapToLong(epoch -> Math.min(epochMillis, epoch.commitMillis() - epoch.startMillis()))
+            .sum();
+    long gap = keptMillis / SWEEPS_A_RETENTION;
     if (context.placement.crowded() && !history.ended()) {
       long retention = history.version().submission().retention().millis();
       gap = Math.max(gap, Math.min(retention / 2, LEAST_EPOCHS_IN_A_CROWD * epochMillis));

@@ -85,7 +85,7 @@ public record PipelineStatus(
               .findFirst()
               .orElse(last);
       return new Pace(
-          history.version().submission().epochMillis(),
+          history.version().submission().longestEpochMillis(),
           last.commitMillis() - last.startMillis(),
           last.commitMillis(),
           last.sizes().stateBytes(),

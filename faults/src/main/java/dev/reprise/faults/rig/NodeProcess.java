@@ -122,7 +122,6 @@ public final class NodeProcess {
     Files.move(disk.resolve("code-aside"), disk.resolve("code"));
   }
 
-  /** Truncates each file, or changes bytes all through it. Returns how many there were. */
   public int damageDisk(RandomGenerator random) throws IOException {
     return damage(disk, random);
   }

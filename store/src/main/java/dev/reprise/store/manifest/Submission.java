@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param code the pipeline's jar
  * @param inputs each source's URL
  * @param outputs each output's URL
+ * @param epochMillis the time between barriers, or {@link #BY_WORK}
  * @param capture the operators to record
  * @param redirected for some outputs, the last attempt whose version's sink is given up. What those
  *     versions left unpublished goes where this one publishes
@@ -31,7 +32,15 @@ public record Submission(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, Long> redirected,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String id) {
 
+  /** An epoch ends once it holds enough work, or else after 30 s. */
+  public static final long BY_WORK = 0;
+
+  private static final long QUIET_EPOCH_MILLIS = 30_000;
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+
+  public long longestEpochMillis() {
+    return epochMillis == BY_WORK ? QUIET_EPOCH_MILLIS : epochMillis;
+  }
 
   /** Why a pipeline can't have this name, or null if it can. */
   public static @Nullable String refusalOfName(String name) {

@@ -98,7 +98,7 @@ final class Report extends FleetBench.Step {
     Traffic traffic = Generated.traffic(Objects.requireNonNull(submission.inputs().get("scans")));
     List<Row> rows = new ArrayList<>();
     long before = 0;
-    long earliest = from - 3 * submission.epochMillis();
+    long earliest = from - 3 * submission.longestEpochMillis();
     for (Epoch epoch : history.epochs()) {
       List<Position> read;
       try {

@@ -1,0 +1,72 @@
+package dev.reprise.cluster.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Retention;
+import dev.reprise.store.manifest.Submission;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** How often a pipeline commits if it was not told. */
+class EpochLengthTest {
+  private final Rig rig = new Rig(1, 2);
+
+  private Ledger start(long epochMillis, double load, Retention retention) {
+    rig.world.loads.put("p", load);
+    rig.status(World.submission("p", 2, Rig.ENDLESS, epochMillis, World.OPERATORS, retention));
+    return rig.world.ledger("p");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 0.01, false, 30000",
+    "0, 0.2, false, 10000",
+    "0, 0.6, false, 3400",
+    "0, 1, false, 2000",
+    "0, 1, true, 15000",
+    "30000, 1, false, 30000"
+  })
+  void anEpochHoldsSoMuchWork(long asked, double load, boolean behind, long expected) {
+    rig.world.behind = behind;
+    Ledger ledger = start(asked, load, Retention.DEFAULT);
+    rig.time.run(100_000);
+    List<Epoch> epochs = ledger.history().epochs();
+    assertThat(epochs.getLast().startMillis() - epochs.get(epochs.size() - 2).startMillis())
+        .isCloseTo(expected, within(300L));
+  }
+
+  @Test
+  void aSinkMayBeAwayForMinutesBeforeTheTasksStop() {
+    Ledger ledger = start(Submission.BY_WORK, 1, Retention.DEFAULT);
+    rig.time.run(10_000);
+    rig.world.output.down = true;
+    rig.time.run(150_000);
+    rig.world.output.down = false;
+    rig.timeUntil(() -> ledger.history().published() == ledger.history().lastEpoch());
+    assertThat(ledger.history().attempt()).isEqualTo(1);
+  }
+
+  @Test
+  void shortEpochsAreKeptForTheRetentionAndSweptSoonAfter() {
+    Ledger ledger = start(Submission.BY_WORK, 1, new Retention(600_000, Retention.NO_BUDGET));
+    rig.time.run(1_500_000);
+    Epoch oldest =
+        ledger.history().epochs().stream()
+            .filter(epoch -> epoch.status() == Epoch.Status.LISTED)
+            .findFirst()
+            .orElseThrow();
+    assertThat(rig.wall() - oldest.commitMillis()).isBetween(595_000L, 605_000L);
+    long grace = 150_000;
+    for (int minute = 0; minute < 10; minute++) {
+      rig.time.run(60_000);
+      assertThat(rig.world.shared.list(Layout.data("p"), ""))
+          .filteredOn(object -> object.name().contains("/LOG-"))
+          .hasSizeLessThan(4 * (int) (600_000 + grace + 60_000) / 2_000);
+    }
+  }
+}
