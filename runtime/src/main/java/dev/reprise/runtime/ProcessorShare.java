@@ -3,28 +3,34 @@ package dev.reprise.runtime;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Measures how much of the processor time that this process asks for it gets. Its own load makes no
+ * How much of the processor time that this process asks for it gets. Its own load makes no
  * difference: tasks that keep every core busy get all that they ask for.
+ *
+ * @param awake the share of the time in which it ran at all
+ * @param got the share that it got, which is no more than {@code awake}
+ * @param cores is equal for processes that take turns on the same cores of one machine
  */
-public final class ProcessorShare {
+public record ProcessorShare(double awake, double got, String cores) {
   private static final long WATCH_NANOS = MILLISECONDS.toNanos(1_000);
   private static final long NAP_NANOS = MILLISECONDS.toNanos(10);
   private static final long OVERSLEPT_NANOS = MILLISECONDS.toNanos(50);
+  private static final double LEAST_SHARE = 0.001;
   private static final long SPIN_NANOS = MILLISECONDS.toNanos(100);
 
   /** Tasks that ask for fewer cores than this show too little, so it asks for some itself. */
   private static final double LEAST_CORES = 0.2;
 
-  private ProcessorShare() {}
-
-  /** Takes about a second, and returns a share from 0.001 to 1. */
-  public static double measure() throws InterruptedException {
+  /** Takes about a second, and finds shares from 0.001 to 1. */
+  public static ProcessorShare measure() throws InterruptedException, IOException {
     var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     Map<Object, Long> turnsBefore = Carriers.turns();
     Map<Object, Long> inTurn = new HashMap<>();
@@ -50,7 +56,16 @@ public final class ProcessorShare {
         });
     long asked = inTurn.values().stream().mapToLong(nanos -> nanos).sum();
     double got = asked >= LEAST_CORES * (now - start) ? used / asked : spin();
-    return Math.clamp(Math.min(got, (double) awake / (now - start)), 0.001, 1);
+    double ran = Math.clamp((double) awake / (now - start), LEAST_SHARE, 1);
+    return new ProcessorShare(ran, Math.clamp(got, LEAST_SHARE, ran), allowedCores());
+  }
+
+  private static String allowedCores() throws IOException {
+    return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip()
+        + Files.readString(Path.of("/proc/sys/kernel/hostname")).strip()
+        + Files.readAllLines(Path.of("/proc/self/status")).stream()
+            .filter(line -> line.startsWith("Cpus_allowed_list:"))
+            .toList();
   }
 
   private static double spin() {

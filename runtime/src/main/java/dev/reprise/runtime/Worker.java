@@ -77,8 +77,9 @@ public final class Worker implements AutoCloseable {
     return outputs;
   }
 
-  public int uploadsUnderWay() {
-    return uploads.underWay();
+  /** As {@link UploadQueue#bytesUnderWay}. */
+  public long bytesUnderWay(long mostOfEach) {
+    return uploads.bytesUnderWay(mostOfEach);
   }
 
   /** Closes every deployment, and waits for its tasks to stop. */

@@ -1,6 +1,7 @@
 package dev.reprise.cluster.control;
 
 import dev.reprise.cluster.protocol.Checkup;
+import dev.reprise.runtime.ProcessorShare;
 import java.util.Collection;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +60,9 @@ enum Ailment {
           "it can't write to the store"
               + (checkup.store().failure() == null ? "" : ": " + checkup.store().failure());
       case SLOW_PROCESSOR ->
-          "it gets " + Math.round(100 * checkup.speed()) + "% of the processor time that it needs";
+          "it gets "
+              + Math.round(100 * checkup.processor().got())
+              + "% of the processor time that it needs";
       case SLOW_DISK -> "its disk took " + checkup.disk().millis() + " ms over a small write";
       case SLOW_UPLOADS -> "its writes to the store are far slower than other nodes'";
     };
@@ -70,7 +73,7 @@ enum Ailment {
       case FAILING_DISK -> checkup.disk().failure() != null;
       case CANNOT_WRITE ->
           checkup.store().failure() != null || checkup.store().millis() >= HUNG_MILLIS;
-      case SLOW_PROCESSOR -> checkup.speed() * SLOWER_PROCESSOR < 1;
+      case SLOW_PROCESSOR -> checkup.processor().got() * SLOWER_PROCESSOR < 1;
       case SLOW_DISK -> checkup.disk().millis() >= SLOW_DISK_MILLIS;
       case SLOW_UPLOADS -> checkup.store().millis() >= SLOW_STORE_MILLIS;
     };
@@ -81,9 +84,15 @@ enum Ailment {
       case FAILING_DISK -> peers.stream().anyMatch(peer -> !shows(peer));
       case CANNOT_WRITE ->
           peers.stream().anyMatch(peer -> !shows(peer) && !SLOW_UPLOADS.shows(peer));
+      // Nodes that share their cores starve together, and by turns, unless one is being stopped.
       case SLOW_PROCESSOR ->
-          exceeds(SLOWER_PROCESSOR, it -> 1 / it.speed(), checkup, peers)
-              && median(it -> 1 / it.speed(), peers) < 1 / STARVED;
+          starves(ProcessorShare::awake, checkup, peers)
+              || starves(
+                  ProcessorShare::got,
+                  checkup,
+                  peers.stream()
+                      .filter(it -> !it.processor().cores().equals(checkup.processor().cores()))
+                      .toList());
       case SLOW_DISK -> exceeds(SLOWER_WRITES, it -> millis(it.disk()), checkup, peers);
       // A node that has much to upload is slow at each write, and none the worse for it.
       case SLOW_UPLOADS ->
@@ -91,6 +100,14 @@ enum Ailment {
               && exceeds(
                   SLOWER_WRITES, it -> millis(it.store()) / (1 + it.uploads()), checkup, peers);
     };
+  }
+
+  private static boolean starves(
+      ToDoubleFunction<ProcessorShare> share, Checkup own, Collection<Checkup> peers) {
+    ToDoubleFunction<Checkup> cost = it -> 1 / share.applyAsDouble(it.processor());
+    return !peers.isEmpty()
+        && exceeds(SLOWER_PROCESSOR, cost, own, peers)
+        && median(cost, peers) < 1 / STARVED;
   }
 
   private static double millis(Checkup.Write write) {

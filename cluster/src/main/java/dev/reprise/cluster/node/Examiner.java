@@ -34,12 +34,16 @@ final class Examiner {
     private CompletableFuture<Write> result = CompletableFuture.completedFuture(new Write(0, null));
     private long begunAt;
 
+    /** What the write before took. One that is late too is taken to be as slow. */
+    private long lastMillis;
+
     Trial(Action action) {
       this.action = action;
     }
 
     void begin() {
       if (result.isDone()) {
+        lastMillis = result.join().millis();
         begunAt = System.nanoTime();
         result = CompletableFuture.supplyAsync(this::run, threads);
       }
@@ -58,7 +62,7 @@ final class Examiner {
       try {
         return result.get(deadline - System.nanoTime(), NANOSECONDS);
       } catch (TimeoutException | ExecutionException _) {
-        return new Write(millis(), null);
+        return new Write(Math.max(lastMillis, millis()), null);
       }
     }
 
@@ -88,14 +92,18 @@ final class Examiner {
     }
   }
 
+  private double uploads() {
+    return (double) worker.bytesUnderWay(OBJECT_BYTES) / OBJECT_BYTES;
+  }
+
   /** Blocks for a second or two. */
-  synchronized Checkup examine() throws InterruptedException {
+  synchronized Checkup examine() throws InterruptedException, IOException {
     long deadline = System.nanoTime() + PATIENCE_NANOS;
-    int uploads = worker.uploadsUnderWay();
+    double uploads = uploads();
     disk.begin();
     upload.begin();
-    double speed = ProcessorShare.measure();
-    uploads = Math.max(uploads, worker.uploadsUnderWay());
-    return new Checkup(speed, disk.await(deadline), upload.await(deadline), uploads);
+    ProcessorShare processor = ProcessorShare.measure();
+    uploads = Math.max(uploads, uploads());
+    return new Checkup(processor, disk.await(deadline), upload.await(deadline), uploads);
   }
 }

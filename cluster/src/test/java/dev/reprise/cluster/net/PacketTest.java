@@ -10,6 +10,7 @@ import dev.reprise.cluster.protocol.Roster;
 import dev.reprise.cluster.protocol.WantedLogs;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.fixtures.Fuzz;
+import dev.reprise.runtime.ProcessorShare;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
@@ -145,7 +146,11 @@ class PacketTest {
                 new Message.Condition(
                     true,
                     1,
-                    new Checkup(0.5, new Checkup.Write(1, null), new Checkup.Write(2, "no"), 3)),
+                    new Checkup(
+                        new ProcessorShare(1, 0.5, "0-3"),
+                        new Checkup.Write(1, null),
+                        new Checkup.Write(2, "no"),
+                        3)),
                 false,
                 4),
             new Message.Canvassed(1, true),

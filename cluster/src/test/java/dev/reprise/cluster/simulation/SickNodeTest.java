@@ -103,6 +103,13 @@ class SickNodeTest {
   }
 
   @Test
+  void nothingMovesAmongNodesThatTakeTurnsOnTheSameCores() {
+    rig.world.nodes.forEach(node -> node.cores = "shared");
+    rig.world.nodes.getLast().illness = Illness.SLOW_PROCESSOR;
+    assertNothingMoves();
+  }
+
+  @Test
   void nothingMovesForAHiccup() {
     SimulatedNode node = rig.world.nodes.getLast();
     for (int hiccup = 0; hiccup < 20; hiccup++) {

@@ -7,6 +7,7 @@ import dev.reprise.cluster.protocol.Member;
 import dev.reprise.cluster.protocol.Message;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.Deployment;
+import dev.reprise.runtime.ProcessorShare;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.sink.LoadedSink;
 import dev.reprise.runtime.sink.NodeOutputs;
@@ -40,6 +41,8 @@ final class SimulatedNode extends Host implements Environment {
 
   /** How many uploads share this node's link, each taking its part of it. */
   int uploadsUnderWay;
+
+  String cores = member.address();
 
   SimulatedNode(World world, Member member) {
     super(world, member);
@@ -143,7 +146,8 @@ final class SimulatedNode extends Host implements Environment {
     long storeMillis = time.between(10, 40) * (1 + uploadsUnderWay) + illness.uploadMillis();
     var checkup =
         new Checkup(
-            illness == Illness.SLOW_PROCESSOR ? 0.2 : time.between(70, 100) / 100.0,
+            new ProcessorShare(
+                1, illness == Illness.SLOW_PROCESSOR ? 0.2 : time.between(70, 100) / 100.0, cores),
             new Checkup.Write(
                 illness == Illness.SLOW_DISK ? 2_000 : time.between(1, 30),
                 illness == Illness.FULL_DISK ? "no space left on device" : null),

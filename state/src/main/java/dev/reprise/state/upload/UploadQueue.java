@@ -229,9 +229,12 @@ public final class UploadQueue implements AutoCloseable {
     threads.shutdown();
   }
 
-  /** How many writes have begun and not yet landed. */
-  public synchronized int underWay() {
-    return lanes.values().stream().mapToInt(lane -> lane.running.size()).sum();
+  /** The size of the writes that have begun and not yet landed, counting only so much of each. */
+  public synchronized long bytesUnderWay(long mostOfEach) {
+    return lanes.values().stream()
+        .flatMap(lane -> lane.running.stream())
+        .mapToLong(upload -> Math.min(upload.bytes, mostOfEach))
+        .sum();
   }
 
   private Lane lane(Priority priority) {
