@@ -29,11 +29,13 @@ final class Patient {
       round = asked;
       checkup = null;
       examining = true;
-      context.env.examine(result -> {
-        examining = false;
-        checkup = result;
-        finished.run();
-      });
+      context.env.examine(
+          result -> {
+            examining = false;
+            checkup = result;
+            finished.run();
+          },
+          () -> examining = false);
     }
   }
 }

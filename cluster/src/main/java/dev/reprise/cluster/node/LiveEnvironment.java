@@ -226,8 +226,8 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   }
 
   @Override
-  public void examine(Consumer<@Nullable Checkup> done) {
-    io(examiner::examine, done::accept, _ -> done.accept(null));
+  public void examine(Consumer<Checkup> done, Runnable failed) {
+    io(examiner::examine, done, _ -> failed.run());
   }
 
   @Override

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * All that the control plane knows of the world, so that a simulation can stand in for it.
@@ -74,8 +73,8 @@ public interface Environment {
   /** The fraction of this node's room for logs that waiting ones have taken. */
   double logRoomUsed();
 
-  /** Takes a second or two. The result is null if this node could not even do that. */
-  void examine(Consumer<@Nullable Checkup> done);
+  /** Takes a second or two. */
+  void examine(Consumer<Checkup> done, Runnable failed);
 
   default Sampling sampling() {
     return Sampling.NONE;

@@ -141,7 +141,7 @@ final class SimulatedNode extends Host implements Environment {
   }
 
   @Override
-  public void examine(Consumer<Checkup> done) {
+  public void examine(Consumer<Checkup> done, Runnable failed) {
     boolean refused = world.shared.down || store.cutOff || illness == Illness.CANNOT_WRITE;
     long storeMillis = time.between(10, 40) * (1 + uploadsUnderWay) + illness.uploadMillis();
     var checkup =
