@@ -70,10 +70,12 @@ Hashes now gather 2,048 at a time, and the filter is read through in order befor
 tasks' time to 2.7% by gathering, and to 1.0% with the reading. Hashing a line of 128 bytes took 21 ns with wyhash, 14 with CRC32C, 12 with the hash of state,
 and 9 with one multiplication a word, which was kept. Filters and anchors together now cost 30 ns a scan, against 58 in 0.2.0 when it built them.
 
-A segment used to end at 6,000 hashes, which took 6.9 bytes a scan. It now ends when its filter's mistakes would cost a reader 6 KB on average. A
-mistake about a key costs a short segment of the log, and one about a line a megabyte of output, so filters of keys get twice as full. That takes 3.6 bytes.
+A segment used to end at 6,000 hashes, which took 6.9 bytes a scan. It now ends when its filter's mistakes would cost a reader 4 KB on average. A
+mistake about a key costs a short segment of the log, and one about a line a megabyte of output, so filters of keys get twice as full. That takes 4.0 bytes. With 6 KB it took 3.6, but finding a line read 13 to 32 MB
+instead of 8 to 18.
 
 Packed rows put three times the events in a segment, and a busy key's fetch grew with them, which a test caught. Anchors are now 4 MB of log and output
-apart, and go only to keys that the segment before had too (`16d90fce`). They take 0.4 bytes a scan, against 1.1.
+apart, and go only to keys that the segment before had too (`16d90fce`). They take 0.3 bytes a scan, against 1.1.
 
-With the cluster down, twelve lines of a saturated epoch of 14M scans took 7.4 to 9.6 s each on a busy machine, and 15 to 33 MB. Before, that was minutes.
+With the cluster down, eight lines of a saturated epoch of 14M scans moved 14 to 30 MB each. On a machine with twice as much work as cores they took 9.7 to 12.9 s, and in a
+quieter moment, before the last changes, 7.4 to 9.6 s. Before filters it was minutes.

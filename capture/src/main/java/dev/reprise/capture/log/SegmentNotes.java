@@ -30,7 +30,7 @@ public final class SegmentNotes {
   private static final int EVENTS_CONSIDERED = 6000;
 
   /** What a look-up may read in vain, on average, for each segment that lacks what it seeks. */
-  private static final int BYTES_IN_VAIN = 6 << 10;
+  private static final int BYTES_IN_VAIN = 4 << 10;
 
   /**
    * So many hashes gather before they enter the filter. Between two batches a filter drops out of
