@@ -66,3 +66,10 @@ Query 8's join takes about 1,000 ns for each of its records, which are 8% of the
 Neither was kept. Smaller leaves are cheaper to search and hash, but there are more of them to allocate and tidy away, and the root grows.
 
 Keeping the tree's edits from being inlined into each caller left its speed within the noise, and the first round, which includes warming up, went from 190 to 137 in one pair of runs.
+
+## Half of a short run is compiling
+
+On 16M events and four busy cores, whole runs of queries 5, 7, 8 and 11 took 29, 25, 22 and 25 CPU-seconds, against 25, 25, 25 and 23 for release 0.2.0, with the same
+output: one pair each, and no gain. The compilers took about 12 of those seconds, where they took 9 before packed rows, skeletons and this loop. No one method stands out.
+Keeping the JDK's file reads and the log's appends from being inlined gave 23.4, 23.4 and 24.9 s for query 8, against 23.9, 24.6 and 19.3, and was not kept. The operators'
+gains can show only in runs that are long enough to pay for compiling.
