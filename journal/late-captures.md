@@ -50,6 +50,9 @@ at any time, and it is not finished until its captures are listed, so past half 
 never do: it could fall behind for ever to protect capture. For the same kind of reason a node whose store is a directory on its own disk has no
 disk room by default, as each log would cross that disk three times. Both were settled by argument, and the alternatives were not timed.
 
+With defaults and packed logs, a backlog of 300M scans on 12 cores wrote 19 GB of logs in about 75 s, and every epoch was whole. That disk takes
+2.3 GB/s from `dd`, so the run says little about one that takes 420 MB/s.
+
 ## Shedding
 
 The level without sources is gone. Packed lines are under a third of the bytes, and running new code over history needs whole epochs.
