@@ -276,7 +276,7 @@ final class LineCursor {
       at++;
     }
     at += getByte(line, at) == '\n' ? 0 : JsonLines.CASE_FIELD.length() + 2;
-    while (getByte(line, at) == ':' || getByte(line, at) == ' ') {
+    while (": \t\r".indexOf(getByte(line, at)) >= 0) {
       at++;
     }
     return at;

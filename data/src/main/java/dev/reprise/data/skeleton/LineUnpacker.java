@@ -29,7 +29,7 @@ public final class LineUnpacker {
   private static final Alphabet[] ALPHABETS = Alphabet.values();
   private static final int NO_HOLE = -1;
 
-  /** Some text, and then a hole. {@code detail} is its slot or its alphabet. */
+  /** Some text, and then a hole. {@code detail} is its slot, alphabet or first piece. */
   private record Blank(Template template, int hole, int detail) {}
 
   /** Room that was left for text that comes again later. */
@@ -103,6 +103,7 @@ public final class LineUnpacker {
           switch (hole) {
             case PackedLines.DELTA, PackedLines.TIME -> below(holes.readByte(), PackedLines.SLOTS);
             case PackedLines.TEXT -> below(holes.readByte(), ALPHABETS.length);
+            case PackedLines.NESTED -> below(holes.readVarint(), PackedLines.MAX_DEFINITIONS);
             default -> 0;
           };
       boolean afterText = !blanks.isEmpty() && blanks.getLast().hole == NO_HOLE;
@@ -113,6 +114,7 @@ public final class LineUnpacker {
 
   /** Returns whether the piece closes its object or array. */
   private boolean piece(int code, int depth) {
+    int start = out.size();
     check(code >= PackedLines.FIRST_PIECE && depth <= PackedLines.MAX_DEPTH);
     for (Blank blank : defined(pieces, code - PackedLines.FIRST_PIECE)) {
       template(blank.template);
@@ -124,19 +126,20 @@ public final class LineUnpacker {
         case PackedLines.FLAG -> flag();
         case PackedLines.TEXT -> text(ALPHABETS[blank.detail]);
         case PackedLines.TIME -> time(blank.detail);
-        case PackedLines.NESTED -> nested(depth + 1);
+        case PackedLines.NESTED -> nested(blank.detail, depth + 1);
         default -> {}
       }
       check(out.size() <= length);
       if (blank.hole == PackedLines.CLOSE) {
+        check(out.size() > start); // Or pieces that imply one another could run for ever.
         return true;
       }
     }
     return false;
   }
 
-  private void nested(int depth) {
-    for (boolean closed = false; !closed; ) {
+  private void nested(int first, int depth) {
+    for (boolean closed = first != 0 && piece(first, depth); !closed; ) {
       closed = piece(below(in.readVarint(), PackedLines.MAX_DEFINITIONS), depth);
     }
   }

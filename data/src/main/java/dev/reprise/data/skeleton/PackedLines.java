@@ -32,7 +32,8 @@ package dev.reprise.data.skeleton;
  * TIME       slot              fraction's digits + 16 * zone + 64 if a space stands for the T
  *                              | local seconds: d | fraction, if any | offset's minutes, if any
  *                              zones: none, Z, +, -
- * NESTED                       (piece | what it takes)..., up to one that has CLOSE
+ * NESTED     a code, or 0      (piece | what it takes)..., up to one that has CLOSE; the first
+ *                              piece is left out if the definition has its code
  * CLOSE                        nothing
  * </pre>
  *

@@ -23,10 +23,11 @@ final class PackingSteps {
   }
 
   /** Starts a piece, or returns {@link MatchingSteps#NO} if the rows have no room for one. */
-  static int piece(LineCursor cursor, int at, int piece) {
-    return at > cursor.limit
-        ? MatchingSteps.NO
-        : Varints.put(PackedLines.FIRST_PIECE + piece, cursor.rows, at);
+  static int piece(LineCursor cursor, int at, int piece, boolean implied) {
+    if (at > cursor.limit) {
+      return MatchingSteps.NO;
+    }
+    return implied ? at : Varints.put(PackedLines.FIRST_PIECE + piece, cursor.rows, at);
   }
 
   static void use(LineCursor cursor, int piece) {

@@ -55,7 +55,7 @@ final class SeriesCode {
   private final List<Runnable> keeping = new ArrayList<>();
 
   private final ByteWriter holes = new ByteWriter();
-  private int piece = -1;
+  private int piece;
 
   SeriesCode(FormCode form, CodeBuilder code, Label other) {
     this.form = form;
@@ -67,6 +67,7 @@ final class SeriesCode {
   }
 
   void generate(List<Item> series) {
+    piece = form.all.pieceOf(series);
     code.iload(form.size).istore(size);
     series.forEach(this::item);
     settle();
@@ -264,6 +265,7 @@ final class SeriesCode {
     fail = form.miss;
     if (packs) {
       define(PackedLines.NESTED);
+      holes.writeVarint(form.all.imply(nested.forms()));
       code.aload(CURSOR).iload(size).putfield(CURSOR_CLASS, "size", CD_int);
     }
     int value = code.allocateLocal(TypeKind.REFERENCE);
@@ -309,10 +311,8 @@ final class SeriesCode {
 
   /** Adds a hole to the piece, which it starts if need be. */
   private void define(int hole) {
-    if (piece < 0) {
-      piece = form.all.pieces.size();
-      form.all.pieces.add(new byte[0]);
-      rows().loadConstant(piece);
+    if (holes.size() == 0) {
+      rows().loadConstant(piece).loadConstant(form.all.implied.get(piece) ? 1 : 0);
       packed(PackingSteps.class, "piece");
       code.iload(size).iflt(form.miss);
     }

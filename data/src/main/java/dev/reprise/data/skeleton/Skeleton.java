@@ -1,6 +1,8 @@
 package dev.reprise.data.skeleton;
 
+import dev.reprise.data.skeleton.Form.Item;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,13 +26,36 @@ final class Skeleton {
     /** Each piece's holes, as they are stored. */
     final List<byte[]> pieces = new ArrayList<>();
 
+    final BitSet implied = new BitSet();
     final Code line;
+    private final IdentityHashMap<List<Item>, Integer> numbers = new IdentityHashMap<>();
     private final IdentityHashMap<List<Form>, Code> places = new IdentityHashMap<>();
 
     private Compiled(Skeleton skeleton, boolean packs) {
       this.words = skeleton.words;
       this.packs = packs;
       this.line = codeFor(skeleton.forms);
+    }
+
+    /** Numbers a series' piece, if it has no number yet. */
+    int pieceOf(List<Item> series) {
+      return numbers.computeIfAbsent(
+          series,
+          _ -> {
+            pieces.add(new byte[0]);
+            return pieces.size() - 1;
+          });
+    }
+
+    /** The code of the piece that a nested value must start with, which rows leave out; or 0. */
+    int imply(List<Form> forms) {
+      List<List<Item>> series = forms.getFirst().series();
+      if (forms.size() > 1 || (series.size() > 1 && series.get(1).getFirst().opens())) {
+        return 0;
+      }
+      int piece = pieceOf(series.getFirst());
+      implied.set(piece);
+      return PackedLines.FIRST_PIECE + piece;
     }
 
     Code codeFor(List<Form> forms) {

@@ -36,6 +36,10 @@ final class ValueLearner {
 
   private static final int MAX_FIXED_BYTES = 64;
   private static final int LEAST_RECURRENCES = 3;
+
+  /** How often a word must come in all the fields that are looked up, taken together. */
+  private static final int LEAST_POOLED = 2;
+
   private static final int MAX_WORDS = 2000;
   private static final int MAX_WORD_BYTES = 1000;
 
@@ -48,6 +52,7 @@ final class ValueLearner {
   Vocabulary vocabulary() {
     List<String> all = new ArrayList<>(words);
     recurrences.entrySet().stream()
+        .filter(word -> word.getValue() >= LEAST_POOLED && word.getKey().length() <= MAX_WORD_BYTES)
         .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
         .limit(MAX_WORDS)
         .forEach(word -> all.add(word.getKey()));
@@ -123,10 +128,9 @@ final class ValueLearner {
       return Guess.fixed(first);
     }
     List<String> distinct = List.copyOf(counts.keySet());
-    counts
-        .entrySet()
-        .removeIf(it -> it.getValue() < LEAST_RECURRENCES || it.getKey().length() > MAX_WORD_BYTES);
-    double recurring = counts.values().stream().mapToInt(n -> n).sum() / (double) texts.size();
+    double recurring =
+        counts.values().stream().filter(n -> n >= LEAST_RECURRENCES).mapToInt(n -> n).sum()
+            / (double) texts.size();
     Guess shaped = enough ? shaped(texts, distinct, recurring > 0.9) : null;
     if (shaped != null) {
       return shaped;
