@@ -192,7 +192,7 @@ class SkeletonTest {
       } else if (read == 50) {
         assertThat(rig.learner.skeleton()).isNotNull();
         // Lines that fit nothing would grow, and a map that is keyed by ids is packed as it is.
- assertThat(!packs || rig.packedBytes < rig.bytes * 0.95).as("packs").isTrue();
+        assertThat(!packs || rig.packedBytes < rig.bytes * 0.95).as("packs").isTrue();
       }
       var text = new ByteWriter();
       for (int i = random.nextInt(read < 50 ? 50 : 0, 80); i > 0; i--) {
