@@ -8,7 +8,7 @@ import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.NoChangeHint;
-import dev.reprise.replay.bundle.Counts;
+import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.trial.ChangeTally;
 import dev.reprise.replay.trial.EventChange;
 import dev.reprise.replay.trial.EventChanges;
@@ -118,7 +118,7 @@ final class ReplayCommand implements Callable<Integer> {
       ChangeTally tally =
           EventChanges.list(bundle, jar, Answers.of(answers.file), this::list, new ProgressNotes());
       if (!diff && changes > CHANGES_SHOWN) {
-        say("...and " + Counts.of(changes - CHANGES_SHOWN, "more event") + "; --diff lists all.");
+        say("...and " + Plurals.of(changes - CHANGES_SHOWN, "more event") + "; --diff lists all.");
       }
       say(format.json ? tally : "\n" + tally);
     } catch (CannotVerify e) {

@@ -10,7 +10,7 @@ import dev.reprise.cluster.client.Upgrade;
 import dev.reprise.cluster.protocol.Member;
 import dev.reprise.cluster.protocol.PipelineStatus;
 import dev.reprise.fixtures.PipelineJar;
-import dev.reprise.runtime.Gauge;
+import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import java.io.IOException;
@@ -71,7 +71,7 @@ class IsolationIT {
     awaitProblem("loop", "count has been on one batch");
     awaitProblem("throw", "ArithmeticException: no estimate");
     awaitProblem("blocked", "has been trying to publish its output for");
-    await("flood", status -> status.operators().stream().anyMatch(Gauge::behind));
+    await("flood", status -> status.operators().stream().anyMatch(OperatorGauge::behind));
     assertThat(goesOn().attempt()).isOne();
 
     client.cancel("loop");

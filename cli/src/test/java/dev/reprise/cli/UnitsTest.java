@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.reprise.cli.terminal.Units;
-import dev.reprise.replay.bundle.Counts;
+import dev.reprise.replay.bundle.Plurals;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,9 +23,9 @@ class UnitsTest {
 
   @Test
   void writesSizes() {
-    assertThat(Counts.ofBytes(0)).isEqualTo("0 B");
-    assertThat(Counts.ofBytes(1536)).isEqualTo("1.5 KiB");
-    assertThat(Counts.ofBytes(3L << 40)).isEqualTo("3.0 TiB");
+    assertThat(Plurals.ofBytes(0)).isEqualTo("0 B");
+    assertThat(Plurals.ofBytes(1536)).isEqualTo("1.5 KiB");
+    assertThat(Plurals.ofBytes(3L << 40)).isEqualTo("3.0 TiB");
   }
 
   @ParameterizedTest

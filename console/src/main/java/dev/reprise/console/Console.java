@@ -25,7 +25,7 @@ public final class Console implements Site, AutoCloseable {
   @Override
   public void get(URI target, Reply reply) throws IOException {
     try {
-      route(Address.of(target), reply);
+      route(PageAddress.of(target), reply);
     } catch (IllegalArgumentException e) {
       refuse(reply, 400, "That can't be shown", e.getMessage());
     } catch (CannotVerify e) {
@@ -44,7 +44,7 @@ public final class Console implements Site, AutoCloseable {
     };
   }
 
-  private void route(Address address, Reply reply) throws IOException, CannotVerify {
+  private void route(PageAddress address, Reply reply) throws IOException, CannotVerify {
     Connected to = connect();
     switch (address.path()) {
       case "/" -> {
@@ -57,9 +57,9 @@ public final class Console implements Site, AutoCloseable {
         Pages.send(
             reply, 200, "pipeline", new Pages.Frame(status.name(), status.name(), true), page);
       }
-      case "/find" -> new Forensics(to.store, address, reply).find();
-      case "/key" -> new Forensics(to.store, address, reply).key();
-      case "/bundle" -> new Forensics(to.store, address, reply).bundle();
+      case "/find" -> new CaptureRequest(to.store, address, reply).find();
+      case "/key" -> new CaptureRequest(to.store, address, reply).key();
+      case "/bundle" -> new CaptureRequest(to.store, address, reply).bundle();
       case "/metrics" ->
           new Metrics(to.cluster.status(), to.cluster.overview(), System.currentTimeMillis())
               .send(reply);

@@ -1,6 +1,6 @@
 package dev.reprise.console;
 
-import dev.reprise.runtime.Gauge;
+import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -30,7 +30,7 @@ record Graph(int width, int height, List<Box> boxes, List<String> curves) {
   record Line(int baseline, String text) {}
 
   /** {@code committed} is the last epoch's snapshots, which know each partition's watermark. */
-  static Graph of(Plan plan, List<Gauge> gauges, List<TaskSnapshot> committed) {
+  static Graph of(Plan plan, List<OperatorGauge> gauges, List<TaskSnapshot> committed) {
     Map<Plan.Port, Integer> columns = new LinkedHashMap<>();
     for (Plan.Operator operator : plan.operators()) {
       int column = columns.computeIfAbsent(port(operator), _ -> 0);
@@ -41,7 +41,7 @@ record Graph(int width, int height, List<Box> boxes, List<String> curves) {
     columns.forEach((port, column) -> {
       int height = port.sink() ? OUTPUT_HEIGHT : BOX_HEIGHT;
       int y = filled.merge(column, height + GAP_Y, Integer::sum) - height - GAP_Y + 2;
-      Optional<Gauge> gauge = port.sink() ? Optional.empty() : gauge(gauges, port.target());
+      Optional<OperatorGauge> gauge = port.sink() ? Optional.empty() : gauge(gauges, port.target());
       List<Line> lines = new ArrayList<>();
       for (String text : gauge.map(it -> describe(it, plan, gauges, committed)).orElse(List.of())) {
         lines.add(new Line(44 + 21 * lines.size(), text));
@@ -68,25 +68,26 @@ record Graph(int width, int height, List<Box> boxes, List<String> curves) {
     return new Plan.Port(false, operator.name());
   }
 
-  private static Optional<Gauge> gauge(List<Gauge> gauges, String operator) {
+  private static Optional<OperatorGauge> gauge(List<OperatorGauge> gauges, String operator) {
     return gauges.stream().filter(gauge -> gauge.operator().equals(operator)).findFirst();
   }
 
-  private static String look(Gauge gauge) {
+  private static String look(OperatorGauge gauge) {
     return gauge.busiest() > SATURATED
         ? "saturated"
         : gauge.backPressured() / gauge.tasks() > 1 - SATURATED ? "pressed" : "calm";
   }
 
   private static List<String> describe(
-      Gauge gauge, Plan plan, List<Gauge> gauges, List<TaskSnapshot> committed) {
+      OperatorGauge gauge, Plan plan, List<OperatorGauge> gauges, List<TaskSnapshot> committed) {
     return List.of(
         "%s, busiest task %s"
-            .formatted(Words.rate(gauge.eventsPerSecond()), Words.percent(gauge.busiest())),
+            .formatted(
+                QuantityText.rate(gauge.eventsPerSecond()), QuantityText.percent(gauge.busiest())),
         "back-pressured "
-            + Words.percent(gauge.backPressured() / gauge.tasks())
+            + QuantityText.percent(gauge.backPressured() / gauge.tasks())
             + (gauge.behind() ? ", has a backlog" : ""),
-        "watermark " + Words.watermark(gauge.watermark()),
+        "watermark " + QuantityText.watermark(gauge.watermark()),
         gauge.watermark() == Long.MAX_VALUE
             ? ""
             : "held by " + holder(gauge, plan, gauges, committed));
@@ -94,7 +95,7 @@ record Graph(int width, int height, List<Box> boxes, List<String> curves) {
 
   /** What must move for the operator's watermark to. */
   private static String holder(
-      Gauge gauge, Plan plan, List<Gauge> gauges, List<TaskSnapshot> committed) {
+      OperatorGauge gauge, Plan plan, List<OperatorGauge> gauges, List<TaskSnapshot> committed) {
     Plan.Operator operator = plan.operator(gauge.operator());
     String task = "its task " + gauge.slowestTask();
     if (operator.kind() == Plan.Kind.SOURCE) {
@@ -108,9 +109,9 @@ record Graph(int width, int height, List<Box> boxes, List<String> curves) {
     return plan.operators().stream()
         .filter(producer -> producer.ports().contains(port(operator)))
         .flatMap(producer -> gauge(gauges, producer.name()).stream())
-        .min(Comparator.comparingLong(Gauge::watermark))
+        .min(Comparator.comparingLong(OperatorGauge::watermark))
         .filter(input -> input.watermark() <= gauge.watermark() || gauge.busiest() <= SATURATED)
-        .map(Gauge::operator)
+        .map(OperatorGauge::operator)
         .orElse(task + "'s backlog");
   }
 

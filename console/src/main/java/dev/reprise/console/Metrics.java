@@ -3,7 +3,7 @@ package dev.reprise.console;
 import dev.reprise.cluster.protocol.PipelineStatus;
 import dev.reprise.cluster.protocol.Reply;
 import dev.reprise.cluster.protocol.Sampling;
-import dev.reprise.runtime.Gauge;
+import dev.reprise.runtime.OperatorGauge;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -34,7 +34,7 @@ final class Metrics {
     gauge(
         "pipeline_state",
         "1, labelled with the pipeline's state.",
-        of.add("state", Words.lowerCase(status.state())),
+        of.add("state", QuantityText.lowerCase(status.state())),
         1);
     gauge(
         "pipeline_problem",
@@ -99,7 +99,7 @@ final class Metrics {
     status.operators().forEach(it -> add(it, of.add("operator", it.operator())));
   }
 
-  private void add(Gauge it, Labels of) {
+  private void add(OperatorGauge it, Labels of) {
     counter("operator_events", "Records and timers handled in this attempt.", of, it.events());
     gauge(
         "operator_busy_ratio",

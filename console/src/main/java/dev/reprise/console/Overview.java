@@ -1,8 +1,8 @@
 package dev.reprise.console;
 
 import dev.reprise.cluster.protocol.PipelineStatus;
-import dev.reprise.replay.bundle.Counts;
-import dev.reprise.runtime.Gauge;
+import dev.reprise.replay.bundle.Plurals;
+import dev.reprise.runtime.OperatorGauge;
 import java.util.Comparator;
 import java.util.List;
 
@@ -21,7 +21,7 @@ record Overview(String counts, List<Row> rows) {
 
   static Overview of(List<PipelineStatus> pipelines, int nodes) {
     return new Overview(
-        Counts.of(pipelines.size(), "pipeline") + " on " + Counts.of(nodes, "node"),
+        Plurals.of(pipelines.size(), "pipeline") + " on " + Plurals.of(nodes, "node"),
         pipelines.stream()
             .map(Overview::row)
             .sorted(Comparator.comparing(row -> row.troubles.isEmpty()))
@@ -29,19 +29,19 @@ record Overview(String counts, List<Row> rows) {
   }
 
   private static Row row(PipelineStatus status) {
-    List<Gauge> gauges = status.operators();
+    List<OperatorGauge> gauges = status.operators();
     Long behind = status.behind() == null ? null : status.behind().byMillis();
     return new Row(
         status.name(),
         Troubles.state(status),
         gauges.isEmpty()
             ? ""
-            : Words.rate(gauges.stream().mapToDouble(Gauge::eventsPerSecond).sum()),
-        behind == null ? "" : Words.length(behind),
+            : QuantityText.rate(gauges.stream().mapToDouble(OperatorGauge::eventsPerSecond).sum()),
+        behind == null ? "" : QuantityText.length(behind),
         status.epoch(),
         status.listed(),
         status.gaps(),
-        Counts.ofBytes(status.captureBytes()),
+        Plurals.ofBytes(status.captureBytes()),
         Troubles.of(status));
   }
 }

@@ -1,7 +1,7 @@
 package dev.reprise.console;
 
 import dev.reprise.cluster.protocol.PipelineStatus;
-import dev.reprise.replay.bundle.Counts;
+import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Crash;
@@ -17,20 +17,20 @@ record PipelinePage(
     List<String> troubles,
     @Nullable Crash crash,
     Graph graph,
-    Timeline timeline) {
+    EpochTimeline timeline) {
   static PipelinePage of(Store store, PipelineStatus status, long upToEpoch) throws IOException {
     History history = Archive.open(store, status.name()).history();
     return new PipelinePage(
         Troubles.state(status),
         "%s an operator on %s, %s, %s of captures"
             .formatted(
-                Counts.of(status.parallelism(), "task"),
-                Counts.of(status.nodes().stream().distinct().count(), "node"),
-                Counts.of(status.sourceRecords(), "input record"),
-                Counts.ofBytes(status.captureBytes())),
+                Plurals.of(status.parallelism(), "task"),
+                Plurals.of(status.nodes().stream().distinct().count(), "node"),
+                Plurals.of(status.sourceRecords(), "input record"),
+                Plurals.ofBytes(status.captureBytes())),
         Troubles.of(status),
         status.crash(),
         Graph.of(history.version().plan(), status.operators(), history.snapshots()),
-        Timeline.of(status.name(), history, upToEpoch));
+        EpochTimeline.of(status.name(), history, upToEpoch));
   }
 }

@@ -12,7 +12,7 @@ final class Troubles {
   static String state(PipelineStatus status) {
     return status.behind() != null && status.state() == PipelineStatus.State.RUNNING
         ? "behind"
-        : Words.lowerCase(status.state());
+        : QuantityText.lowerCase(status.state());
   }
 
   static List<String> of(PipelineStatus status) {
@@ -21,7 +21,7 @@ final class Troubles {
       troubles.add(status.problem());
     }
     if (status.behind() != null) {
-      troubles.add("behind " + Words.behind(status.behind()));
+      troubles.add("behind " + QuantityText.behind(status.behind()));
     }
     if (!status.shed().isEmpty()) {
       troubles.add("not recording " + String.join(", ", status.shed()));

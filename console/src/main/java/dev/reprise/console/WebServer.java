@@ -66,7 +66,7 @@ public final class WebServer implements AutoCloseable {
   /** An exception that leaves here drops the connection, so a short body never looks whole. */
   private void handle(HttpExchange exchange) throws IOException {
     URI target = exchange.getRequestURI();
-    Address address = Address.of(target);
+    PageAddress address = PageAddress.of(target);
     if (!exchange.getRequestMethod().equals("GET")) {
       exchange.getResponseHeaders().set("Allow", "GET");
       say(exchange, 405, "The console only reads.");

@@ -1,10 +1,10 @@
 package dev.reprise.junit;
 
 import dev.reprise.capture.log.LogEntry;
-import dev.reprise.engine.task.AlarmIndex;
+import dev.reprise.engine.task.ClockTimerIndex;
 import dev.reprise.engine.task.InputPacer;
 import dev.reprise.engine.task.KeyedTask;
-import dev.reprise.engine.task.Tables;
+import dev.reprise.engine.task.TableCopies;
 import dev.reprise.engine.task.Task;
 import dev.reprise.engine.task.TaskStart;
 import dev.reprise.runtime.exchange.Batch;
@@ -38,7 +38,7 @@ final class SteppedKeyed extends SteppedTask {
   private final InputPacer pacer;
   private KeyedState state;
   private KeyedTask task;
-  private @Nullable AlarmIndex alarms;
+  private @Nullable ClockTimerIndex clockTimerIndex;
 
   SteppedKeyed(Stepper stepper, Plan.Task self, Plan written, List<TaskSnapshot> snapshots) {
     super(stepper, self);
@@ -47,7 +47,7 @@ final class SteppedKeyed extends SteppedTask {
     this.pacer = new InputPacer(stepper.define(), stepper.plan, self.operator());
     var start = new TaskStart(stepper.store, written, snapshots, stepper.plan, self);
     open(start, start.tables(), watermark);
-    Tables.timeless(stepper.define(), stepper.plan, self).forEach(inbox::ignoreTimeOf);
+    TableCopies.timeless(stepper.define(), stepper.plan, self).forEach(inbox::ignoreTimeOf);
     List<Plan.Channel> channels = stepper.plan.channels(self);
     for (int channel = 0; pacer.mustHearAllChannels() && channel < channels.size(); channel++) {
       Plan.Task producer = channels.get(channel).producer();
@@ -62,7 +62,7 @@ final class SteppedKeyed extends SteppedTask {
         start.open(stepper.define(), header(watermark, List.of()), tables, stepper::state);
     task = opened.task();
     state = opened.state();
-    alarms = opened.alarms();
+    clockTimerIndex = opened.clockTimerIndex();
   }
 
   void deliver(int channel, Batch batch) {
@@ -79,19 +79,20 @@ final class SteppedKeyed extends SteppedTask {
     return task.timersDue()
         || pacer.hasMore()
         || !inFlight.isEmpty()
-        || (alarms != null && alarms.nothingBefore() <= stepper.outside.clock);
+        || (clockTimerIndex != null && clockTimerIndex.nothingBefore() <= stepper.outside.clock);
   }
 
   @Override
   void applyCause() {
-    if (alarms == null) {
+    if (clockTimerIndex == null) {
       applyOther();
       return;
     }
-    LogEntry.Alarms due = alarms.take(stepper.outside.clock, 1 + stepper.random.nextInt(64));
+    LogEntry.DueKeys due =
+        clockTimerIndex.take(stepper.outside.clock, 1 + stepper.random.nextInt(64));
     if (due != null) {
       task.apply(due);
-      indexAlarms();
+      indexClockTimers();
     } else if (hasCause()) {
       applyOther();
     }
@@ -100,7 +101,7 @@ final class SteppedKeyed extends SteppedTask {
   private void applyOther() {
     if (task.timersDue()) {
       task.fireSlice(1 + stepper.random.nextInt(64));
-      indexAlarms();
+      indexClockTimers();
       return;
     }
     if (!pacer.hasMore()) {
@@ -108,13 +109,13 @@ final class SteppedKeyed extends SteppedTask {
     }
     for (LogEntry.Cause next; (next = pacer.next(task, false)) != null; ) {
       task.apply(next);
-      indexAlarms();
+      indexClockTimers();
     }
   }
 
-  private void indexAlarms() {
-    if (alarms != null) {
-      alarms.update(task);
+  private void indexClockTimers() {
+    if (clockTimerIndex != null) {
+      clockTimerIndex.update(task);
     }
   }
 
@@ -135,7 +136,8 @@ final class SteppedKeyed extends SteppedTask {
   @Override
   TaskSnapshot snapshot() {
     var runs = state.snapshot(epoch);
-    return snapshot(List.of(), (alarms == null ? runs : alarms.snapshot(epoch, runs)).join());
+    return snapshot(
+        List.of(), (clockTimerIndex == null ? runs : clockTimerIndex.snapshot(epoch, runs)).join());
   }
 
   @Override
@@ -149,8 +151,8 @@ final class SteppedKeyed extends SteppedTask {
   @Override
   void close() {
     state.close();
-    if (alarms != null) {
-      alarms.close();
+    if (clockTimerIndex != null) {
+      clockTimerIndex.close();
     }
   }
 }

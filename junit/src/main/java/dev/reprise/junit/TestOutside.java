@@ -2,7 +2,7 @@ package dev.reprise.junit;
 
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.Origin;
-import dev.reprise.capture.log.Readings;
+import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.effects.ContextLoader;
 import dev.reprise.engine.effects.RecordedOutside;
@@ -39,8 +39,8 @@ final class TestOutside {
     }
   }
 
-  private Readings.Answer answer(Readings.Question question) {
-    Readings.Answer answer = answers.to(question);
+  private OutsideReadings.Answer answer(OutsideReadings.Question question) {
+    OutsideReadings.Answer answer = answers.to(question);
     if (answer == null) {
       throw new AssertionError("the code asked " + question + "; say what it gets with answering");
     }

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.api.PipelineDefinition;
-import dev.reprise.capture.log.Readings.Answer;
-import dev.reprise.capture.log.Readings.Outcome;
-import dev.reprise.capture.log.Readings.Question;
+import dev.reprise.capture.log.OutsideReadings.Answer;
+import dev.reprise.capture.log.OutsideReadings.Outcome;
+import dev.reprise.capture.log.OutsideReadings.Question;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.json.JsonLines;

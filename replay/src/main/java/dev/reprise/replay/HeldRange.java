@@ -1,6 +1,6 @@
 package dev.reprise.replay;
 
-import dev.reprise.replay.bundle.Counts;
+import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import java.util.List;
@@ -50,12 +50,12 @@ public record HeldRange(
   public String toString() {
     return "The range has %s%s%s.%s%s"
         .formatted(
-            captures == 0 ? "no capture" : Counts.of(captures, "capture"),
+            captures == 0 ? "no capture" : Plurals.of(captures, "capture"),
             open ? " so far" : "",
             crashes == 0 ? "" : ", and the evidence of " + crashes + " of the crashes",
             gaps == 0
                 ? ""
-                : " Some operators were not recorded in " + Counts.of(gaps, "epoch") + ".",
+                : " Some operators were not recorded in " + Plurals.of(gaps, "epoch") + ".",
             expired == null ? "" : " Already expired, and not held: " + expired + ".");
   }
 }

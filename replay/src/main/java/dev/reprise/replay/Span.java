@@ -1,6 +1,6 @@
 package dev.reprise.replay;
 
-import dev.reprise.replay.bundle.Counts;
+import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.store.manifest.Epoch;
 import java.time.Duration;
@@ -62,7 +62,7 @@ public record Span(@Nullable Long atMillis, long withinMillis) {
           "%s has no epoch within %s of %s: %s. %s"
               .formatted(
                   archive.pipeline(),
-                  Counts.of(Math.ceilDiv(withinMillis, 60_000), "minute"),
+                  Plurals.of(Math.ceilDiv(withinMillis, 60_000), "minute"),
                   moment,
                   why,
                   archive.nearest(moment)));

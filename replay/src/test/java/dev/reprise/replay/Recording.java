@@ -13,7 +13,7 @@ import dev.reprise.replay.sample.Mailed;
 import dev.reprise.replay.search.Finder;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.Deployment;
-import dev.reprise.runtime.Gauge;
+import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Planner;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.Worker;
@@ -363,6 +363,6 @@ public final class Recording implements AutoCloseable {
   }
 
   private long events() {
-    return deployment.gauges().stream().mapToLong(Gauge::events).sum();
+    return deployment.gauges().stream().mapToLong(OperatorGauge::events).sum();
   }
 }

@@ -2,7 +2,7 @@ package dev.reprise.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.reprise.engine.task.Tables;
+import dev.reprise.engine.task.TableCopies;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.BundleWriter;
 import dev.reprise.replay.bundle.Frame;
@@ -39,7 +39,7 @@ class TableCheckTest {
       try (Tape tape = bundle.tape();
           var out = new BundleWriter(to)) {
         var opening = (Frame.Opening) tape.next();
-        if (Tables.keys(opening.plan(), opening.header().operator()).isEmpty()) {
+        if (TableCopies.keys(opening.plan(), opening.header().operator()).isEmpty()) {
           return false;
         }
         for (Frame frame = opening; frame != null; frame = tape.next()) {

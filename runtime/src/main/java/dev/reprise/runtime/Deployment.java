@@ -19,7 +19,7 @@ public interface Deployment extends Peer, AutoCloseable {
   AttemptLogs logs();
 
   /** How each operator's tasks here are doing. */
-  List<Gauge> gauges();
+  List<OperatorGauge> gauges();
 
   /**
    * Stops the tasks and their uploads. Their memory is freed once they have stopped. The logs of

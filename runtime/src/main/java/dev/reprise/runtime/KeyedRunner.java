@@ -3,10 +3,10 @@ package dev.reprise.runtime;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.engine.graph.Dataflow;
-import dev.reprise.engine.task.AlarmIndex;
+import dev.reprise.engine.task.ClockTimerIndex;
 import dev.reprise.engine.task.InputPacer;
 import dev.reprise.engine.task.KeyedTask;
-import dev.reprise.engine.task.Tables;
+import dev.reprise.engine.task.TableCopies;
 import dev.reprise.engine.task.Task;
 import dev.reprise.engine.task.TaskStart;
 import dev.reprise.runtime.exchange.Barrier;
@@ -34,7 +34,7 @@ final class KeyedRunner extends TaskRunner {
 
   private final Inbox inbox;
   private @Nullable KeyedState state;
-  private @Nullable AlarmIndex alarms;
+  private @Nullable ClockTimerIndex clockTimerIndex;
 
   /** A batch whose next piece waits for timers, and the lookups that were started for it. */
   private Inbox.@Nullable Arrival current;
@@ -70,9 +70,9 @@ final class KeyedRunner extends TaskRunner {
     TaskStart.Opened opened = from.open(dataflow, start, from.tables(), this::openState);
     task = opened.task();
     state = opened.state();
-    alarms = opened.alarms();
+    clockTimerIndex = opened.clockTimerIndex();
     keysAhead = new KeysAhead(state, inbox, task.tables()::isFedBy);
-    surroundings.scoutWith(
+    taskEffects.scoutWith(
         dataflow,
         start,
         state,
@@ -86,7 +86,7 @@ final class KeyedRunner extends TaskRunner {
     if (pacer.mustHearAllChannels()) {
       inbox.hearAllChannelsFirst();
     }
-    Tables.timeless(dataflow, plan, self).forEach(inbox::ignoreTimeOf);
+    TableCopies.timeless(dataflow, plan, self).forEach(inbox::ignoreTimeOf);
     return task;
   }
 
@@ -115,13 +115,13 @@ final class KeyedRunner extends TaskRunner {
     if (!task.timersDue()) {
       caughtUpAt = now;
     }
-    long sleep = alarms == null ? Long.MAX_VALUE : ring(alarms);
+    long sleep = clockTimerIndex == null ? Long.MAX_VALUE : ring(clockTimerIndex);
     Inbox.Arrival arrival = current != null ? current : poll();
     for (LogEntry.Cause next;
         (next = pacer.next(task, now - caughtUpAt > PATIENCE_NANOS)) != null; ) {
       restoreCalls.run();
       apply(next);
-      indexAlarms();
+      indexClockTimers();
       sleep = 0;
     }
     if (arrival == null) {
@@ -152,8 +152,8 @@ final class KeyedRunner extends TaskRunner {
           new LogEntry.Input(
               arrival.channel(), batch.watermark(), inbox.watermark(), batch.records());
       keysAhead.prepare(arrival);
-      surroundings.prepare(input, inbox);
-      restoreCalls = surroundings.outside.keepCalls();
+      taskEffects.prepare(input, inbox);
+      restoreCalls = taskEffects.outside.keepCalls();
       pacer.take(input, task, () -> inbox.isAlone(arrival.channel()));
     }
     current = arrival;
@@ -161,28 +161,28 @@ final class KeyedRunner extends TaskRunner {
   }
 
   private void fireSlice() {
-    surroundings.prepareTimers(TIMERS_A_SLICE);
-    surroundings.outside.enter();
+    taskEffects.prepareTimers(TIMERS_A_SLICE);
+    taskEffects.outside.enter();
     applied(task.fireSlice(TIMERS_A_SLICE));
-    indexAlarms();
+    indexClockTimers();
   }
 
   /** Visits a slice of the keys that are due, and returns the nanoseconds until more may be. */
-  private long ring(AlarmIndex index) {
+  private long ring(ClockTimerIndex index) {
     long now = System.currentTimeMillis();
-    LogEntry.Alarms due = index.take(now, TIMERS_A_SLICE);
+    LogEntry.DueKeys due = index.take(now, TIMERS_A_SLICE);
     if (due == null) {
       return TimeUnit.MILLISECONDS.toNanos(index.nothingBefore() - now);
     }
-    surroundings.prepare(due);
+    taskEffects.prepare(due);
     apply(due);
-    indexAlarms();
+    indexClockTimers();
     return 0;
   }
 
-  private void indexAlarms() {
-    if (alarms != null) {
-      alarms.update(task);
+  private void indexClockTimers() {
+    if (clockTimerIndex != null) {
+      clockTimerIndex.update(task);
     }
   }
 
@@ -199,7 +199,7 @@ final class KeyedRunner extends TaskRunner {
   @Override
   CompletableFuture<List<Run>> snapshotState(long endedEpoch) {
     CompletableFuture<List<Run>> runs = Objects.requireNonNull(state).snapshot(endedEpoch);
-    return alarms == null ? runs : alarms.snapshot(endedEpoch, runs);
+    return clockTimerIndex == null ? runs : clockTimerIndex.snapshot(endedEpoch, runs);
   }
 
   @Override
@@ -207,8 +207,8 @@ final class KeyedRunner extends TaskRunner {
     if (state != null) {
       state.close();
     }
-    if (alarms != null) {
-      alarms.close();
+    if (clockTimerIndex != null) {
+      clockTimerIndex.close();
     }
   }
 }

@@ -3,8 +3,8 @@ package dev.reprise.runtime;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogEntry.Lines.Then;
 import dev.reprise.capture.log.LogHeader;
-import dev.reprise.capture.log.Readings.Answer;
-import dev.reprise.capture.log.Readings.Question;
+import dev.reprise.capture.log.OutsideReadings.Answer;
+import dev.reprise.capture.log.OutsideReadings.Question;
 import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
@@ -12,11 +12,11 @@ import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.record.Keys;
 import dev.reprise.data.record.Records;
 import dev.reprise.data.record.SourceLines;
+import dev.reprise.engine.effects.AnswerPending;
 import dev.reprise.engine.effects.DeclaredLookup;
 import dev.reprise.engine.effects.DraftState;
 import dev.reprise.engine.effects.LiveOutside;
 import dev.reprise.engine.effects.Outside;
-import dev.reprise.engine.effects.Pending;
 import dev.reprise.engine.task.EventFailed;
 import dev.reprise.engine.task.Task;
 import dev.reprise.state.KeyedState;
@@ -158,14 +158,14 @@ public final class LookupScout {
     return survey;
   }
 
-  public Survey survey(LogEntry.Alarms alarms) {
+  public Survey survey(LogEntry.DueKeys dueKeys) {
     var survey = new Survey();
-    Bytes keys = alarms.keys();
+    Bytes keys = dueKeys.keys();
     for (var all = new Records().reset(keys.array(), keys.from(), keys.to()); all.next(); ) {
       add(
           survey,
           new Lane(null),
-          new LogEntry.Alarms(new Bytes(all.array(), all.start(), all.end())));
+          new LogEntry.DueKeys(new Bytes(all.array(), all.start(), all.end())));
     }
     return survey;
   }
@@ -283,7 +283,7 @@ public final class LookupScout {
     outside.enter();
     try {
       task.apply(next.event);
-    } catch (Pending | EventFailed | Malformed | IllegalStateException _) {
+    } catch (AnswerPending | EventFailed | Malformed | IllegalStateException _) {
       // If it is not the draft's doing, the real event will fail too.
     } finally {
       outside.leave();
@@ -335,7 +335,7 @@ public final class LookupScout {
 
     private CompletableFuture<Answer> call(DeclaredLookup<?, ?> lookup, Question question) {
       if (awaited != null) {
-        throw new Pending();
+        throw new AnswerPending();
       }
       if (question.equals(trying.guessed)) {
         trying.guessed = null;
@@ -355,7 +355,7 @@ public final class LookupScout {
       if (draft != null) {
         draft.frozen = true;
       }
-      throw new Pending();
+      throw new AnswerPending();
     }
   }
 }

@@ -4,7 +4,7 @@ import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.connect.Source;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.runtime.connect.Connectors;
-import dev.reprise.runtime.source.Intake;
+import dev.reprise.runtime.source.SourceIntake;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.util.HashMap;
@@ -91,7 +91,7 @@ public final class Planner {
                   partition.name(),
                   partition.end(),
                   partition.start().offset(),
-                  Intake.stored(partition.start().note())))
+                  SourceIntake.stored(partition.start().note())))
           .toList();
     }
   }

@@ -137,8 +137,8 @@ final class RunningTasks implements Deployment, Recording.Load {
   }
 
   @Override
-  public List<Gauge> gauges() {
-    return Gauge.byOperator(runners.stream().map(TaskRunner::gauge));
+  public List<OperatorGauge> gauges() {
+    return OperatorGauge.byOperator(runners.stream().map(TaskRunner::gauge));
   }
 
   /** Call it on a task's thread, which has the pipeline's class loader. */

@@ -9,7 +9,7 @@ import dev.reprise.runtime.connect.OutputUrl;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Outlet;
-import dev.reprise.runtime.sink.Courier;
+import dev.reprise.runtime.sink.AtLeastOnceSender;
 import dev.reprise.runtime.sink.Stager;
 import dev.reprise.runtime.sink.TaskOutput;
 import dev.reprise.store.manifest.Layout;
@@ -54,7 +54,8 @@ final class Shipper {
 
   private record Edge(int route, String consumer, Outlet outlet) implements Exit {}
 
-  private record Sink(int route, Stager stager, @Nullable Courier courier) implements Exit {}
+  private record Sink(int route, Stager stager, @Nullable AtLeastOnceSender sender)
+      implements Exit {}
 
   Shipper(TaskRunner runner, Task task) throws IOException {
     this.runner = runner;
@@ -76,7 +77,7 @@ final class Shipper {
       int number = exits.size();
       if (consumer == null) {
         Plan.Port port = runner.self.operator().ports().get(route.port());
-        sinks.add(new Sink(number, output.stager(number, port), courier(port)));
+        sinks.add(new Sink(number, output.stager(number, port), sender(port)));
         exits.add(sinks.getLast());
       } else {
         int count = channels.computeIfAbsent(route.target(), _ -> plan.channels(consumer).size());
@@ -90,14 +91,14 @@ final class Shipper {
     outbox.whenFull(Math.clamp(OUTBOX_BYTES / (exits.size() + 1), 2 << 10, 32 << 10), this::empty);
   }
 
-  private @Nullable Courier courier(Plan.Port port) throws IOException {
+  private @Nullable AtLeastOnceSender sender(Plan.Port port) throws IOException {
     String output = port.target();
     String url = runner.owner.assignment.submission().outputs().get(output);
     if (url == null || !OutputUrl.parse(url).atOnce()) {
       return null;
     }
     try {
-      return new Courier(runner.owner.connectors().sink(output, url), port.encoding());
+      return new AtLeastOnceSender(runner.owner.connectors().sink(output, url), port.encoding());
     } catch (IOException | RuntimeException e) {
       discard();
       throw e;
@@ -131,8 +132,8 @@ final class Shipper {
   private void stage(Sink sink) {
     runner.stopIfClosed();
     outbox.trace().staging(sink.route, outbox.buffer(sink.route).array());
-    if (sink.courier != null) {
-      sink.courier.send(Bytes.of(outbox.buffer(sink.route)), runner.outputIds(sink.route));
+    if (sink.sender != null) {
+      sink.sender.send(Bytes.of(outbox.buffer(sink.route)), runner.outputIds(sink.route));
     }
     try {
       sink.stager.append(outbox.buffer(sink.route), outbox.outputs(sink.route));
@@ -184,7 +185,7 @@ final class Shipper {
   }
 
   private boolean isUrgent(Sink sink) {
-    return sink.courier != null && outbox.buffer(sink.route).size() > 0;
+    return sink.sender != null && outbox.buffer(sink.route).size() > 0;
   }
 
   private boolean hasNews(Edge edge) {
@@ -223,8 +224,8 @@ final class Shipper {
     edges.forEach(edge -> send(edge, barrier));
     for (Sink sink : sinks) {
       stage(sink);
-      if (sink.courier != null) {
-        sink.courier.endEpoch();
+      if (sink.sender != null) {
+        sink.sender.endEpoch();
       }
       try {
         sink.stager.endEpoch(outbox.outputs(sink.route));
@@ -262,8 +263,8 @@ final class Shipper {
     output.discard();
     for (Sink sink : sinks) {
       sink.stager.discard();
-      if (sink.courier != null) {
-        sink.courier.discard();
+      if (sink.sender != null) {
+        sink.sender.discard();
       }
     }
   }

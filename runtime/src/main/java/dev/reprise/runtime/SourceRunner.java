@@ -11,11 +11,11 @@ import dev.reprise.engine.task.Task;
 import dev.reprise.runtime.connect.InputUrl;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.source.FolderSource;
-import dev.reprise.runtime.source.Intake;
-import dev.reprise.runtime.source.Lead;
+import dev.reprise.runtime.source.PollSchedule;
 import dev.reprise.runtime.source.RateLimit;
-import dev.reprise.runtime.source.Sightings;
-import dev.reprise.runtime.source.Sweeps;
+import dev.reprise.runtime.source.SeenFiles;
+import dev.reprise.runtime.source.SourceIntake;
+import dev.reprise.runtime.source.SourceLeadLimit;
 import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.Layout;
@@ -48,8 +48,8 @@ final class SourceRunner extends TaskRunner {
   private final Queue<Barrier> barriers = new ConcurrentLinkedQueue<>();
   private final String url;
   private final InputUrl input;
-  private final Lead lead;
-  private final Sweeps sweeps = new Sweeps(System.nanoTime());
+  private final SourceLeadLimit lead;
+  private final PollSchedule schedule = new PollSchedule(System.nanoTime());
   private final RateLimit rate = new RateLimit();
 
   /** The idle partitions that have not had their turn. */
@@ -61,7 +61,7 @@ final class SourceRunner extends TaskRunner {
   private volatile long committedBefore;
   private @Nullable Source source;
   private volatile @Nullable FolderSource followed;
-  private final Sightings sightings;
+  private final SeenFiles seenFiles;
   private volatile boolean bounded;
 
   /**
@@ -82,16 +82,16 @@ final class SourceRunner extends TaskRunner {
   private SourceTask task;
 
   @SuppressWarnings("NullAway.Init") // Likewise.
-  private Intake intake;
+  private SourceIntake intake;
 
   SourceRunner(RunningTasks owner, Plan.Task self) {
     super(owner, self);
     this.url =
         Objects.requireNonNull(owner.assignment.submission().inputs().get(self.operator().name()));
     this.input = InputUrl.parse(url);
-    this.sightings =
-        new Sightings(self.operator().name(), owner.uploads, () -> objectName(Layout.Kind.SEEN));
-    this.lead = new Lead(self.operator().parallelism());
+    this.seenFiles =
+        new SeenFiles(self.operator().name(), owner.uploads, () -> objectName(Layout.Kind.SEEN));
+    this.lead = new SourceLeadLimit(self.operator().parallelism());
     this.hasPartitions = self.index() < self.operator().partitions().size();
   }
 
@@ -101,9 +101,9 @@ final class SourceRunner extends TaskRunner {
     bounded = source.bounded();
     if (!bounded && source instanceof FolderSource folder) {
       Assignment from = owner.assignment;
-      sightings.recall(
+      seenFiles.recall(
           owner.worker.store, owner.pipeline(), from.restoredAttempt(), from.firstEpoch());
-      folder.noteIn(sightings);
+      folder.noteIn(seenFiles);
       followed = folder;
     }
     patient =
@@ -111,18 +111,18 @@ final class SourceRunner extends TaskRunner {
             && dataflow.stages().stream()
                 .noneMatch(
                     it -> it.logic() instanceof Logic.Source<?> in && in.eventTime() == null);
-    intake = new Intake(source, self, restored(), input.idle(), causes());
+    intake = new SourceIntake(source, self, restored(), input.idle(), causes());
     shareRate();
     long watermark = bounded && intake.start().isEmpty() ? Long.MAX_VALUE : Long.MIN_VALUE;
     LogHeader start = header(watermark, watermark, intake.start());
     Plan plan = owner.assignment.plan();
     task = new SourceTask(dataflow, plan, start).refusingFutureTimes();
-    surroundings.scoutWith(dataflow, start, null, (copy, _) -> new SourceTask(copy, plan, start));
+    taskEffects.scoutWith(dataflow, start, null, (copy, _) -> new SourceTask(copy, plan, start));
     return task;
   }
 
   private void take(LogEntry.Lines lines) {
-    surroundings.prepare(lines);
+    taskEffects.prepare(lines);
     if (lines.then() != LogEntry.Lines.Then.ENDED || !task.isAlone(lines.partition())) {
       apply(lines);
       return;
@@ -166,13 +166,13 @@ final class SourceRunner extends TaskRunner {
 
   @Override
   long step(long now) throws IOException {
-    sightings.write(now);
+    seenFiles.write(now);
     // A commit stands in for earlier attempts' sightings, so their files must be opened first.
     Barrier barrier = followed != null && !discovered ? null : barriers.poll();
     tellCommitted(barrier == null ? committedBefore : barrier.epoch());
     if (barrier != null) {
       closed.put(barrier.epoch(), intake.cursors());
-      sightings.endEpoch();
+      seenFiles.endEpoch();
       endEpoch(barrier);
       return 0;
     }
@@ -199,12 +199,12 @@ final class SourceRunner extends TaskRunner {
       return nextPollAt - now;
     }
     int allowed = rate.allowed(now);
-    long wait = allowed == 0 ? Math.max(1, rate.waitNanos(now)) : sweeps.waitNanos(now);
+    long wait = allowed == 0 ? Math.max(1, rate.waitNanos(now)) : schedule.waitNanos(now);
     if (wait == 0 && read(allowed, now)) {
       return 0;
     }
     caughtUpAt = now;
-    return wait == 0 ? sweeps.end(now) : wait;
+    return wait == 0 ? schedule.end(now) : wait;
   }
 
   private void tellCommitted(long beforeEpoch) throws IOException {
@@ -217,7 +217,7 @@ final class SourceRunner extends TaskRunner {
 
   /** Returns false if no partition has more for now. */
   private boolean read(int limit, long now) throws IOException {
-    if (sweeps.takeStart() && idleToRead.isEmpty()) {
+    if (schedule.takeStart() && idleToRead.isEmpty()) {
       idleToRead.addAll(intake.idlePartitions());
     }
     while (!idleToRead.isEmpty()) {
@@ -226,7 +226,7 @@ final class SourceRunner extends TaskRunner {
       }
     }
     for (Position position : task.active()) {
-      if (!sweeps.isDone(position.partition())) {
+      if (!schedule.isDone(position.partition())) {
         read(position.partition(), limit, now);
         return true;
       }
@@ -236,11 +236,11 @@ final class SourceRunner extends TaskRunner {
 
   private boolean read(int partition, int limit, long now) throws IOException {
     long before = task.outbox().events();
-    Intake.Read read = intake.read(partition, limit, now);
+    SourceIntake.Read read = intake.read(partition, limit, now);
     long count = task.outbox().events() - before;
     intake.counted(partition, count);
     rate.spend(count);
-    sweeps.read(partition, count, read.status() != Source.Status.MORE);
+    schedule.read(partition, count, read.status() != Source.Status.MORE);
     lead.read(read.bytes(), task.watermark());
     pollNanos = SHORTEST_POLL_NANOS;
     return count > 0;
@@ -256,12 +256,12 @@ final class SourceRunner extends TaskRunner {
     return hasPartitions && System.nanoTime() - caughtUpAt >= BEHIND_AFTER_NANOS;
   }
 
-  /** As {@link Gauge#live}. Any thread may ask. */
+  /** As {@link OperatorGauge#live}. Any thread may ask. */
   boolean live() {
     return !bounded || input.rate() > 0;
   }
 
-  /** As {@link Gauge#held}. Any thread may ask. */
+  /** As {@link OperatorGauge#held}. Any thread may ask. */
   @Nullable String held() {
     FolderSource folder = followed;
     return folder == null ? null : folder.held();

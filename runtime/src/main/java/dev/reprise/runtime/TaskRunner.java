@@ -5,7 +5,7 @@ import dev.reprise.capture.log.LogEncoder;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.Origin;
-import dev.reprise.capture.log.Readings;
+import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.capture.recorder.LogWriter;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
@@ -51,10 +51,10 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   final RunningTasks owner;
   final Plan.Task self;
-  final Surroundings surroundings = new Surroundings(this);
+  final TaskEffects taskEffects = new TaskEffects(this);
   private final Thread thread;
   private volatile @Nullable Shipper granting;
-  private final Meter meter = new Meter(System.nanoTime());
+  private final TaskMeter meter = new TaskMeter(System.nanoTime());
   private long events;
 
   /** When the task last ran out of work and then found more, or {@link #IDLE}. */
@@ -123,7 +123,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       if (granting != null) {
         shipper.discard();
       }
-      surroundings.outside.close();
+      taskEffects.outside.close();
       release();
     }
   }
@@ -143,7 +143,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private void loop() throws IOException {
     long turnStart = System.nanoTime();
     long now = turnStart;
-    meter.begin(Meter.Activity.BUSY, now);
+    meter.begin(TaskMeter.Activity.BUSY, now);
     while (!owner.closed()) {
       if (busySince == IDLE) {
         busySince = now;
@@ -177,14 +177,15 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   /** Sleeps until woken, or for about {@code nanos}; {@link Long#MAX_VALUE} is no limit. */
   final void park(long nanos) {
     meter.begin(
-        busySince == IDLE ? Meter.Activity.IDLE : Meter.Activity.BACK_PRESSURED, System.nanoTime());
+        busySince == IDLE ? TaskMeter.Activity.IDLE : TaskMeter.Activity.BACK_PRESSURED,
+        System.nanoTime());
     if (nanos == Long.MAX_VALUE) {
       LockSupport.park();
     } else {
       LockSupport.parkNanos(nanos);
     }
-    meter.begin(Meter.Activity.BUSY, System.nanoTime());
-    surroundings.outside.waited();
+    meter.begin(TaskMeter.Activity.BUSY, System.nanoTime());
+    taskEffects.outside.waited();
     stopIfClosed();
   }
 
@@ -198,24 +199,24 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   /** Applies a cause, and records it. */
   final void apply(LogEntry.Cause cause) {
-    surroundings.outside.enter();
+    taskEffects.outside.enter();
     task.apply(cause);
     applied(cause);
   }
 
   /** Records a cause that the task has just handled, having entered its outside. */
   final void applied(LogEntry.Cause cause) {
-    surroundings.outside.leave();
+    taskEffects.outside.leave();
     task.outbox().checkNoneStrayed();
     stopIfClosed();
     Outbox outbox = task.outbox();
     if (log != null) {
-      Bytes readings = outbox.trace().isEmpty() ? Bytes.EMPTY : surroundings.outside.readings();
+      Bytes readings = outbox.trace().isEmpty() ? Bytes.EMPTY : taskEffects.outside.readings();
       log.append(
-          cause, new LogEntry.Effects(task.emittedWatermark(), outbox.trace().trace(), readings));
+          cause, new LogEntry.Result(task.emittedWatermark(), outbox.trace().trace(), readings));
       outbox.trace().clear();
     }
-    surroundings.outside.forget();
+    taskEffects.outside.forget();
     if (marker != null) {
       marker.logged(cause);
     }
@@ -236,9 +237,9 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private void beginEpoch() {
     var recording = owner.epochs.begin(epoch, captured);
     Plan.Operator operator = self.operator();
-    surroundings.origin = Origin.fresh();
+    taskEffects.origin = Origin.fresh();
     LogHeader header = header();
-    surroundings.outside.begin(header);
+    taskEffects.outside.begin(header);
     if (captured.contains(operator.name())) {
       log = recording.open(operator.name(), self.index());
       log.append(new LogEntry.Header(header));
@@ -324,8 +325,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
         emittedWatermark,
         positions,
         captured,
-        Environment.current(),
-        surroundings.origin,
+        JvmSettings.current(),
+        taskEffects.origin,
         LogHeader.RULES);
   }
 
@@ -361,8 +362,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     new LogEncoder(cause::write).append(failure.alone());
     Cell before = failure.before();
     long event = task.outbox().events();
-    Readings told =
-        Readings.decode(surroundings.outside.readings()).only(new TreeSet<>(Set.of(event)));
+    OutsideReadings told =
+        OutsideReadings.decode(taskEffects.outside.readings()).only(new TreeSet<>(Set.of(event)));
     var crash =
         new CrashEvidence(
             CrashEvidence.VERSION,
@@ -414,7 +415,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     return since != IDLE && System.nanoTime() - since >= BUSY_AFTER_NANOS;
   }
 
-  final Gauge gauge() {
+  final OperatorGauge gauge() {
     boolean behind = this instanceof SourceRunner source && source.behind();
     String held = this instanceof SourceRunner source ? source.held() : null;
     return meter.read(

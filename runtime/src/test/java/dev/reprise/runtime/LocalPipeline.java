@@ -84,7 +84,7 @@ final class LocalPipeline implements AutoCloseable {
   }
 
   /** How the source is doing. */
-  Gauge gauge() {
+  OperatorGauge gauge() {
     return deployment.gauges().getFirst();
   }
 

@@ -61,17 +61,17 @@ public final class Runs {
     return within(ofOneOperator, false, firstKeyGroup, lastKeyGroup);
   }
 
-  /** As {@link #forTask}, for the index of its processing-time timers. */
-  public static List<Run> ofAlarms(
+  /** As {@link #forTask}, for the index of its clock timers. */
+  public static List<Run> ofClockTimers(
       List<TaskSnapshot> ofOneOperator, int firstKeyGroup, int lastKeyGroup) {
     return within(ofOneOperator, true, firstKeyGroup, lastKeyGroup);
   }
 
   private static List<Run> within(
-      List<TaskSnapshot> ofOneOperator, boolean alarms, int firstKeyGroup, int lastKeyGroup) {
+      List<TaskSnapshot> ofOneOperator, boolean clockTimers, int firstKeyGroup, int lastKeyGroup) {
     return ofOneOperator.stream()
         .flatMap(task -> task.runs().stream())
-        .filter(run -> run.alarms() == alarms)
+        .filter(run -> run.alarms() == clockTimers)
         .filter(run -> run.firstKeyGroup() <= lastKeyGroup && run.lastKeyGroup() >= firstKeyGroup)
         .map(run -> run.within(firstKeyGroup, lastKeyGroup))
         .toList();

@@ -26,7 +26,7 @@ public final class StateEngine implements AutoCloseable {
   final InstantSource clock;
   final MemoryBudget memory;
   final IndexCache indexes;
-  final Sorting sorting;
+  final SortBudget sorting;
   final DiskCache disk;
 
   /** The size at which a flush or compaction starts another object. */
@@ -58,7 +58,7 @@ public final class StateEngine implements AutoCloseable {
     this.clock = clock;
     memory = new MemoryBudget(memoryBytes);
     long heap = Runtime.getRuntime().maxMemory();
-    sorting = new Sorting(heap / 8, memory.shared());
+    sorting = new SortBudget(heap / 8, memory.shared());
     long spareHeap = Math.clamp((heap - OTHER_HEAP_BYTES) / 2, heap / 8, heap / 3);
     long indexBytes = Math.min(memoryBytes / 2, spareHeap);
     indexes = new IndexCache(indexBytes, memory.shared()::charge);

@@ -8,7 +8,7 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.format.Compression;
 import dev.reprise.data.format.Formats;
 import dev.reprise.data.format.Framing;
-import dev.reprise.data.format.Outgoing;
+import dev.reprise.data.format.OutgoingValues;
 import dev.reprise.data.format.OutputFile;
 import dev.reprise.data.format.RecordLines;
 import dev.reprise.data.json.JsonLines;
@@ -113,7 +113,7 @@ public final class FormatBench implements Callable<Integer> {
 
   private static byte[] publish(ByteWriter staged, Encoding encoding) throws IOException {
     var file = new OutputFile(encoding, "part", Compression.NONE);
-    Sink.Receiver receiver = Outgoing.before(file, encoding);
+    Sink.Receiver receiver = OutgoingValues.before(file, encoding);
     var line = new MessageLines.Reader();
     for (var in = new ByteReader().reset(staged.array(), 0, staged.size()); in.remaining() > 0; ) {
       receiver.accept("", line.read(in).message());

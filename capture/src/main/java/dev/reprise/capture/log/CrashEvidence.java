@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param tables the broadcast tables that the task held; null in evidence from 0.1.0
  * @param exception the name of its class
  * @param event its number in the epoch
- * @param readings what it was told; see {@link Readings}
+ * @param readings what it was told; see {@link OutsideReadings}
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record CrashEvidence(

@@ -23,23 +23,23 @@ import org.jspecify.annotations.Nullable;
  * Input     channel, watermark: t, channel's watermark: t       records
  * Fired     the first timer's time: t                           see {@link TimerColumns}
  * Timers    time: i64, key (the rest)                           fired timers
- * Alarms                                                        keys
- * Effects   watermark: t, readings (the rest)                   see {@link TraceCodec}
+ * DueKeys                                                       keys
+ * Result    watermark: t, readings (the rest)                   see {@link TraceCodec}
  * Aligned   channel
  * Output    route                                               records
  * Anchors                                                       anchors
  * Trailer   events, outputs, state digest: i64
  * </pre>
  *
- * A time {@code t} is a zigzag varint, less the last watermark of an Input or Effects, or 0. An
+ * A time {@code t} is a zigzag varint, less the last watermark of an Input or Result, or 0. An
  * entry may depend in such ways on those before it, back to the last Restart, and one follows each
  * {@link Mark}. A slice of timers is written as Fired where it can be.
  *
- * <p>Formats 1 and 2 had no Restart or Fired, and in place of Input and Effects:
+ * <p>Formats 1 and 2 had no Restart or Fired, and in place of Input and Result:
  *
  * <pre>
  * OldInput    channel, channel's watermark: i64, watermark: i64   records
- * OldEffects  watermark: i64, readings (the rest)                 see {@link Trace#ofOldFormat}
+ * OldResult   watermark: i64, readings (the rest)                 see {@link Trace#ofOldFormat}
  * </pre>
  *
  * Other fields are varints. Checksums are on the blocks or the bundle that hold the log.
@@ -55,15 +55,15 @@ public final class LogEncoder {
   static final int LINES = 2;
   static final int OLD_INPUT = 3;
   static final int TIMERS = 4;
-  static final int OLD_EFFECTS = 5;
+  static final int OLD_RESULT = 5;
   static final int ALIGNED = 6;
   static final int OUTPUT = 7;
   static final int TRAILER = 8;
   static final int ANCHORS = 9;
-  static final int ALARMS = 10;
+  static final int DUE_KEYS = 10;
   static final int RESTART = 11;
   static final int INPUT = 12;
-  static final int EFFECTS = 13;
+  static final int RESULT = 13;
   static final int FIRED = 14;
   static final int PACKED_LINES = 18;
 
@@ -104,15 +104,15 @@ public final class LogEncoder {
   }
 
   /** Apart from the rare entries, whose first use would undo the compilation of a task's loop. */
-  public void append(LogEntry.Cause cause, LogEntry.Effects effects) {
+  public void append(LogEntry.Cause cause, LogEntry.Result result) {
     cause(cause);
-    effects(effects);
+    result(result);
   }
 
   public void append(LogEntry entry) {
     switch (entry) {
       case LogEntry.Cause cause -> cause(cause);
-      case LogEntry.Effects effects -> effects(effects);
+      case LogEntry.Result result -> result(result);
       case LogEntry.Aligned aligned -> {
         fields.writeVarint(aligned.channel());
         write(ALIGNED, Bytes.EMPTY);
@@ -155,7 +155,7 @@ public final class LogEncoder {
         write(rows == null ? LINES : PACKED_LINES, rows == null ? lines.lines() : rows);
       }
       case LogEntry.Timers timers -> timers(timers);
-      case LogEntry.Alarms alarms -> write(ALARMS, alarms.keys());
+      case LogEntry.DueKeys dueKeys -> write(DUE_KEYS, dueKeys.keys());
     }
   }
 
@@ -182,13 +182,13 @@ public final class LogEncoder {
     }
   }
 
-  private void effects(LogEntry.Effects effects) {
-    watermark(effects.watermark());
-    Bytes readings = effects.readings();
+  private void result(LogEntry.Result result) {
+    watermark(result.watermark());
+    Bytes readings = result.readings();
     fields.write(readings.array(), readings.from(), readings.length());
     packed.clear();
-    traces.write(effects.trace(), afterTimers, packed);
-    write(EFFECTS, Bytes.of(packed));
+    traces.write(result.trace(), afterTimers, packed);
+    write(RESULT, Bytes.of(packed));
   }
 
   private void write(int kind, Bytes payload) {

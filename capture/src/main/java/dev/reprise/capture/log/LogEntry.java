@@ -4,8 +4,8 @@ import dev.reprise.data.bytes.Bytes;
 
 /**
  * One step of a log. A log is a {@link Header}, any number of {@link Cause}s each followed by its
- * {@link Effects}, with {@link Aligned}, {@link Output} and {@link Anchors} between those pairs,
- * and a {@link Trailer}.
+ * {@link Result}, with {@link Aligned}, {@link Output} and {@link Anchors} between those pairs, and
+ * a {@link Trailer}.
  */
 public sealed interface LogEntry {
   record Header(LogHeader header) implements LogEntry {}
@@ -93,17 +93,17 @@ public sealed interface LogEntry {
    *
    * @param keys as records without values
    */
-  record Alarms(Bytes keys) implements Cause {}
+  record DueKeys(Bytes keys) implements Cause {}
 
   /**
    * What the cause before it did.
    *
    * @param watermark the task's emitted watermark afterwards
-   * @param readings see {@link Readings}
+   * @param readings see {@link OutsideReadings}
    */
-  record Effects(long watermark, Trace trace, Bytes readings) implements LogEntry {
+  record Result(long watermark, Trace trace, Bytes readings) implements LogEntry {
     /** Of a cause that learnt nothing from outside. */
-    public Effects(long watermark, Trace trace) {
+    public Result(long watermark, Trace trace) {
       this(watermark, trace, Bytes.EMPTY);
     }
   }

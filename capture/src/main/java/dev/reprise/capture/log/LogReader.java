@@ -51,18 +51,18 @@ public final class LogReader {
       case LogEncoder.INPUT -> input(fields, Rows.canonical(payload));
       case LogEncoder.PACKED_LINES -> lines(fields, unpacker.unpack(fields, payload));
       case LogEncoder.FIRED -> timerColumns.read(watermark + fields.readZigzag(), payload);
-      case LogEncoder.EFFECTS ->
-          new LogEntry.Effects(watermark(fields), traces.read(payload), rest(fields));
+      case LogEncoder.RESULT ->
+          new LogEntry.Result(watermark(fields), traces.read(payload), rest(fields));
       case LogEncoder.OLD_INPUT ->
           new LogEntry.Input(
               (int) fields.readVarint(), fields.readFixedLong(), fields.readFixedLong(), payload);
       case LogEncoder.TIMERS -> new LogEntry.Timers(fields.readFixedLong(), rest(fields), payload);
-      case LogEncoder.OLD_EFFECTS ->
-          new LogEntry.Effects(fields.readFixedLong(), Trace.ofOldFormat(payload), rest(fields));
+      case LogEncoder.OLD_RESULT ->
+          new LogEntry.Result(fields.readFixedLong(), Trace.ofOldFormat(payload), rest(fields));
       case LogEncoder.ALIGNED -> new LogEntry.Aligned((int) fields.readVarint());
       case LogEncoder.OUTPUT ->
           new LogEntry.Output((int) fields.readVarint(), Rows.canonical(payload));
-      case LogEncoder.ALARMS -> new LogEntry.Alarms(payload);
+      case LogEncoder.DUE_KEYS -> new LogEntry.DueKeys(payload);
       case LogEncoder.ANCHORS -> new LogEntry.Anchors(payload);
       case LogEncoder.TRAILER ->
           new LogEntry.Trailer(fields.readVarint(), fields.readVarint(), fields.readFixedLong());

@@ -54,9 +54,9 @@ public final class LogWriter {
     }
   }
 
-  public void append(LogEntry.Cause cause, LogEntry.Effects effects) {
+  public void append(LogEntry.Cause cause, LogEntry.Result result) {
     if (!abandoned) {
-      encoder.append(cause, effects);
+      encoder.append(cause, result);
     }
   }
 

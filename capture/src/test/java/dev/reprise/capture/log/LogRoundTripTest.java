@@ -70,7 +70,7 @@ class LogRoundTripTest {
   }
 
   @Test
-  void anyCausesAndEffects() throws IOException {
+  void anyCausesAndResults() throws IOException {
     for (int seed = 0; seed < 300; seed++) {
       var random = new Random(seed * 7919L);
       log.clear();
@@ -89,9 +89,9 @@ class LogRoundTripTest {
                 ? anyTimers(random)
                 : new LogEntry.Input(
                     random.nextInt(300), anyTime(random), anyTime(random), Bytes.EMPTY);
-        var effects = new LogEntry.Effects(anyTime(random), anyTrace(random));
-        encoder.append(cause, effects);
-        written.addAll(List.of(cause, effects));
+        var result = new LogEntry.Result(anyTime(random), anyTrace(random));
+        encoder.append(cause, result);
+        written.addAll(List.of(cause, result));
       }
 
       assertThat(readFrom(0)).as("seed %d", seed).isEqualTo(written);
@@ -111,7 +111,7 @@ class LogRoundTripTest {
       Records.begin(fired, key, 0, key.length, event / 2);
     }
 
-    encoder.append(new LogEntry.Effects(0, trace.build()));
+    encoder.append(new LogEntry.Result(0, trace.build()));
     assertThat(log.size()).isLessThan(1000 * (8 + 2) / 8 + 30);
     log.clear();
     encoder.append(new LogEntry.Timers(499, Bytes.of(key), Bytes.of(fired)));

@@ -6,7 +6,7 @@ import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.engine.code.CodeCheck;
 import dev.reprise.engine.code.Finding;
 import dev.reprise.engine.graph.PipelineCode;
-import dev.reprise.replay.bundle.Counts;
+import dev.reprise.replay.bundle.Plurals;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -44,7 +44,7 @@ public final class CheckCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     List<Finding> findings = findings(jar, packages);
     findings.forEach(finding -> Terminal.print(format.of(finding)));
-    Terminal.note(jar + ": " + Counts.of(findings.size(), "finding"));
+    Terminal.note(jar + ": " + Plurals.of(findings.size(), "finding"));
     return findings.isEmpty() ? Exit.OK : FOUND;
   }
 
@@ -60,7 +60,7 @@ public final class CheckCommand implements Callable<Integer> {
     if (!findings.isEmpty()) {
       Terminal.note(
           "warning: incidents may not replay (%s; `reprise check %s` lists all):"
-              .formatted(Counts.of(findings.size(), "finding"), jar));
+              .formatted(Plurals.of(findings.size(), "finding"), jar));
       findings.stream().limit(SHOWN_AT_SUBMIT).forEach(finding -> Terminal.note("  " + finding));
     }
   }

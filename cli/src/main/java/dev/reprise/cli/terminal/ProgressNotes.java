@@ -1,7 +1,7 @@
 package dev.reprise.cli.terminal;
 
 import dev.reprise.replay.Progress;
-import dev.reprise.replay.bundle.Counts;
+import dev.reprise.replay.bundle.Plurals;
 import java.time.Duration;
 import java.util.Locale;
 
@@ -14,7 +14,8 @@ public final class ProgressNotes implements Progress {
   @Override
   public void advanced(String what, long doneBytes, long totalBytes) {
     if (isDue()) {
-      Terminal.note(what + ": " + Counts.ofBytes(doneBytes) + " of " + Counts.ofBytes(totalBytes));
+      Terminal.note(
+          what + ": " + Plurals.ofBytes(doneBytes) + " of " + Plurals.ofBytes(totalBytes));
     }
   }
 

@@ -2,10 +2,10 @@ package dev.reprise.cli.terminal;
 
 import dev.reprise.cluster.protocol.PipelineStatus;
 import dev.reprise.cluster.protocol.Sampling;
-import dev.reprise.console.Words;
+import dev.reprise.console.QuantityText;
 import dev.reprise.data.json.BadLine;
-import dev.reprise.replay.bundle.Counts;
-import dev.reprise.runtime.Gauge;
+import dev.reprise.replay.bundle.Plurals;
+import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Setbacks;
@@ -31,7 +31,7 @@ final class StatusText {
       }
     }
     if (status.behind() != null) {
-      lines.add("behind    " + Words.behind(status.behind()));
+      lines.add("behind    " + QuantityText.behind(status.behind()));
     }
     if (!status.nodes().isEmpty()) {
       lines.add(
@@ -50,7 +50,7 @@ final class StatusText {
               status.sourceRecords()));
       lines.add(
           "captures  %d listed (%s), gaps: %d"
-                  .formatted(status.listed(), Counts.ofBytes(status.captureBytes()), status.gaps())
+                  .formatted(status.listed(), Plurals.ofBytes(status.captureBytes()), status.gaps())
               + (status.pending() > 0 ? ", waiting for their logs: " + status.pending() : ""));
     }
     status.operators().forEach(gauge -> lines.add("operator  " + of(gauge)));
@@ -71,13 +71,14 @@ final class StatusText {
     lines.addAll(samples(status));
     for (Setbacks.Spell spell : status.setbacks().spells()) {
       if (spell.toMillis() != 0) {
-        lines.add("was slow  behind " + Words.behind(spell));
+        lines.add("was slow  behind " + QuantityText.behind(spell));
       }
     }
     for (Setbacks.Restart restart : status.setbacks().restarts()) {
       lines.add(
           "restart   attempt %s, at %s: %s"
-              .formatted(restart.attempt(), Words.time(restart.timeMillis()), restart.reason()));
+              .formatted(
+                  restart.attempt(), QuantityText.time(restart.timeMillis()), restart.reason()));
     }
     for (Hold hold : status.holds()) {
       lines.add(
@@ -124,7 +125,7 @@ final class StatusText {
     List<String> lines = new ArrayList<>();
     long matched = status.samples().stream().mapToLong(Sampling.Result::events).sum();
     if (matched > 0) {
-      lines.add("sampled   " + Counts.of(matched, "event") + " replayed as in production");
+      lines.add("sampled   " + Plurals.of(matched, "event") + " replayed as in production");
     }
     for (Sampling.Result result : status.samples()) {
       if (result.divergence() != null) {
@@ -133,7 +134,7 @@ final class StatusText {
                 .formatted(
                     result.operator(),
                     result.diverged(),
-                    Counts.of(result.samples(), "sample"),
+                    Plurals.of(result.samples(), "sample"),
                     result.divergence()));
         lines.add(
             "          to see it: reprise fetch %s --operator %s --epoch %s --task %s -o it.bundle"
@@ -145,14 +146,14 @@ final class StatusText {
     return lines;
   }
 
-  private static String of(Gauge gauge) {
+  private static String of(OperatorGauge gauge) {
     return "%s: %s, busiest task %s, back-pressured %s, watermark %s%s"
         .formatted(
             gauge.operator(),
-            Words.rate(gauge.eventsPerSecond()),
-            Words.percent(gauge.busiest()),
-            Words.percent(gauge.backPressured() / gauge.tasks()),
-            Words.watermark(gauge.watermark()),
+            QuantityText.rate(gauge.eventsPerSecond()),
+            QuantityText.percent(gauge.busiest()),
+            QuantityText.percent(gauge.backPressured() / gauge.tasks()),
+            QuantityText.watermark(gauge.watermark()),
             gauge.behind() ? ", has a backlog" : gauge.idle() ? ", idle" : "");
   }
 }

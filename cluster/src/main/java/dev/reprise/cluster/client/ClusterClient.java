@@ -9,9 +9,9 @@ import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.runtime.Planner;
 import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.store.Checked;
-import dev.reprise.store.Identity;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoreIdentity;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.History;
@@ -113,7 +113,7 @@ public final class ClusterClient implements AutoCloseable {
       FolderCheck.claim(job, store, _ -> true);
     }
     Submission submission =
-        submission(job, storeJar(job, ""), captured, Map.of(), Identity.fresh());
+        submission(job, storeJar(job, ""), captured, Map.of(), StoreIdentity.fresh());
     return new Request.Submit(UUID.randomUUID().toString(), submission, plan);
   }
 
@@ -296,10 +296,11 @@ public final class ClusterClient implements AutoCloseable {
                       ? known.get(name)
                       : Connectors.isFolder(url)
                           ? Planner.partitions(here, name, url)
-                          : new Survey(job.name(), jar.get(), true, name, url).ask(this));
+                          : new EndpointSurvey(job.name(), jar.get(), true, name, url).ask(this));
       for (var output : job.outputs().entrySet()) {
         if (!Connectors.isFolder(output.getValue())) {
-          new Survey(job.name(), jar.get(), false, output.getKey(), output.getValue()).ask(this);
+          new EndpointSurvey(job.name(), jar.get(), false, output.getKey(), output.getValue())
+              .ask(this);
         }
       }
       return plan;

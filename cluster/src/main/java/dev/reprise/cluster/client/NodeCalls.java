@@ -3,8 +3,8 @@ package dev.reprise.cluster.client;
 import dev.reprise.cluster.net.Messages;
 import dev.reprise.cluster.net.Secret;
 import dev.reprise.cluster.net.Transport;
+import dev.reprise.cluster.protocol.ControlMessage;
 import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Message;
 import dev.reprise.cluster.protocol.Reply;
 import dev.reprise.cluster.protocol.Request;
 import java.io.IOException;
@@ -47,7 +47,7 @@ final class NodeCalls implements Transport.Listener, AutoCloseable {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     waiting.put(id, new Waiting(node, reply));
     try {
-      transport.send(node, Messages.encode(new Message.Ask(id, request)));
+      transport.send(node, Messages.encode(new ControlMessage.Ask(id, request)));
       return reply.get(REPLY_SECONDS, TimeUnit.SECONDS);
     } catch (ExecutionException e) {
       throw (Unanswered) e.getCause();
@@ -68,7 +68,7 @@ final class NodeCalls implements Transport.Listener, AutoCloseable {
   @Override
   public void received(Member from, byte[] message) {
     try {
-      if (Messages.decode(message) instanceof Message.Answer(long id, Reply reply)) {
+      if (Messages.decode(message) instanceof ControlMessage.Answer(long id, Reply reply)) {
         Waiting call = waiting.get(id);
         if (call != null) {
           call.reply().complete(reply);

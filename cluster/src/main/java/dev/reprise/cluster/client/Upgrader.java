@@ -7,8 +7,8 @@ import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.runtime.StateMeaningCheck;
 import dev.reprise.runtime.UpgradeCheck;
 import dev.reprise.store.Checked;
-import dev.reprise.store.Identity;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoreIdentity;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
@@ -89,7 +89,7 @@ final class Upgrader {
               code,
               ClusterClient.captured(job, plan),
               redirected(job),
-              forks ? Identity.fresh() : current.submission().id());
+              forks ? StoreIdentity.fresh() : current.submission().id());
       String refusal =
           start.snapshots().isEmpty()
               ? null

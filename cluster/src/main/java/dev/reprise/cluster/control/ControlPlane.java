@@ -2,14 +2,14 @@ package dev.reprise.cluster.control;
 
 import dev.reprise.cluster.leader.Leader;
 import dev.reprise.cluster.protocol.Context;
+import dev.reprise.cluster.protocol.ControlMessage;
+import dev.reprise.cluster.protocol.ControlMessage.Demand;
+import dev.reprise.cluster.protocol.ControlMessage.Heartbeat;
+import dev.reprise.cluster.protocol.ControlMessage.Orders;
 import dev.reprise.cluster.protocol.Drain;
 import dev.reprise.cluster.protocol.Environment;
 import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Message;
-import dev.reprise.cluster.protocol.Message.Demand;
-import dev.reprise.cluster.protocol.Message.Heartbeat;
-import dev.reprise.cluster.protocol.Message.Orders;
-import dev.reprise.cluster.protocol.Question;
+import dev.reprise.cluster.protocol.OpenRequest;
 import dev.reprise.cluster.protocol.Reply;
 import dev.reprise.cluster.protocol.Request;
 import dev.reprise.cluster.protocol.Rest;
@@ -36,7 +36,7 @@ public final class ControlPlane {
   private final Workers workers;
   private final ErrandRunner errands;
   private final Drain drain;
-  private final Patient patient;
+  private final CheckupTaker checkupTaker;
 
   /** A leader that has stopped stays here, so that its fence is never used twice. */
   private final Map<String, Leader> leaders = new TreeMap<>();
@@ -45,7 +45,7 @@ public final class ControlPlane {
   private final Map<String, Fence> rested = new TreeMap<>();
 
   /** Requests that this node may soon have the role for. */
-  private final List<Question> parked = new ArrayList<>();
+  private final List<OpenRequest> parked = new ArrayList<>();
 
   private @Nullable Controller controller;
   private @Nullable Member lastController;
@@ -59,7 +59,7 @@ public final class ControlPlane {
     heldLogs = new HeldLogs(context, () -> lastController);
     workers = new Workers(context, heldLogs);
     errands = new ErrandRunner(context);
-    patient = new Patient(context, this::heartbeat);
+    checkupTaker = new CheckupTaker(context, this::heartbeat);
     drain = new Drain(context, this::work);
   }
 
@@ -68,13 +68,13 @@ public final class ControlPlane {
     tick();
   }
 
-  public void receive(Member from, Message message) {
+  public void receive(Member from, ControlMessage message) {
     if (stopped) {
       return;
     }
     switch (message) {
-      case Message.Ask ask -> {
-        parked.add(new Question(context, from, ask));
+      case ControlMessage.Ask ask -> {
+        parked.add(new OpenRequest(context, from, ask));
         dispatch();
       }
       case Heartbeat beat -> {
@@ -83,25 +83,26 @@ public final class ControlPlane {
         }
       }
       case Orders orders -> obey(from, orders);
-      case Message.Canvass canvass -> election.receive(from, canvass);
-      case Message.Canvassed answer -> election.receive(from, answer);
-      case Message.Ping _ -> workers.pinged(from);
-      case Message.ToWorker order -> workers.receive(from, order);
-      case Message.ToLeader news -> {
+      case ControlMessage.Canvass canvass -> election.receive(from, canvass);
+      case ControlMessage.Canvassed answer -> election.receive(from, answer);
+      case ControlMessage.Ping _ -> workers.pinged(from);
+      case ControlMessage.ToWorker order -> workers.receive(from, order);
+      case ControlMessage.ToLeader news -> {
         Leader leader = leaders.get(news.pipeline());
         if (leader != null) {
           leader.receive(from, news);
         }
       }
-      case Message.LogsHeld offer -> pass(from, offer);
-      case Message.LogsWanted(var pipeline, var wanted) -> heldLogs.wanted(from, pipeline, wanted);
-      case Message.DoErrand order -> errands.receive(from, order);
-      case Message.ErrandNews news -> context.errands.receive(from, news);
-      case Message.Answer _ -> {}
+      case ControlMessage.LogsHeld offer -> pass(from, offer);
+      case ControlMessage.LogsWanted(var pipeline, var wanted) ->
+          heldLogs.wanted(from, pipeline, wanted);
+      case ControlMessage.DoErrand order -> errands.receive(from, order);
+      case ControlMessage.ErrandNews news -> context.errands.receive(from, news);
+      case ControlMessage.Answer _ -> {}
     }
   }
 
-  private void pass(Member from, Message.LogsHeld offer) {
+  private void pass(Member from, ControlMessage.LogsHeld offer) {
     Leader leader = leaders.get(offer.pipeline());
     if (leader != null && !leader.stopped()) {
       leader.offered(offer);
@@ -237,7 +238,7 @@ public final class ControlPlane {
             resting,
             demands,
             drain.wanted(),
-            patient.condition(),
+            checkupTaker.condition(),
             context.env.storeFull(),
             context.storeSilentMillis()));
   }
@@ -251,7 +252,7 @@ public final class ControlPlane {
     if (change != null && (change.base() == 0 || change.base() == context.roster().version())) {
       context.roster(change.applyTo(change.base() == 0 ? Roster.NONE : context.roster()));
     }
-    patient.examine(orders.checkup());
+    checkupTaker.examine(orders.checkup());
     context.placement.advise(orders.advice());
     orders
         .drop()
@@ -290,10 +291,10 @@ public final class ControlPlane {
     parked.removeIf(this::dispatched);
   }
 
-  private boolean dispatched(Question question) {
+  private boolean dispatched(OpenRequest question) {
     Reply reply = null;
     if (question.request() instanceof Request.OfPipeline request) {
-      String why = Rules.refusal(request);
+      String why = RequestRules.refusal(request);
       Leader leader = leaders.get(request.pipeline());
       if (why != null) {
         reply = new Reply.Refused(why);

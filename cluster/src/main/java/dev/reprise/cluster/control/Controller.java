@@ -3,11 +3,11 @@ package dev.reprise.cluster.control;
 import static dev.reprise.cluster.protocol.Context.SILENCE_MILLIS;
 
 import dev.reprise.cluster.protocol.Context;
+import dev.reprise.cluster.protocol.ControlMessage.Advice;
+import dev.reprise.cluster.protocol.ControlMessage.Heartbeat;
+import dev.reprise.cluster.protocol.ControlMessage.Move;
+import dev.reprise.cluster.protocol.ControlMessage.Orders;
 import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Message.Advice;
-import dev.reprise.cluster.protocol.Message.Heartbeat;
-import dev.reprise.cluster.protocol.Message.Move;
-import dev.reprise.cluster.protocol.Message.Orders;
 import dev.reprise.cluster.protocol.Placement;
 import dev.reprise.cluster.protocol.Reply;
 import dev.reprise.cluster.protocol.Request;
@@ -87,12 +87,12 @@ final class Controller {
 
   private final Set<String> vacant = new LinkedHashSet<>();
   private final Map<String, Rest> resting = new TreeMap<>();
-  private final Doubt doubt = new Doubt();
+  private final CutOffCheck cutOffCheck = new CutOffCheck();
   private final Set<Member> awaited;
   private final boolean inherited;
   private final long electedAt;
   private final Rosters rosters;
-  private final Health health;
+  private final NodeHealth health;
   private final Balancer balancer = new Balancer();
   private long joinedAt;
   private long balancedAt;
@@ -120,7 +120,7 @@ final class Controller {
     electedAt = context.now();
     joinedAt = electedAt;
     rosters = new Rosters(term, context.roster());
-    health = new Health(term, context.roster().sick());
+    health = new NodeHealth(term, context.roster().sick());
     awaited = new LinkedHashSet<>(context.roster().members());
     inherited = !awaited.isEmpty();
     awaited.add(context.self);
@@ -276,7 +276,7 @@ final class Controller {
       }
     }
     Node node = nodes.computeIfAbsent(member, _ -> new Node(member, beat, context.now()));
-    doubt.heard(member, node.quiet(context.now()), context.now());
+    cutOffCheck.heard(member, node.quiet(context.now()), context.now());
     rosterStale |= node.last.draining() != beat.draining();
     node.last = beat;
     node.roster = beat.roster();
@@ -322,7 +322,7 @@ final class Controller {
       LOG.warn("{} {}, and is out of the cluster", member, why);
       rosterStale = true;
       health.left(member);
-      doubt.departed(member, context.now());
+      cutOffCheck.departed(member, context.now());
       new TreeMap<>(node.appointed).forEach((pipeline, fence) -> appoint(pipeline, null, fence));
     }
   }
@@ -344,7 +344,7 @@ final class Controller {
     }
     if (rosterStale || !vacant.isEmpty()) {
       countQuiet();
-      if (doubt.holds(context.now())) {
+      if (cutOffCheck.holds(context.now())) {
         return;
       }
     }
@@ -367,7 +367,8 @@ final class Controller {
 
   private void countQuiet() {
     long now = context.now();
-    doubt.count(nodes.size(), nodes.values().stream().filter(node -> node.quiet(now)).count(), now);
+    cutOffCheck.count(
+        nodes.size(), nodes.values().stream().filter(node -> node.quiet(now)).count(), now);
   }
 
   private void fillVacancies(Set<Node> toTell) {

@@ -4,10 +4,10 @@ import static dev.reprise.cluster.protocol.Context.BEAT_MILLIS;
 import static dev.reprise.cluster.protocol.Context.SILENCE_MILLIS;
 
 import dev.reprise.cluster.protocol.Context;
+import dev.reprise.cluster.protocol.ControlMessage.Canvass;
+import dev.reprise.cluster.protocol.ControlMessage.Canvassed;
 import dev.reprise.cluster.protocol.Environment;
 import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Message.Canvass;
-import dev.reprise.cluster.protocol.Message.Canvassed;
 import dev.reprise.cluster.protocol.Term;
 import dev.reprise.store.Store;
 import java.util.HashSet;

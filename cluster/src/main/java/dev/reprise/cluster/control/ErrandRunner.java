@@ -1,11 +1,11 @@
 package dev.reprise.cluster.control;
 
 import dev.reprise.cluster.protocol.Context;
+import dev.reprise.cluster.protocol.ControlMessage;
+import dev.reprise.cluster.protocol.ControlMessage.ErrandNews;
 import dev.reprise.cluster.protocol.Environment;
 import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Message;
-import dev.reprise.cluster.protocol.Message.ErrandNews;
-import dev.reprise.runtime.sink.Errand;
+import dev.reprise.runtime.sink.PublishingErrand;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executors;
@@ -32,7 +32,7 @@ final class ErrandRunner {
     this.context = context;
   }
 
-  void receive(Member leader, Message.DoErrand order) {
+  void receive(Member leader, ControlMessage.DoErrand order) {
     var key = new Key(leader, order.id());
     Run run = runs.get(key);
     if (run == null) {
@@ -43,7 +43,7 @@ final class ErrandRunner {
     }
   }
 
-  private void start(Key key, Errand errand) {
+  private void start(Key key, PublishingErrand errand) {
     var run = new Run();
     runs.put(key, run);
     Environment env = context.env;

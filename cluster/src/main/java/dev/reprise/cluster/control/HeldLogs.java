@@ -4,8 +4,8 @@ import static dev.reprise.cluster.protocol.Context.BEAT_MILLIS;
 import static dev.reprise.cluster.protocol.Context.SILENCE_MILLIS;
 
 import dev.reprise.cluster.protocol.Context;
+import dev.reprise.cluster.protocol.ControlMessage;
 import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Message;
 import dev.reprise.cluster.protocol.WantedLogs;
 import dev.reprise.runtime.AttemptLogs;
 import dev.reprise.runtime.Report;
@@ -49,7 +49,7 @@ final class HeldLogs {
     private long offeredAt = context.now();
     private boolean running = true;
 
-    private Part(Member leader, Message.Deploy deploy, AttemptLogs logs) {
+    private Part(Member leader, ControlMessage.Deploy deploy, AttemptLogs logs) {
       this.leader = leader;
       this.logs = logs;
       pipeline = deploy.pipeline();
@@ -95,7 +95,7 @@ final class HeldLogs {
       }
       offeredAt = context.now();
       var offer =
-          new Message.LogsHeld(
+          new ControlMessage.LogsHeld(
               pipeline,
               attempt,
               context.self,
@@ -120,7 +120,7 @@ final class HeldLogs {
     this.controller = controller;
   }
 
-  Part add(Member leader, Message.Deploy deploy, AttemptLogs logs) {
+  Part add(Member leader, ControlMessage.Deploy deploy, AttemptLogs logs) {
     var part = new Part(leader, deploy, logs);
     parts.add(part);
     return part;

@@ -5,12 +5,12 @@ import static dev.reprise.cluster.protocol.Context.SILENCE_MILLIS;
 
 import dev.reprise.cluster.leader.Attempt;
 import dev.reprise.cluster.protocol.Context;
+import dev.reprise.cluster.protocol.ControlMessage;
+import dev.reprise.cluster.protocol.ControlMessage.Deploy;
+import dev.reprise.cluster.protocol.ControlMessage.Steer;
 import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Message;
-import dev.reprise.cluster.protocol.Message.Deploy;
-import dev.reprise.cluster.protocol.Message.Steer;
 import dev.reprise.runtime.Deployment;
-import dev.reprise.runtime.Gauge;
+import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Report;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -88,7 +88,7 @@ final class Workers {
     return shares.keySet();
   }
 
-  void receive(Member leader, Message.ToWorker order) {
+  void receive(Member leader, ControlMessage.ToWorker order) {
     Share share = shares.get(order.pipeline());
     boolean known = share != null && share.attempt == order.attempt();
     switch (order) {
@@ -102,8 +102,9 @@ final class Workers {
       case Steer _ ->
           context.env.send(
               leader,
-              new Message.Abandoned(order.pipeline(), order.attempt(), "is not running it", null));
-      case Message.Stop _ -> close(known ? share : null);
+              new ControlMessage.Abandoned(
+                  order.pipeline(), order.attempt(), "is not running it", null));
+      case ControlMessage.Stop _ -> close(known ? share : null);
     }
   }
 
@@ -142,7 +143,7 @@ final class Workers {
       }
     }
     pingedAt = watched;
-    watched.keySet().forEach(peer -> context.env.send(peer, new Message.Ping()));
+    watched.keySet().forEach(peer -> context.env.send(peer, new ControlMessage.Ping()));
   }
 
   void stop() {
@@ -201,14 +202,14 @@ final class Workers {
   }
 
   private void progress(Share share) {
-    List<Gauge> gauges = share.deployment == null ? List.of() : share.deployment.gauges();
+    List<OperatorGauge> gauges = share.deployment == null ? List.of() : share.deployment.gauges();
     if ((share.awaitedSince >= 0 && context.now() - share.awaitedSince > LATE_MILLIS)
-        || gauges.stream().anyMatch(Gauge::behind)) {
+        || gauges.stream().anyMatch(OperatorGauge::behind)) {
       context.trouble();
     }
     context.env.send(
         share.leader,
-        new Message.Progress(
+        new ControlMessage.Progress(
             share.pipeline,
             share.attempt,
             share.deployment != null,
@@ -225,13 +226,15 @@ final class Workers {
     if (share.current()) {
       share.reports++;
       share.awaitedSince = report instanceof Report.Checkpointed ? -1 : share.awaitedSince;
-      context.env.send(share.leader, new Message.Reported(share.pipeline, share.attempt, report));
+      context.env.send(
+          share.leader, new ControlMessage.Reported(share.pipeline, share.attempt, report));
     }
   }
 
   private void abandon(Share share, String why, @Nullable Member unreachable) {
     context.env.send(
-        share.leader, new Message.Abandoned(share.pipeline, share.attempt, why, unreachable));
+        share.leader,
+        new ControlMessage.Abandoned(share.pipeline, share.attempt, why, unreachable));
     close(share);
   }
 

@@ -6,12 +6,12 @@ import static java.util.stream.Collectors.toCollection;
 
 import dev.reprise.api.connect.Sink;
 import dev.reprise.cluster.protocol.Context;
+import dev.reprise.cluster.protocol.ControlMessage;
+import dev.reprise.cluster.protocol.ControlMessage.Progress;
 import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Message;
-import dev.reprise.cluster.protocol.Message.Progress;
 import dev.reprise.cluster.protocol.WantedLogs;
 import dev.reprise.runtime.Assignment;
-import dev.reprise.runtime.Gauge;
+import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.store.manifest.Crash;
@@ -62,7 +62,7 @@ public final class Attempt {
     boolean ready;
     boolean drained;
     int reports;
-    List<Gauge> gauges = List.of();
+    List<OperatorGauge> gauges = List.of();
     @Nullable List<TaskSnapshot> checkpoint;
   }
 
@@ -138,7 +138,7 @@ public final class Attempt {
               capture,
               restored.equals(version.plan()) ? null : restored,
               history.committedAttempt());
-      context.env.send(member, new Message.Deploy(pipeline, number, assignment, members));
+      context.env.send(member, new ControlMessage.Deploy(pipeline, number, assignment, members));
     }
   }
 
@@ -163,15 +163,15 @@ public final class Attempt {
     return outcome;
   }
 
-  List<Gauge> gauges() {
-    return Gauge.byOperator(nodes.values().stream().flatMap(node -> node.gauges.stream()));
+  List<OperatorGauge> gauges() {
+    return OperatorGauge.byOperator(nodes.values().stream().flatMap(node -> node.gauges.stream()));
   }
 
   List<Member> members() {
     return List.copyOf(nodes.keySet());
   }
 
-  List<Gauge> gauges(Member node) {
+  List<OperatorGauge> gauges(Member node) {
     return Objects.requireNonNull(nodes.get(node)).gauges;
   }
 
@@ -185,7 +185,7 @@ public final class Attempt {
 
   /** Says which operator is stuck, who is holding up a barrier, or which input is held up. */
   @Nullable String delay() {
-    for (Gauge gauge : phase == Phase.RUNNING ? gauges() : List.<Gauge>of()) {
+    for (OperatorGauge gauge : phase == Phase.RUNNING ? gauges() : List.<OperatorGauge>of()) {
       if (gauge.stuckMillis() > STUCK_MILLIS) {
         return "%s has been on one batch for %d s: its code may loop or block, or wait for the store"
             .formatted(gauge.operator(), gauge.stuckMillis() / 1_000);
@@ -207,7 +207,11 @@ public final class Attempt {
   private @Nullable String heldInput() {
     return phase != Phase.RUNNING
         ? null
-        : gauges().stream().map(Gauge::held).filter(Objects::nonNull).findFirst().orElse(null);
+        : gauges().stream()
+            .map(OperatorGauge::held)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
   }
 
   /** The entry that commits the epoch after {@code history}'s last, once every node has it. */
@@ -278,7 +282,7 @@ public final class Attempt {
     }
     length.worked(
         phase == Phase.RUNNING ? load * (now - weighedAt) : 0,
-        gauges().stream().anyMatch(Gauge::behind));
+        gauges().stream().anyMatch(OperatorGauge::behind));
     weighedAt = now;
     if (phase != Phase.OVER && now - steeredAt >= BEAT_MILLIS) {
       steer();
@@ -291,18 +295,18 @@ public final class Attempt {
     }
   }
 
-  void receive(Member from, Message.ToLeader news) {
+  void receive(Member from, ControlMessage.ToLeader news) {
     Node node = nodes.get(from);
     if (node == null || phase == Phase.OVER) {
       return;
     }
     switch (news) {
       case Progress progress -> progress(from, node, progress);
-      case Message.Reported reported -> {
+      case ControlMessage.Reported reported -> {
         node.reports++;
         report(from, node, reported.report());
       }
-      case Message.Abandoned abandoned -> fail(from + " " + abandoned.why());
+      case ControlMessage.Abandoned abandoned -> fail(from + " " + abandoned.why());
     }
   }
 
@@ -311,7 +315,9 @@ public final class Attempt {
     if (phase != Phase.OVER) {
       phase = Phase.OVER;
       outcome = why;
-      nodes.keySet().forEach(node -> context.env.send(node, new Message.Stop(pipeline, number)));
+      nodes
+          .keySet()
+          .forEach(node -> context.env.send(node, new ControlMessage.Stop(pipeline, number)));
     }
   }
 
@@ -367,7 +373,8 @@ public final class Attempt {
 
   private void steer() {
     steeredAt = context.now();
-    var steer = new Message.Steer(pipeline, number, phase != Phase.DEPLOYING, barrier, wanted);
+    var steer =
+        new ControlMessage.Steer(pipeline, number, phase != Phase.DEPLOYING, barrier, wanted);
     nodes.keySet().forEach(member -> context.env.send(member, steer));
   }
 

@@ -2,7 +2,7 @@ package dev.reprise.cluster.leader;
 
 import dev.reprise.cluster.protocol.Context;
 import dev.reprise.cluster.protocol.PipelineStatus.Behind;
-import dev.reprise.runtime.Gauge;
+import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Setbacks.Spell;
@@ -45,14 +45,14 @@ final class Backlog {
   }
 
   /** Takes the gauges of a running attempt. */
-  void observe(List<Gauge> gauges) {
+  void observe(List<OperatorGauge> gauges) {
     if (gauges.isEmpty()) {
       return;
     }
     long now = context.env.wallMillis();
     boolean waits = false;
     long behind = -1;
-    for (Gauge source : gauges.stream().filter(Gauge::live).toList()) {
+    for (OperatorGauge source : gauges.stream().filter(OperatorGauge::live).toList()) {
       waits |= source.behind();
       if (source.watermark() == Long.MIN_VALUE || source.watermark() == Long.MAX_VALUE) {
         continue;
@@ -76,7 +76,7 @@ final class Backlog {
   }
 
   /** Begins or ends a spell, if the manifest should say otherwise than it does. */
-  void propose(Draft draft) {
+  void propose(ChangeDraft draft) {
     History history = draft.history();
     Spell open = history.setbacks().open();
     long now = draft.nowMillis();

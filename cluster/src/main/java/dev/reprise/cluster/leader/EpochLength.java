@@ -1,7 +1,7 @@
 package dev.reprise.cluster.leader;
 
 import dev.reprise.cluster.protocol.Member;
-import dev.reprise.runtime.Gauge;
+import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Submission;
@@ -34,9 +34,10 @@ final class EpochLength {
   private long shortestMillis;
 
   /** The share of its time for which a node's part of the pipeline has been held up by work. */
-  static double load(Member node, List<Gauge> gauges) {
-    double ofCores = gauges.stream().mapToDouble(Gauge::busy).sum() / node.cores();
-    return Math.min(1, gauges.stream().mapToDouble(Gauge::busiest).reduce(ofCores, Math::max));
+  static double load(Member node, List<OperatorGauge> gauges) {
+    double ofCores = gauges.stream().mapToDouble(OperatorGauge::busy).sum() / node.cores();
+    return Math.min(
+        1, gauges.stream().mapToDouble(OperatorGauge::busiest).reduce(ofCores, Math::max));
   }
 
   void worked(double millis, boolean behind) {

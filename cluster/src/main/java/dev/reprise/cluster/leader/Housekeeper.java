@@ -1,7 +1,7 @@
 package dev.reprise.cluster.leader;
 
+import dev.reprise.cluster.protocol.BlockingJob;
 import dev.reprise.cluster.protocol.Context;
-import dev.reprise.cluster.protocol.Job;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
 import dev.reprise.store.manifest.Entry;
@@ -31,7 +31,7 @@ final class Housekeeper {
   private final String reserve;
   private final PendingCaptures captures;
   private final Sweeper sweeper;
-  private final Job reserver;
+  private final BlockingJob reserver;
   private final EvictionBrake brake = new EvictionBrake();
   private boolean braked;
   private boolean reserved;
@@ -49,7 +49,7 @@ final class Housekeeper {
     store = context.env.store();
     reserve = Layout.reserve(pipeline);
     sweeper = new Sweeper(context, manifest, wake);
-    reserver = new Job(context, "set space aside", wake);
+    reserver = new BlockingJob(context, "set space aside", wake);
   }
 
   @Nullable String problem() {
@@ -64,12 +64,12 @@ final class Housekeeper {
   /** When an ended pipeline next needs it, or null if it is not done for now. */
   @Nullable Long nextDue(History history) {
     return sweeper.done(history) && !reserver.running() && !full()
-        ? Rests.nextDue(history, context.env.wallMillis())
+        ? RestPolicy.nextDue(history, context.env.wallMillis())
         : null;
   }
 
   /** Adds what has expired or been collected. It seldom causes a write unless {@code writing}. */
-  void propose(Draft draft, boolean writing, long wroteAt) {
+  void propose(ChangeDraft draft, boolean writing, long wroteAt) {
     long now = draft.nowMillis();
     History base = draft.history();
     Retention retention = base.version().submission().retention();
@@ -106,7 +106,7 @@ final class Housekeeper {
   }
 
   /** Whether the write of this change must be preceded by {@link #deleteReserve}. */
-  boolean spendsReserve(Draft draft) {
+  boolean spendsReserve(ChangeDraft draft) {
     boolean spends =
         writeRefused
             && draft.entries().stream()

@@ -2,15 +2,15 @@ package dev.reprise.cluster.leader;
 
 import dev.reprise.cluster.leader.Attempt.Outcome;
 import dev.reprise.cluster.leader.Attempt.Phase;
+import dev.reprise.cluster.protocol.BlockingJob;
 import dev.reprise.cluster.protocol.Context;
-import dev.reprise.cluster.protocol.Job;
+import dev.reprise.cluster.protocol.ControlMessage;
 import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Message;
+import dev.reprise.cluster.protocol.OpenRequest;
 import dev.reprise.cluster.protocol.PipelineStatus;
-import dev.reprise.cluster.protocol.Question;
 import dev.reprise.cluster.protocol.Rest;
 import dev.reprise.cluster.protocol.Term;
-import dev.reprise.runtime.Gauge;
+import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Entry;
@@ -51,11 +51,11 @@ public final class Leader {
   private final String pipeline;
   private final Fence fence;
   private final Manifest manifest;
-  private final Job writer;
+  private final BlockingJob writer;
   private final Publisher publisher;
   private final Housekeeper housekeeper;
-  private final Clients clients;
-  private final Spread spread;
+  private final WaitingRequests clients;
+  private final MovePolicy movePolicy;
   private final PendingCaptures captures;
   private final Shedding shedding = new Shedding();
   private final Backlog backlog;
@@ -88,12 +88,12 @@ public final class Leader {
     this.pipeline = pipeline;
     this.fence = fence;
     manifest = new Manifest(context.env.store(), pipeline, context.env.threads());
-    writer = new Job(context, "reach its manifest", this::step);
+    writer = new BlockingJob(context, "reach its manifest", this::step);
     publisher = new Publisher(context, manifest, this::step);
     captures = new PendingCaptures(context, pipeline);
     housekeeper = new Housekeeper(context, pipeline, manifest, captures, this::step);
-    clients = new Clients(context, publisher, housekeeper);
-    spread = new Spread(context, pipeline);
+    clients = new WaitingRequests(context, publisher, housekeeper);
+    movePolicy = new MovePolicy(context, pipeline);
     backlog = new Backlog(context);
     restartAt = context.env.monotonicMillis();
   }
@@ -117,10 +117,10 @@ public final class Leader {
   }
 
   /** Null unless the pipeline is running, or about to. */
-  public Message.@Nullable Demand demand() {
+  public ControlMessage.@Nullable Demand demand() {
     return history == null || history.state() != History.State.ACTIVE || history.stopped()
         ? null
-        : spread.demand();
+        : movePolicy.demand();
   }
 
   public void stop() {
@@ -140,13 +140,13 @@ public final class Leader {
     if (writer.delay() != null || publisher.delay() != null) {
       context.trouble();
     }
-    if (!stopped && spread.leaderMustGo()) {
+    if (!stopped && movePolicy.leaderMustGo()) {
       handOver();
     }
     if (attempt != null) {
       attempt.tick();
       if (history != null && attempt.phase() != Phase.OVER) {
-        spread.tick(attempt, history);
+        movePolicy.tick(attempt, history);
         backlog.observe(attempt.phase() == Phase.RUNNING ? attempt.gauges() : List.of());
       }
     }
@@ -162,12 +162,12 @@ public final class Leader {
         || clients.anyWait()
         || !pending.isEmpty()
         || now.published() < now.lastEpoch()
-        || context.now() - wroteAt < Rests.AFTER_MILLIS) {
+        || context.now() - wroteAt < RestPolicy.AFTER_MILLIS) {
       return;
     }
     long wall = context.env.wallMillis();
     Long due = housekeeper.nextDue(now);
-    if (due == null || due - wall < Rests.SHORTEST_MILLIS) {
+    if (due == null || due - wall < RestPolicy.SHORTEST_MILLIS) {
       return;
     }
     if (context.now() - verifiedAt > Context.SILENCE_MILLIS) {
@@ -179,7 +179,7 @@ public final class Leader {
     }
   }
 
-  public void ask(Question question) {
+  public void ask(OpenRequest question) {
     clients.add(question);
     step();
   }
@@ -191,8 +191,8 @@ public final class Leader {
     }
   }
 
-  public void receive(Member from, Message.ToLeader news) {
-    if (news instanceof Message.Abandoned abandoned && abandoned.unreachable() != null) {
+  public void receive(Member from, ControlMessage.ToLeader news) {
+    if (news instanceof ControlMessage.Abandoned abandoned && abandoned.unreachable() != null) {
       context.placement.suspect(abandoned.unreachable(), context.now());
     }
     if (attempt != null && attempt.number() == news.attempt()) {
@@ -201,7 +201,7 @@ public final class Leader {
     }
   }
 
-  public void offered(Message.LogsHeld offer) {
+  public void offered(ControlMessage.LogsHeld offer) {
     captures.offered(offer);
     step();
   }
@@ -231,7 +231,7 @@ public final class Leader {
     if (writer.idle()) {
       write(now);
     }
-    if (writer.idle() && spread.leaderLeaves() && settled(now)) {
+    if (writer.idle() && movePolicy.leaderLeaves() && settled(now)) {
       handOver();
     }
   }
@@ -344,7 +344,7 @@ public final class Leader {
   }
 
   private void write(History base) {
-    var draft = new Draft(base, context.env.wallMillis());
+    var draft = new ChangeDraft(base, context.env.wallMillis());
     clients.propose(draft);
     List<Member> nodes = List.of();
     if (draft.history().state() != History.State.ABSENT) {
@@ -385,7 +385,7 @@ public final class Leader {
         });
   }
 
-  private void proposeEpochs(Draft draft) {
+  private void proposeEpochs(ChangeDraft draft) {
     Attempt current = attempt;
     boolean open = !pending.isEmpty();
     Entry commit = current == null ? null : current.commit(draft.history());
@@ -414,18 +414,18 @@ public final class Leader {
   }
 
   /** Returns the nodes of the attempt that it proposed, or none. */
-  private List<Member> proposeAttempt(Draft draft) {
+  private List<Member> proposeAttempt(ChangeDraft draft) {
     History next = draft.history();
     if (next.ended()
         || next.drained()
         || next.stopped()
         || tasksRun()
         || context.env.monotonicMillis() < restartAt
-        || spread.leaderLeaves()
+        || movePolicy.leaderLeaves()
         || publisher.backlogFull(next)) {
       return List.of();
     }
-    List<Member> nodes = spread.choose(next);
+    List<Member> nodes = movePolicy.choose(next);
     String reason =
         outcome != null ? outcome.why() : next.attempt() == 0 ? "submitted" : "its leader changed";
     draft.add(
@@ -434,7 +434,7 @@ public final class Leader {
     return nodes;
   }
 
-  private void proposePublished(Draft draft, boolean writing) {
+  private void proposePublished(ChangeDraft draft, boolean writing) {
     History next = draft.history();
     boolean finishing =
         next.state() == History.State.ACTIVE
@@ -449,7 +449,7 @@ public final class Leader {
             || finishing
             || next.ended()
             || next.stopped()
-            || spread.leaderLeaves()
+            || movePolicy.leaderLeaves()
             || context.now() - wroteAt >= linger)) {
       draft.add(new Entry.Published(publisher.published()));
     }
@@ -491,7 +491,7 @@ public final class Leader {
             .filter(Objects::nonNull)
             .findFirst()
             .orElse(null);
-    List<Gauge> gauges = attempt == null ? List.of() : attempt.gauges();
+    List<OperatorGauge> gauges = attempt == null ? List.of() : attempt.gauges();
     return new PipelineStatus(
         pipeline,
         state,
@@ -501,7 +501,7 @@ public final class Leader {
         now.attempt(),
         now.lastEpoch(),
         publisher.published(),
-        gauges.stream().mapToLong(Gauge::events).sum(),
+        gauges.stream().mapToLong(OperatorGauge::events).sum(),
         state == PipelineStatus.State.RUNNING ? gauges : List.of(),
         now.snapshots().stream()
             .flatMap(task -> task.positions().stream())

@@ -3,8 +3,8 @@ package dev.reprise.cluster.leader;
 import static dev.reprise.cluster.protocol.Context.SILENCE_MILLIS;
 
 import dev.reprise.cluster.protocol.Context;
+import dev.reprise.cluster.protocol.ControlMessage;
 import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Message;
 import dev.reprise.cluster.protocol.WantedLogs;
 import dev.reprise.runtime.Report;
 import dev.reprise.store.StoredObject;
@@ -98,7 +98,7 @@ final class PendingCaptures {
         .removeIf(attempt ->
             attempt < now.liveAttempt()
                 && now.pending().stream().noneMatch(run -> run.attempt() == attempt));
-    offering.forEach(node -> context.env.send(node, new Message.LogsWanted(pipeline, now)));
+    offering.forEach(node -> context.env.send(node, new ControlMessage.LogsWanted(pipeline, now)));
     offering.clear();
   }
 
@@ -127,12 +127,12 @@ final class PendingCaptures {
     }
   }
 
-  void offered(Message.LogsHeld offer) {
+  void offered(ControlMessage.LogsHeld offer) {
     if (wanted != null) {
       heard(offer.attempt(), offer.holder(), offer.nodes());
       offer.reports().forEach(report -> add(offer.attempt(), offer.holder(), report));
       offering.add(offer.holder());
-      context.env.send(offer.holder(), new Message.LogsWanted(pipeline, wanted));
+      context.env.send(offer.holder(), new ControlMessage.LogsWanted(pipeline, wanted));
     }
   }
 

@@ -3,21 +3,21 @@ package dev.reprise.cluster.leader;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.connect.Sink;
+import dev.reprise.cluster.protocol.BlockingJob;
 import dev.reprise.cluster.protocol.Context;
 import dev.reprise.cluster.protocol.Environment;
-import dev.reprise.cluster.protocol.Job;
 import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.runtime.connect.OutputUrl;
 import dev.reprise.runtime.sink.CommittedParts;
 import dev.reprise.runtime.sink.ConnectorSink;
-import dev.reprise.runtime.sink.Crew;
 import dev.reprise.runtime.sink.Destination;
 import dev.reprise.runtime.sink.FolderSink;
 import dev.reprise.runtime.sink.OutgoingPart;
 import dev.reprise.runtime.sink.PartSink;
-import dev.reprise.store.Identity;
+import dev.reprise.runtime.sink.PublishingNodes;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoreIdentity;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
@@ -51,7 +51,7 @@ final class Publisher {
 
   private final Context context;
   private final Manifest manifest;
-  private final Job job;
+  private final BlockingJob job;
 
   /** Only the job's work touches these. */
   private final Map<Target, PartSink> sinks = new ConcurrentHashMap<>();
@@ -65,7 +65,7 @@ final class Publisher {
   Publisher(Context context, Manifest manifest, Runnable wake) {
     this.context = context;
     this.manifest = manifest;
-    job = new Job(context, "publish its output", wake);
+    job = new BlockingJob(context, "publish its output", wake);
   }
 
   /** The last epoch whose output is out. */
@@ -157,7 +157,7 @@ final class Publisher {
     Submission submission = history.version(epoch.attempt()).submission();
     Store store = context.env.store();
     if (identity == null) {
-      identity = submission.id() != null ? submission.id() : Identity.shortOf(store);
+      identity = submission.id() != null ? submission.id() : StoreIdentity.shortOf(store);
     }
     String publisher = submission.name() + "-" + identity;
     Map<String, List<OutgoingPart>> parts =
@@ -183,7 +183,7 @@ final class Publisher {
     }
     closeAllBut(targets);
     targets.removeIf(target -> !parts.containsKey(target.output));
-    Crew crew = context.errands.crew(history.nodes());
+    PublishingNodes publishers = context.errands.publishers(history.nodes());
     Parallel.forEach(
         context.env.threads(),
         targets,
@@ -194,18 +194,19 @@ final class Publisher {
               target,
               CommittedParts.of(
                   to, publisher, history, epoch.number(), requireNonNull(parts.get(target.output))),
-              crew);
+              publishers);
         });
     return epoch.number();
   }
 
   /** A sink that fails is opened again, with its secrets as they then are. */
-  private void publish(Submission submission, Target target, CommittedParts output, Crew crew)
+  private void publish(
+      Submission submission, Target target, CommittedParts output, PublishingNodes publishers)
       throws IOException {
     PartSink kept = sinks.remove(target);
     PartSink sink = kept != null ? kept : open(submission, target);
     try {
-      sink.publish(output, crew);
+      sink.publish(output, publishers);
     } catch (IOException | RuntimeException e) {
       try (sink) {
         throw e;

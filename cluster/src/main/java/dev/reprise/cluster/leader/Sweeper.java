@@ -1,7 +1,7 @@
 package dev.reprise.cluster.leader;
 
+import dev.reprise.cluster.protocol.BlockingJob;
 import dev.reprise.cluster.protocol.Context;
-import dev.reprise.cluster.protocol.Job;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
@@ -35,8 +35,8 @@ final class Sweeper {
 
   private final Context context;
   private final Manifest manifest;
-  private final Job sweeps;
-  private final Job summaries;
+  private final BlockingJob sweeps;
+  private final BlockingJob summaries;
 
   /**
    * Those of the versions seen. Each upgrade names its jar anew, so one that has left never
@@ -61,8 +61,8 @@ final class Sweeper {
   Sweeper(Context context, Manifest manifest, Runnable wake) {
     this.context = context;
     this.manifest = manifest;
-    sweeps = new Job(context, "collect its garbage", wake);
-    summaries = new Job(context, "summarise its manifest", wake);
+    sweeps = new BlockingJob(context, "collect its garbage", wake);
+    summaries = new BlockingJob(context, "summarise its manifest", wake);
     sweptAt = context.now();
     newsSweptAt = sweptAt;
     lookedAt = sweptAt;
@@ -85,7 +85,7 @@ final class Sweeper {
         && summaries.idle()
         && sweptChange == history.change()
         && trimmed == history.change()
-        && sweptAt - newsSweptAt >= Rests.AFTER_MILLIS;
+        && sweptAt - newsSweptAt >= RestPolicy.AFTER_MILLIS;
   }
 
   long millisSinceEviction() {

@@ -3,11 +3,11 @@ package dev.reprise.cluster.net;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.reprise.cluster.protocol.Message;
+import dev.reprise.cluster.protocol.ControlMessage;
 import dev.reprise.cluster.protocol.Reply;
 import dev.reprise.cluster.protocol.Request;
 import dev.reprise.runtime.Report;
-import dev.reprise.runtime.sink.Errand;
+import dev.reprise.runtime.sink.PublishingErrand;
 import dev.reprise.store.Json;
 import java.io.IOException;
 import java.util.List;
@@ -21,7 +21,12 @@ public final class Messages {
 
   static {
     for (Class<?> sealed :
-        List.of(Message.class, Request.class, Reply.class, Report.class, Errand.class)) {
+        List.of(
+            ControlMessage.class,
+            Request.class,
+            Reply.class,
+            Report.class,
+            PublishingErrand.class)) {
       MAPPER.addMixIn(sealed, Named.class);
       registerVariants(sealed);
     }
@@ -29,7 +34,7 @@ public final class Messages {
 
   private Messages() {}
 
-  public static byte[] encode(Message message) {
+  public static byte[] encode(ControlMessage message) {
     try {
       return MAPPER.writeValueAsBytes(message);
     } catch (JsonProcessingException e) {
@@ -37,8 +42,8 @@ public final class Messages {
     }
   }
 
-  public static Message decode(byte[] bytes) throws IOException {
-    Message message = MAPPER.readValue(bytes, Message.class);
+  public static ControlMessage decode(byte[] bytes) throws IOException {
+    ControlMessage message = MAPPER.readValue(bytes, ControlMessage.class);
     if (message == null) {
       throw new IOException("a message is null");
     }

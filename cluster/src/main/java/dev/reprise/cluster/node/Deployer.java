@@ -7,7 +7,7 @@ import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.AttemptLogs;
 import dev.reprise.runtime.Deployment;
-import dev.reprise.runtime.Gauge;
+import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.Worker;
 import dev.reprise.runtime.exchange.Barrier;
@@ -140,7 +140,7 @@ final class Deployer {
     }
 
     @Override
-    public List<Gauge> gauges() {
+    public List<OperatorGauge> gauges() {
       return tasks.gauges();
     }
 

@@ -1,7 +1,7 @@
 package dev.reprise.cluster.node;
 
 import dev.reprise.api.connect.Sink;
-import dev.reprise.cluster.client.Survey;
+import dev.reprise.cluster.client.EndpointSurvey;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.runtime.Planner;
 import dev.reprise.runtime.connect.Connectors;
@@ -17,7 +17,8 @@ import java.nio.file.Path;
 import java.util.List;
 
 /**
- * Opens sources and sinks outside any task: to publish, and to answer a client's {@link Survey}.
+ * Opens sources and sinks outside any task: to publish, and to answer a client's {@link
+ * EndpointSurvey}.
  */
 final class Endpoints {
   private final JarCache jars;
@@ -68,18 +69,19 @@ final class Endpoints {
 
   /** Answers a query if it is a survey, and returns whether it was. */
   boolean answer(byte[] query, OutputStream reply) throws IOException {
-    Survey survey = Survey.in(query);
+    EndpointSurvey survey = EndpointSurvey.in(query);
     if (survey != null) {
       reply.write(Json.bytes(answer(survey)));
     }
     return survey != null;
   }
 
-  private Survey.Answer answer(Survey survey) {
+  private EndpointSurvey.Answer answer(EndpointSurvey survey) {
     try (var loan = new Loan(survey.jar())) {
       Connectors connectors = loan.connectors(survey.pipeline());
       if (survey.input()) {
-        return new Survey.Answer(Planner.partitions(connectors, survey.name(), survey.url()), null);
+        return new EndpointSurvey.Answer(
+            Planner.partitions(connectors, survey.name(), survey.url()), null);
       }
       try (Sink sink = connectors.sink(survey.name(), survey.url())) {
         sink.check();
@@ -87,9 +89,10 @@ final class Endpoints {
           sink.writer();
         }
       }
-      return new Survey.Answer(List.of(), null);
+      return new EndpointSurvey.Answer(List.of(), null);
     } catch (IOException | IllegalArgumentException e) {
-      return new Survey.Answer(List.of(), e.getMessage() == null ? e.toString() : e.getMessage());
+      return new EndpointSurvey.Answer(
+          List.of(), e.getMessage() == null ? e.toString() : e.getMessage());
     }
   }
 }

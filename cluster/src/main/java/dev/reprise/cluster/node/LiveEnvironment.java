@@ -6,10 +6,10 @@ import dev.reprise.cluster.net.Query;
 import dev.reprise.cluster.net.Secret;
 import dev.reprise.cluster.net.Transport;
 import dev.reprise.cluster.protocol.Checkup;
+import dev.reprise.cluster.protocol.ControlMessage;
 import dev.reprise.cluster.protocol.Environment;
 import dev.reprise.cluster.protocol.Farewell;
 import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Message;
 import dev.reprise.cluster.protocol.Sampling;
 import dev.reprise.data.host.Threads;
 import dev.reprise.runtime.Assignment;
@@ -53,7 +53,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   private final Sampling sampling;
   private final Worker worker;
   private final Deployer deployer;
-  private final Examiner examiner;
+  private final CheckupRunner checkupRunner;
   private final Endpoints endpoints;
   private final Node.Service service;
   private final Semaphore queries = new Semaphore(QUERIES_AT_ONCE);
@@ -83,7 +83,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
     this.control = new ControlThread(onCrash);
     int cores = Runtime.getRuntime().availableProcessors();
     this.transport = new Transport(secret, Math.ceilDiv(cores, CORES_A_NETWORK_THREAD), this);
-    this.examiner = new Examiner(store, jars, worker, threads);
+    this.checkupRunner = new CheckupRunner(store, jars, worker, threads);
     this.deployer = new Deployer(worker, jars, transport, threads);
   }
 
@@ -119,11 +119,13 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   }
 
   @Override
-  public void send(Member to, Message message) {
+  public void send(Member to, ControlMessage message) {
     if (to.equals(transport.self())) {
       tell(plane -> plane.receive(to, message));
-    } else if (message instanceof Message.Deploy(var name, var attempt, var share, var nodes)) {
-      transport.send(to, Messages.encode(new Message.Deploy(name, attempt, share.lean(), nodes)));
+    } else if (message
+        instanceof ControlMessage.Deploy(var name, var attempt, var share, var nodes)) {
+      transport.send(
+          to, Messages.encode(new ControlMessage.Deploy(name, attempt, share.lean(), nodes)));
     } else {
       transport.send(to, Messages.encode(message));
     }
@@ -227,7 +229,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
 
   @Override
   public void examine(Consumer<Checkup> done, Runnable failed) {
-    io(examiner::examine, done, _ -> failed.run());
+    io(checkupRunner::examine, done, _ -> failed.run());
   }
 
   @Override

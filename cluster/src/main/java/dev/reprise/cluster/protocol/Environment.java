@@ -37,7 +37,7 @@ public interface Environment {
    * Sends at most once and in order, also to this node itself. If the connection fails or can't be
    * made, {@code ControlPlane.disconnected} follows, and the next message tries a new one.
    */
-  void send(Member to, Message message);
+  void send(Member to, ControlMessage message);
 
   /** The shared store. Call it only from {@link Work}. */
   Store store();

@@ -1,7 +1,7 @@
 package dev.reprise.cluster.protocol;
 
 import dev.reprise.store.Store;
-import dev.reprise.store.manifest.Envelope;
+import dev.reprise.store.manifest.VersionedJson;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -23,13 +23,13 @@ public record Farewell(long term, List<Member> heirs) {
     Optional<Term> own = Term.current(store).filter(term -> term.controller().equals(stopped));
     if (own.isPresent()) {
       List<Member> heirs = members.stream().filter(member -> !member.equals(stopped)).toList();
-      store.put(NAME, ByteBuffer.wrap(Envelope.seal(new Farewell(own.get().number(), heirs))));
+      store.put(NAME, ByteBuffer.wrap(VersionedJson.seal(new Farewell(own.get().number(), heirs))));
     }
   }
 
   public static Optional<Farewell> of(Store store, Term term) throws IOException {
     try {
-      return Optional.of(Envelope.open(NAME, store.read(NAME), Farewell.class))
+      return Optional.of(VersionedJson.open(NAME, store.read(NAME), Farewell.class))
           .filter(farewell -> farewell.term == term.number());
     } catch (NoSuchFileException _) {
       return Optional.empty();

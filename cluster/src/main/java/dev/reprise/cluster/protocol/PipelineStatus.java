@@ -1,6 +1,6 @@
 package dev.reprise.cluster.protocol;
 
-import dev.reprise.runtime.Gauge;
+import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
@@ -41,7 +41,7 @@ public record PipelineStatus(
     long epoch,
     long published,
     long events,
-    List<Gauge> operators,
+    List<OperatorGauge> operators,
     long sourceRecords,
     long lateRecords,
     long listed,

@@ -1,7 +1,7 @@
 package dev.reprise.cluster.protocol;
 
-import dev.reprise.cluster.protocol.Message.Advice;
-import dev.reprise.cluster.protocol.Message.Move;
+import dev.reprise.cluster.protocol.ControlMessage.Advice;
+import dev.reprise.cluster.protocol.ControlMessage.Move;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;

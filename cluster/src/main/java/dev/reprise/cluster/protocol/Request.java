@@ -8,8 +8,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a client asks, in a {@link Message.Ask} to the controller. Repeating one is always safe: do
- * so from the controller on if the connection closes or no {@link Reply} comes in a few seconds.
+ * What a client asks, in a {@link ControlMessage.Ask} to the controller. Repeating one is always
+ * safe: do so from the controller on if the connection closes or no {@link Reply} comes in a few
+ * seconds.
  */
 public sealed interface Request {
   /** Answered with {@link Reply.Cluster}. */

@@ -1,8 +1,8 @@
 package dev.reprise.cluster.protocol;
 
-import dev.reprise.runtime.sink.Crew;
 import dev.reprise.runtime.sink.Destination;
-import dev.reprise.runtime.sink.Errand;
+import dev.reprise.runtime.sink.PublishingErrand;
+import dev.reprise.runtime.sink.PublishingNodes;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,16 +30,16 @@ public final class SentErrands {
 
   private final class Sent {
     final Member node;
-    final Message.DoErrand order;
+    final ControlMessage.DoErrand order;
     final Consumer<Optional<Map<String, String>>> ended;
     long sentAt = context.now();
     long heardAt = sentAt;
     long movedAt = sentAt;
     long steps;
 
-    Sent(Member node, Errand errand, Consumer<Optional<Map<String, String>>> ended) {
+    Sent(Member node, PublishingErrand errand, Consumer<Optional<Map<String, String>>> ended) {
       this.node = node;
-      this.order = new Message.DoErrand(++lastId, errand);
+      this.order = new ControlMessage.DoErrand(++lastId, errand);
       this.ended = ended;
     }
   }
@@ -58,15 +58,15 @@ public final class SentErrands {
    * The nodes at these addresses, for blocking work to use. The place of one that is gone is taken
    * by another.
    */
-  public Crew crew(List<String> addresses) {
-    return new Crew() {
+  public PublishingNodes publishers(List<String> addresses) {
+    return new PublishingNodes() {
       @Override
       public int size() {
         return Math.max(1, addresses.size());
       }
 
       @Override
-      public Map<Integer, Map<String, String>> run(Map<Integer, Errand> errands)
+      public Map<Integer, Map<String, String>> run(Map<Integer, PublishingErrand> errands)
           throws IOException {
         return errands.isEmpty()
             ? Map.of()
@@ -77,7 +77,7 @@ public final class SentErrands {
 
   private void send(
       List<String> addresses,
-      Map<Integer, Errand> errands,
+      Map<Integer, PublishingErrand> errands,
       Consumer<Map<Integer, Map<String, String>>> done) {
     Map<String, Member> byAddress = new HashMap<>();
     for (Member member : context.roster().members()) {
@@ -108,7 +108,7 @@ public final class SentErrands {
     });
   }
 
-  public void receive(Member from, Message.ErrandNews news) {
+  public void receive(Member from, ControlMessage.ErrandNews news) {
     Sent sent = open.get(news.id());
     if (sent == null || !sent.node.equals(from)) {
       return;

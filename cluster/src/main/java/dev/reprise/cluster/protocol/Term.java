@@ -2,8 +2,8 @@ package dev.reprise.cluster.protocol;
 
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
-import dev.reprise.store.manifest.Envelope;
 import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.VersionedJson;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -29,7 +29,7 @@ public record Term(long number, Member controller, long pulseMillis) {
       }
       String name = terms.getLast().name();
       try {
-        return Optional.of(Envelope.open(name, store.read(name), Term.class));
+        return Optional.of(VersionedJson.open(name, store.read(name), Term.class));
       } catch (NoSuchFileException _) {
         // Later terms have come since the listing.
       }
@@ -38,7 +38,7 @@ public record Term(long number, Member controller, long pulseMillis) {
 
   /** Tries to create this term, and returns the newest, which may be a rival's or a later one. */
   public Term claim(Store store) throws IOException {
-    store.create(name(), Envelope.seal(this));
+    store.create(name(), VersionedJson.seal(this));
     return current(store).orElseThrow();
   }
 
@@ -46,7 +46,7 @@ public record Term(long number, Member controller, long pulseMillis) {
   public Term pulse(Store store, long nowMillis) throws IOException {
     var pulsed = new Term(number, controller, nowMillis);
     try {
-      store.put(name(), ByteBuffer.wrap(Envelope.seal(pulsed)));
+      store.put(name(), ByteBuffer.wrap(VersionedJson.seal(pulsed)));
     } catch (StoreFull _) {
       // No rival can claim a term either.
       return current(store).orElseThrow();
@@ -61,7 +61,7 @@ public record Term(long number, Member controller, long pulseMillis) {
   /** This term's latest pulse, for the price of one read. It does not look for later terms. */
   public Term reread(Store store) throws IOException {
     try {
-      return Envelope.open(name(), store.read(name()), Term.class);
+      return VersionedJson.open(name(), store.read(name()), Term.class);
     } catch (NoSuchFileException _) {
       return current(store).orElseThrow();
     }

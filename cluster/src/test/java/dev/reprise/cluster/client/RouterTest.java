@@ -6,8 +6,8 @@ import dev.reprise.cluster.net.Secret;
 import dev.reprise.cluster.protocol.Member;
 import dev.reprise.cluster.protocol.Term;
 import dev.reprise.store.MemoryStore;
-import dev.reprise.store.manifest.Envelope;
 import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.VersionedJson;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -22,7 +22,8 @@ class RouterTest {
     try (var successor = new ServerSocket(0, 1, loopback);
         var client = ClusterClient.connect(store)) {
       Member gone = new Member("gone", loopback.getHostAddress(), successor.getLocalPort(), 1);
-      store.create("cluster/terms/" + Layout.number(1), Envelope.seal(new Term(1, gone, 60_000)));
+      store.create(
+          "cluster/terms/" + Layout.number(1), VersionedJson.seal(new Term(1, gone, 60_000)));
       Thread.startVirtualThread(() -> hangUpOnce(successor));
 
       assertThatThrownBy(() -> client.await("p"))

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.cluster.protocol.Checkup;
+import dev.reprise.cluster.protocol.ControlMessage;
 import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Message;
 import dev.reprise.cluster.protocol.Roster;
 import dev.reprise.cluster.protocol.WantedLogs;
 import dev.reprise.data.bytes.Malformed;
@@ -119,31 +119,31 @@ class PacketTest {
   @Test
   void aDamagedMessageIsReadOrRefused() {
     var members = List.of(new Member("a", "h", 5, 2));
-    List<Message> sound =
+    List<ControlMessage> sound =
         List.of(
-            new Message.Orders(
+            new ControlMessage.Orders(
                 1,
                 new Roster.Change(
                     1, 1, 2, members, List.of("b"), List.of("a"), Map.of("c", "slow")),
                 Map.of("p", new Fence(1, 1)),
                 Map.of(),
-                new Message.Advice(
+                new ControlMessage.Advice(
                     true,
                     List.of("h:5"),
-                    Map.of("p", new Message.Move("h:6", members.getFirst())),
+                    Map.of("p", new ControlMessage.Move("h:6", members.getFirst())),
                     Map.of("q", List.of("h:5"))),
                 1,
                 false),
-            new Message.Heartbeat(
+            new ControlMessage.Heartbeat(
                 1,
                 2,
                 3,
                 Map.of("p", new Fence(1, 1)),
                 Map.of(),
                 Map.of(),
-                Map.of("p", new Message.Demand(Map.of("a", 0.5), true)),
+                Map.of("p", new ControlMessage.Demand(Map.of("a", 0.5), true)),
                 true,
-                new Message.Condition(
+                new ControlMessage.Condition(
                     true,
                     1,
                     new Checkup(
@@ -153,25 +153,26 @@ class PacketTest {
                         3)),
                 false,
                 4),
-            new Message.Canvassed(1, true),
-            new Message.Steer(
+            new ControlMessage.Canvassed(1, true),
+            new ControlMessage.Steer(
                 "p",
                 1,
                 true,
                 new Barrier(7, Set.of("s")),
                 new WantedLogs(2, 7, List.of(new WantedLogs.Run(1, 3, 5)))),
-            new Message.LogsHeld(
+            new ControlMessage.LogsHeld(
                 "p",
                 1,
                 new Member("n", "host", 1, 2),
                 3,
                 List.of(new Report.Recorded(3, List.of(), List.of(), Map.of("in", "lost")))),
-            new Message.Abandoned("p", 1, "why", members.getFirst()));
+            new ControlMessage.Abandoned("p", 1, "why", members.getFirst()));
     Fuzz.run(
         500,
         fuzz -> {
           try {
-            Message read = Messages.decode(fuzz.damageJson(Messages.encode(fuzz.oneOf(sound))));
+            ControlMessage read =
+                Messages.decode(fuzz.damageJson(Messages.encode(fuzz.oneOf(sound))));
             assertThat(Messages.decode(Messages.encode(read))).isEqualTo(read);
           } catch (IOException refusal) {
             assertThat(refusal.getMessage()).isNotBlank();

@@ -12,8 +12,8 @@ import dev.reprise.cluster.protocol.Farewell;
 import dev.reprise.cluster.protocol.Member;
 import dev.reprise.cluster.protocol.Term;
 import dev.reprise.store.Stores;
-import dev.reprise.store.manifest.Envelope;
 import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.VersionedJson;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -98,7 +98,8 @@ class NodeTest {
       Term last = Term.current(cluster.store).orElseThrow();
       var fresh = new Term(last.number(), heir, Long.MAX_VALUE / 2);
       cluster.store.put(
-          "cluster/terms/" + Layout.number(last.number()), ByteBuffer.wrap(Envelope.seal(fresh)));
+          "cluster/terms/" + Layout.number(last.number()),
+          ByteBuffer.wrap(VersionedJson.seal(fresh)));
       assertThatThrownBy(cluster.client::nodes).isInstanceOf(NoCluster.class);
     }
   }

@@ -1,7 +1,7 @@
 package dev.reprise.cluster.simulation;
 
+import dev.reprise.cluster.protocol.ControlMessage;
 import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Message;
 import dev.reprise.cluster.protocol.Reply;
 import dev.reprise.cluster.protocol.Request;
 import dev.reprise.cluster.protocol.Term;
@@ -22,8 +22,8 @@ final class Client extends Host {
   }
 
   @Override
-  void receive(Member from, Message message) {
-    if (message instanceof Message.Answer(long answered, Reply reply) && answered == id) {
+  void receive(Member from, ControlMessage message) {
+    if (message instanceof ControlMessage.Answer(long answered, Reply reply) && answered == id) {
       switch (reply) {
         case Reply.Redirect(Member next) -> ask(next);
         case Reply.Retry _ -> retry(100);
@@ -42,7 +42,7 @@ final class Client extends Host {
 
   private void ask(Member node) {
     retry(4_000);
-    world.network.send(member, node, new Message.Ask(id, request));
+    world.network.send(member, node, new ControlMessage.Ask(id, request));
   }
 
   /** Starts again from the controller, unless something else happens first. */

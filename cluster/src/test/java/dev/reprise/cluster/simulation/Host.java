@@ -1,7 +1,7 @@
 package dev.reprise.cluster.simulation;
 
+import dev.reprise.cluster.protocol.ControlMessage;
 import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Message;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,7 +23,7 @@ abstract class Host {
     world.network.attach(this);
   }
 
-  abstract void receive(Member from, Message message);
+  abstract void receive(Member from, ControlMessage message);
 
   abstract void disconnected(Member peer);
 

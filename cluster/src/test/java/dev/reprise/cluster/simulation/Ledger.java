@@ -9,13 +9,13 @@ import dev.reprise.store.Damaged;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Change;
 import dev.reprise.store.manifest.Entry;
-import dev.reprise.store.manifest.Envelope;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Fence;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.TaskSnapshot;
+import dev.reprise.store.manifest.VersionedJson;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -91,7 +91,7 @@ final class Ledger {
   void changeLanded(String name, byte[] bytes) {
     Change change;
     try {
-      change = Envelope.open(name, bytes, Change.class);
+      change = VersionedJson.open(name, bytes, Change.class);
     } catch (Damaged e) {
       throw new Violation("changes are readable", e);
     }

@@ -6,7 +6,7 @@ import dev.reprise.cluster.protocol.Member;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.AttemptLogs;
 import dev.reprise.runtime.Deployment;
-import dev.reprise.runtime.Gauge;
+import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Report;
 import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.runtime.exchange.Barrier;
@@ -134,12 +134,12 @@ final class ModelTasks implements Deployment {
   }
 
   @Override
-  public List<Gauge> gauges() {
+  public List<OperatorGauge> gauges() {
     Double load = node.world.loads.get(assignment.submission().name());
     return tasks.stream()
         .filter(task -> load != null && task.operator().kind() == Plan.Kind.SOURCE)
         .map(task ->
-            new Gauge(
+            new OperatorGauge(
                 "read",
                 1,
                 0,

@@ -1,7 +1,7 @@
 package dev.reprise.cluster.simulation;
 
+import dev.reprise.cluster.protocol.ControlMessage;
 import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Message;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -19,7 +19,7 @@ final class Network {
 
   private final Timeline time;
   private final Map<Member, Host> hosts = new HashMap<>();
-  private final Map<Way, Deque<Message>> queues = new LinkedHashMap<>();
+  private final Map<Way, Deque<ControlMessage>> queues = new LinkedHashMap<>();
 
   /** By address, so that a cut outlives a restart. */
   private final Set<List<Integer>> cuts = new HashSet<>();
@@ -43,8 +43,8 @@ final class Network {
     hosts.put(host.member, host);
   }
 
-  void send(Member from, Member to, Message message) {
-    if (message instanceof Message.Orders orders && orders.roster() != null) {
+  void send(Member from, Member to, ControlMessage message) {
+    if (message instanceof ControlMessage.Orders orders && orders.roster() != null) {
       rosters++;
       rosterNames += orders.roster().joined().size() + orders.roster().left().size();
     }
@@ -115,7 +115,7 @@ final class Network {
   }
 
   private void deliver(Way way) {
-    Deque<Message> queue = queues.get(way);
+    Deque<ControlMessage> queue = queues.get(way);
     if (queue == null
         || queue.isEmpty()
         || !joined(way.from, way.to)
@@ -126,7 +126,7 @@ final class Network {
     if (host.dead()) {
       reset(way.from, way.to);
     } else {
-      Message message = queue.remove();
+      ControlMessage message = queue.remove();
       host.run(() -> host.receive(way.from, message));
     }
   }

@@ -1,7 +1,7 @@
 package dev.reprise.cluster.simulation;
 
+import dev.reprise.cluster.protocol.ControlMessage;
 import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Message;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
@@ -21,7 +21,7 @@ final class Reader extends Host {
   }
 
   @Override
-  void receive(Member from, Message message) {}
+  void receive(Member from, ControlMessage message) {}
 
   @Override
   void disconnected(Member peer) {}

@@ -2,9 +2,9 @@ package dev.reprise.cluster.simulation;
 
 import dev.reprise.cluster.control.ControlPlane;
 import dev.reprise.cluster.protocol.Checkup;
+import dev.reprise.cluster.protocol.ControlMessage;
 import dev.reprise.cluster.protocol.Environment;
 import dev.reprise.cluster.protocol.Member;
-import dev.reprise.cluster.protocol.Message;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.ProcessorShare;
@@ -56,7 +56,7 @@ final class SimulatedNode extends Host implements Environment {
   }
 
   @Override
-  void receive(Member from, Message message) {
+  void receive(Member from, ControlMessage message) {
     plane.receive(from, message);
   }
 
@@ -81,8 +81,8 @@ final class SimulatedNode extends Host implements Environment {
   }
 
   @Override
-  public void send(Member to, Message message) {
-    if (message instanceof Message.Deploy deploy) {
+  public void send(Member to, ControlMessage message) {
+    if (message instanceof ControlMessage.Deploy deploy) {
       world.ledger(deploy.pipeline()).deploying(member, deploy.assignment());
     }
     world.network.send(member, to, message);

@@ -6,11 +6,11 @@ import dev.reprise.cluster.protocol.Request;
 import dev.reprise.cluster.protocol.Term;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.StoredObject;
-import dev.reprise.store.manifest.Envelope;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Retention;
 import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.VersionedJson;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -161,7 +161,7 @@ final class World {
   Term term() {
     String name = shared.list("cluster/terms/", "").getLast().name();
     try {
-      return Envelope.open(name, shared.get(name), Term.class);
+      return VersionedJson.open(name, shared.get(name), Term.class);
     } catch (Damaged e) {
       throw new Violation("terms are readable", e);
     }

@@ -49,7 +49,7 @@ public final class Formats {
 
   /**
    * Gives the bytes that a sink stages. Avro is staged as JSON, which people can search and review,
-   * and which needs no registry; {@link Outgoing} finishes it.
+   * and which needs no registry; {@link OutgoingValues} finishes it.
    */
   public static <T> Encoder<T> encoder(Format<? super T> format, Class<T> type) {
     return switch ((Format<?>) format) {

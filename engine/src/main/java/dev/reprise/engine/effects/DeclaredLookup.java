@@ -2,9 +2,9 @@ package dev.reprise.engine.effects;
 
 import dev.reprise.api.Lookup;
 import dev.reprise.api.LookupFailed;
-import dev.reprise.capture.log.Readings.Answer;
-import dev.reprise.capture.log.Readings.Outcome;
-import dev.reprise.capture.log.Readings.Question;
+import dev.reprise.capture.log.OutsideReadings.Answer;
+import dev.reprise.capture.log.OutsideReadings.Outcome;
+import dev.reprise.capture.log.OutsideReadings.Question;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;

@@ -1,8 +1,8 @@
 package dev.reprise.engine.effects;
 
-import dev.reprise.capture.log.Readings;
-import dev.reprise.capture.log.Readings.Answer;
-import dev.reprise.capture.log.Readings.Question;
+import dev.reprise.capture.log.OutsideReadings;
+import dev.reprise.capture.log.OutsideReadings.Answer;
+import dev.reprise.capture.log.OutsideReadings.Question;
 import dev.reprise.data.bytes.Bytes;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,13 +24,13 @@ public final class LiveOutside extends Outside implements AutoCloseable {
 
   private final LongSupplier events;
   private final Consumer<CompletableFuture<?>> await;
-  private final List<Readings.Tick> ticks = new ArrayList<>();
-  private final List<Readings.Asked> asked = new ArrayList<>();
+  private final List<OutsideReadings.Tick> ticks = new ArrayList<>();
+  private final List<OutsideReadings.Asked> asked = new ArrayList<>();
 
   /** The calls that this cause's events use. Those that ask the same share one. */
   private Map<Question, CompletableFuture<Answer>> atHand = new HashMap<>();
 
-  private long firstClock = Readings.NO_CLOCK;
+  private long firstClock = OutsideReadings.NO_CLOCK;
   private long clock;
   private int stride;
   private int readsLeft;
@@ -66,10 +66,10 @@ public final class LiveOutside extends Outside implements AutoCloseable {
 
   private void readClock() {
     long now = Math.max(clock, System.currentTimeMillis());
-    if (firstClock == Readings.NO_CLOCK) {
+    if (firstClock == OutsideReadings.NO_CLOCK) {
       firstClock = now;
     } else if (now != clock) {
-      ticks.add(new Readings.Tick(readingEvent, reads - 1, now));
+      ticks.add(new OutsideReadings.Tick(readingEvent, reads - 1, now));
     }
     stride = now - clock > 1 ? 0 : Math.min(2 * stride + 1, LONGEST_STRIDE);
     readsLeft = stride;
@@ -117,21 +117,21 @@ public final class LiveOutside extends Outside implements AutoCloseable {
       waited();
     }
     Answer answer = call.join();
-    asked.add(new Readings.Asked(event(), question, answer));
+    asked.add(new OutsideReadings.Asked(event(), question, answer));
     return answer;
   }
 
   /** What the cause has been told so far. It has the time even if the code never asked for it. */
   public Bytes readings() {
-    if (firstClock == Readings.NO_CLOCK) {
+    if (firstClock == OutsideReadings.NO_CLOCK) {
       readClock();
     }
-    return new Readings(firstClock, ticks, asked).encode();
+    return new OutsideReadings(firstClock, ticks, asked).encode();
   }
 
   /** Ends a cause. */
   public void forget() {
-    firstClock = Readings.NO_CLOCK;
+    firstClock = OutsideReadings.NO_CLOCK;
     readsLeft = 0;
     reads = 0;
     ticks.clear();

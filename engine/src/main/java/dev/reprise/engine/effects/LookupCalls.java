@@ -1,7 +1,7 @@
 package dev.reprise.engine.effects;
 
-import dev.reprise.capture.log.Readings.Answer;
-import dev.reprise.capture.log.Readings.Question;
+import dev.reprise.capture.log.OutsideReadings.Answer;
+import dev.reprise.capture.log.OutsideReadings.Question;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

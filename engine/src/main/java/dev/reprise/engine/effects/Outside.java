@@ -2,8 +2,8 @@ package dev.reprise.engine.effects;
 
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.Origin;
-import dev.reprise.capture.log.Readings.Answer;
-import dev.reprise.capture.log.Readings.Question;
+import dev.reprise.capture.log.OutsideReadings.Answer;
+import dev.reprise.capture.log.OutsideReadings.Question;
 import java.nio.charset.Charset;
 import java.time.ZoneId;
 import java.util.List;

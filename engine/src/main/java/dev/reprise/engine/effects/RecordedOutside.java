@@ -2,9 +2,9 @@ package dev.reprise.engine.effects;
 
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.Origin;
-import dev.reprise.capture.log.Readings;
-import dev.reprise.capture.log.Readings.Answer;
-import dev.reprise.capture.log.Readings.Question;
+import dev.reprise.capture.log.OutsideReadings;
+import dev.reprise.capture.log.OutsideReadings.Answer;
+import dev.reprise.capture.log.OutsideReadings.Question;
 import dev.reprise.data.bytes.Bytes;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +23,7 @@ public final class RecordedOutside extends Outside {
   private final Map<Place, Answer> answers = new HashMap<>();
   private Function<Question, @Nullable Answer> supplied = _ -> null;
   private LongSupplier events = () -> -1;
-  private Readings readings = Readings.NONE;
+  private OutsideReadings readings = OutsideReadings.NONE;
   private @Nullable UnansweredCall unanswered;
 
   private long clock;
@@ -50,7 +50,7 @@ public final class RecordedOutside extends Outside {
    */
   public void play(Bytes recorded, LongSupplier numbers) {
     events = numbers;
-    readings = Readings.decode(recorded);
+    readings = OutsideReadings.decode(recorded);
     clock = Math.max(clock, readings.clock());
     nextTick = 0;
     reads = 0;
@@ -72,7 +72,7 @@ public final class RecordedOutside extends Outside {
     long event = event();
     reads = event == readingEvent ? reads + 1 : 1;
     readingEvent = event;
-    List<Readings.Tick> ticks = readings.ticks();
+    List<OutsideReadings.Tick> ticks = readings.ticks();
     for (; nextTick < ticks.size() && isPast(ticks.get(nextTick)); nextTick++) {
       clock = ticks.get(nextTick).clock();
       readsOfTick = 0;
@@ -88,7 +88,7 @@ public final class RecordedOutside extends Outside {
     return clock;
   }
 
-  private boolean isPast(Readings.Tick tick) {
+  private boolean isPast(OutsideReadings.Tick tick) {
     return tick.event() < readingEvent || (tick.event() == readingEvent && tick.read() < reads);
   }
 

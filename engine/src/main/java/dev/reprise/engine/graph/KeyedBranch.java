@@ -141,7 +141,7 @@ record KeyedBranch<K, T>(
 
   @Override
   public <V> Broadcast<K, V> broadcast(String name, Class<V> valueType, Update<T, V> update) {
-    var table = new Table<>(feeds.keyType(), feeds.type(), valueType, update);
+    var table = new BroadcastTable<>(feeds.keyType(), feeds.type(), valueType, update);
     Branch<V> none = bare("broadcast").into(name, table, valueType);
     return new TableHandle<>(none.points().getFirst().stage(), table);
   }

@@ -64,7 +64,8 @@ public sealed interface Logic {
     }
   }
 
-  sealed interface Keyed extends Logic permits Processed, Windowed, Sessions, Joined, Table {
+  sealed interface Keyed extends Logic
+      permits Processed, Windowed, Sessions, Joined, BroadcastTable {
     Class<?> keyType();
 
     /** Its doc has the settings that give the state its meaning, which no upgrade may change. */

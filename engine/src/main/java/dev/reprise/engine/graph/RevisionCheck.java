@@ -33,7 +33,7 @@ final class RevisionCheck {
       if (process.onlyPasses()) {
         follow(dataflow, origin, stage);
       }
-    } else if (!(stage.logic() instanceof Table<?, ?, ?>)) {
+    } else if (!(stage.logic() instanceof BroadcastTable<?, ?, ?>)) {
       throw new IllegalArgumentException(
           "%s allows lateness, so it may give a window's result several times, and %s would count each of them. Put the lateness into the input's lag instead, so that each result comes once, or turn results into differences with a process step between the two"
               .formatted(origin, stage.name()));

@@ -70,7 +70,7 @@ public final class Stage {
           case Logic.Windowed<?, ?, ?> _ -> Plan.Kind.WINDOW;
           case Sessions<?, ?, ?> _ -> Plan.Kind.SESSION;
           case Joined<?, ?, ?, ?> _ -> Plan.Kind.JOIN;
-          case Table<?, ?, ?> _ -> Plan.Kind.BROADCAST;
+          case BroadcastTable<?, ?, ?> _ -> Plan.Kind.BROADCAST;
         },
         parallelism,
         logic.input().schema().toString(),

@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableHandle<K, V> implements Broadcast<K, V> {
   final Stage owner;
-  private final Table<K, ?, V> table;
+  private final BroadcastTable<K, ?, V> table;
   private @Nullable Broadcast<K, V> copy;
 
-  TableHandle(Stage owner, Table<K, ?, V> table) {
+  TableHandle(Stage owner, BroadcastTable<K, ?, V> table) {
     this.owner = owner;
     this.table = table;
   }
@@ -21,7 +21,7 @@ public final class TableHandle<K, V> implements Broadcast<K, V> {
     return owner.name();
   }
 
-  public Table<K, ?, V> table() {
+  public BroadcastTable<K, ?, V> table() {
     return table;
   }
 

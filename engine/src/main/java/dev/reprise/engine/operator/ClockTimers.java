@@ -10,8 +10,8 @@ import dev.reprise.state.collection.TimerSet;
 import java.util.List;
 
 /**
- * The current key's processing-time timers. They are part of its state, and those that are due by
- * the recorded clock fire as any of its events begins. An {@code AlarmIndex} only sees to it that a
+ * The current key's clock timers. They are part of its state, and those that are due by the
+ * recorded clock fire as any of its events begins. A {@code ClockTimerIndex} only sees to it that a
  * quiet key gets an event, so a replay needs none.
  */
 public final class ClockTimers {
@@ -19,12 +19,12 @@ public final class ClockTimers {
   public final ByteWriter moved = new ByteWriter();
 
   private final List<TimerSet<?>> sets;
-  private final Slot slot;
+  private final EventSlot slot;
   private final Outbox outbox;
   private final Runnable onTimer;
   private long indexed;
 
-  ClockTimers(List<TimerSet<?>> sets, Slot slot, Outbox outbox, Runnable onTimer) {
+  ClockTimers(List<TimerSet<?>> sets, EventSlot slot, Outbox outbox, Runnable onTimer) {
     this.sets = sets;
     this.slot = slot;
     this.outbox = outbox;
@@ -43,10 +43,10 @@ public final class ClockTimers {
     return first() != TimerSet.NONE;
   }
 
-  /** Follows the loading of the key's state. An alarm has taken its key out of the index. */
-  void begin(boolean alarm) {
+  /** Follows the loading of the key's state. A due key has been taken out of the index. */
+  void begin(boolean due) {
     long first = first();
-    indexed = alarm ? TimerSet.NONE : first;
+    indexed = due ? TimerSet.NONE : first;
     long now = first == TimerSet.NONE ? Long.MIN_VALUE : Redirected.currentTimeMillis();
     if (first <= now) {
       fire(now);

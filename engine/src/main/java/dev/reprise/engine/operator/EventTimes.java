@@ -17,7 +17,7 @@ final class EventTimes {
   }
 
   /** Whether the watermark has passed the key's timer, which is waiting for its turn. */
-  static boolean overdue(Slot slot) {
+  static boolean overdue(EventSlot slot) {
     return slot.wake <= slot.watermark && slot.wake != KeyedState.NO_WAKE;
   }
 

@@ -12,7 +12,7 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Codec;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.engine.graph.Logic;
-import dev.reprise.engine.output.Chain;
+import dev.reprise.engine.output.EmitterChain;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.state.collection.PartTree;
 import dev.reprise.state.collection.TimeOrderedView;
@@ -46,7 +46,7 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   private final Codec<K> keyCodec;
   private final RowCodec<T> inputCodec;
   private final Codec<S> stateCodec;
-  private final Slot slot;
+  private final EventSlot slot;
   private final SlotParts parts;
   private final Outbox outbox;
   private final Emitter<R> out;
@@ -71,8 +71,8 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   static <K, T, S, R> KeyedLogic of(
       Logic.Processed<K, T, S, R> process,
       RowCodec<?> input,
-      Slot slot,
-      Chain chain,
+      EventSlot slot,
+      EmitterChain chain,
       Emitter<?> out) {
     return new FieldsLogic<>(process, (RowCodec<T>) input, slot, chain, (Emitter<R>) out);
   }
@@ -80,8 +80,8 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   private FieldsLogic(
       Logic.Processed<K, T, S, R> process,
       RowCodec<T> inputCodec,
-      Slot slot,
-      Chain chain,
+      EventSlot slot,
+      EmitterChain chain,
       Emitter<R> out) {
     this.process = process;
     this.keyCodec = Codecs.of(process.keyType());
@@ -171,7 +171,7 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   }
 
   @Override
-  public void onAlarm() {
+  public void onDueKey() {
     load(true);
     while (!slot.oldRules && firstDue() != NO_WAKE && firstDue() <= slot.watermark) {
       expire();
@@ -219,7 +219,7 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
     return holds;
   }
 
-  private void load(boolean alarm) {
+  private void load(boolean due) {
     ByteReader in = slot.hadValue() ? slot.stored() : null;
     parts.nextId = in == null ? 0 : in.readZigzag();
     wake = in != null && in.readZigzag() == PRESENT ? in.readZigzag() : NO_WAKE;
@@ -235,7 +235,7 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
     treeChanges = treeChanges();
     expire();
     if (clockTimers != null) {
-      clockTimers.begin(alarm);
+      clockTimers.begin(due);
     }
   }
 
@@ -350,7 +350,7 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
 
   @Override
   public void wakeAt(long timeMillis) {
-    wake = Slot.wakeTime(timeMillis);
+    wake = EventSlot.wakeTime(timeMillis);
     wakesSet++;
     changed = true;
   }

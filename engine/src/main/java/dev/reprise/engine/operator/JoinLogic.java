@@ -12,7 +12,7 @@ import dev.reprise.data.codec.Codec;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.engine.graph.CarriedType;
 import dev.reprise.engine.graph.Joined;
-import dev.reprise.engine.output.Chain;
+import dev.reprise.engine.output.EmitterChain;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.state.collection.TimeOrderedView;
 import java.util.function.UnaryOperator;
@@ -30,7 +30,7 @@ public abstract sealed class JoinLogic<A, B, R> implements KeyedLogic
     permits IntervalJoin, WindowJoin {
   final long lateness;
   final boolean outer;
-  final Slot slot;
+  final EventSlot slot;
   final TimeOrderedView lefts;
   final TimeOrderedView rights;
 
@@ -51,7 +51,8 @@ public abstract sealed class JoinLogic<A, B, R> implements KeyedLogic
   private @Nullable B right;
 
   /** What a join needs from its task. */
-  public record Setting(Chain chain, Schema inputSchema, Slot slot, Emitter<Object> out) {}
+  public record Setting(
+      EmitterChain chain, Schema inputSchema, EventSlot slot, Emitter<Object> out) {}
 
   public static <A, B, R> KeyedLogic of(Joined<?, A, B, R> join, Setting setting) {
     return switch (join.reach()) {

@@ -3,7 +3,7 @@ package dev.reprise.engine.operator;
 import dev.reprise.data.batch.Rows;
 import org.jspecify.annotations.Nullable;
 
-/** Handles the events of a keyed operator, reading and changing its task's {@link Slot}. */
+/** Handles the events of a keyed operator, reading and changing its task's {@link EventSlot}. */
 public interface KeyedLogic {
   /** Handles the row at the cursor. */
   void onRecord(Rows row);
@@ -12,7 +12,7 @@ public interface KeyedLogic {
   void onTimer();
 
   /** Visits a key out of turn, and fires those of its timers that are due, of either kind. */
-  default void onAlarm() {}
+  default void onDueKey() {}
 
   /** Null unless the operator has such timers. */
   default @Nullable ClockTimers clockTimers() {

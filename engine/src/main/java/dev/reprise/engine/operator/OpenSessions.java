@@ -16,13 +16,13 @@ final class OpenSessions {
   record Session(long start, long end, Object[] totals) {}
 
   private final Totals<?> totals;
-  private final Slot slot;
+  private final EventSlot slot;
   private @Nullable Session newest;
 
   /** Null unless the key has had older sessions during this event. */
   private @Nullable PartTree older;
 
-  OpenSessions(Totals<?> totals, Slot slot) {
+  OpenSessions(Totals<?> totals, EventSlot slot) {
     this.totals = totals;
     this.slot = slot;
   }

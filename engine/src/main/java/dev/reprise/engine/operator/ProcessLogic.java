@@ -17,7 +17,7 @@ public final class ProcessLogic<K, T, S, R> implements KeyedLogic {
   private final Codec<K> keyCodec;
   private final RowCodec<T> inputCodec;
   private final Codec<S> stateCodec;
-  private final Slot slot;
+  private final EventSlot slot;
   private final Outbox outbox;
   private final Emitter<R> out;
   private final TimerChain chain;
@@ -25,7 +25,7 @@ public final class ProcessLogic<K, T, S, R> implements KeyedLogic {
   ProcessLogic(
       Logic.Processed<K, T, S, R> process,
       RowCodec<T> inputCodec,
-      Slot slot,
+      EventSlot slot,
       Outbox outbox,
       Emitter<R> out) {
     this.onRecord = process.onRecord();
@@ -54,7 +54,7 @@ public final class ProcessLogic<K, T, S, R> implements KeyedLogic {
   }
 
   @Override
-  public void onAlarm() {
+  public void onDueKey() {
     ValueState<S> state = load();
     while (EventTimes.overdue(slot)) {
       outbox.time(slot.wake);

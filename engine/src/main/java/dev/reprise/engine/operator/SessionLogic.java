@@ -35,7 +35,7 @@ public final class SessionLogic<K, T, R> implements InPlaceLogic {
   private final OpenSessions open;
   private final Codec<K> keyCodec;
   private final RowCodec<T> inputCodec;
-  private final Slot slot;
+  private final EventSlot slot;
   private final Outbox outbox;
   private final Emitter<R> out;
   private final Emitter<T> late;
@@ -49,7 +49,7 @@ public final class SessionLogic<K, T, R> implements InPlaceLogic {
       TotalBytes<T> totalBytes,
       TotalsInPlace<T> inPlace,
       RowCodec<T> inputCodec,
-      Slot slot,
+      EventSlot slot,
       Outbox outbox,
       Emitter<R> out,
       Emitter<T> late) {

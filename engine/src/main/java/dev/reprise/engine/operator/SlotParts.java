@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The current event's parts. As with its {@link Slot}, changes wait until the event ends. */
+/** The current event's parts. As with its {@link EventSlot}, changes wait until the event ends. */
 final class SlotParts implements Parts {
   /** Up to this many changes are searched one by one. */
   private static final int FEW = 8;

@@ -9,23 +9,24 @@ import dev.reprise.data.codec.Codec;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.record.Records;
 import dev.reprise.data.record.TableChange;
-import dev.reprise.engine.graph.Table;
-import dev.reprise.engine.output.Chain;
+import dev.reprise.engine.graph.BroadcastTable;
+import dev.reprise.engine.output.EmitterChain;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.state.KeyedState;
 import org.apache.avro.Schema;
 
 /** Updates one key of a broadcast table, and sends the very bytes that it stores on every route. */
 public final class TableLogic<T, V> implements KeyedLogic {
-  private final Table<?, T, V> table;
+  private final BroadcastTable<?, T, V> table;
   private final Bytes tableKey;
   private final RowCodec<T> inputCodec;
   private final Codec<V> valueCodec;
-  private final Slot slot;
+  private final EventSlot slot;
   private final Outbox outbox;
   private final ByteWriter record = new ByteWriter();
 
-  public TableLogic(Table<?, T, V> table, Chain chain, Schema inputSchema, Slot slot) {
+  public TableLogic(
+      BroadcastTable<?, T, V> table, EmitterChain chain, Schema inputSchema, EventSlot slot) {
     this.table = table;
     this.tableKey = TableChange.keyOf(chain.stage.name());
     this.inputCodec = table.input().rows(table.keyType(), inputSchema);

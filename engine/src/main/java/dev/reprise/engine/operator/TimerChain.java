@@ -14,12 +14,12 @@ import dev.reprise.engine.graph.Logic;
 final class TimerChain {
   private static final int MOST_LINKS = 1_000_000;
 
-  private final Slot slot;
+  private final EventSlot slot;
   private boolean firing;
   private long time;
   private int links;
 
-  TimerChain(Slot slot) {
+  TimerChain(EventSlot slot) {
     this.slot = slot;
   }
 

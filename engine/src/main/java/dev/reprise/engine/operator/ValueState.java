@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
  * JIT can do without it where it inlines the function.
  */
 final class ValueState<S> implements KeyState<S> {
-  private final Slot slot;
+  private final EventSlot slot;
   private final Outbox outbox;
   private final TimerChain chain;
   private @Nullable S value;
   private boolean changed;
 
-  ValueState(Slot slot, Outbox outbox, TimerChain chain, @Nullable S value) {
+  ValueState(EventSlot slot, Outbox outbox, TimerChain chain, @Nullable S value) {
     this.slot = slot;
     this.outbox = outbox;
     this.chain = chain;
@@ -57,7 +57,7 @@ final class ValueState<S> implements KeyState<S> {
 
   @Override
   public void wakeAt(long timeMillis) {
-    slot.wake = Slot.wakeTime(timeMillis);
+    slot.wake = EventSlot.wakeTime(timeMillis);
   }
 
   @Override

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 
 /** The current key's records that wait for the watermark to reach their time. */
 record WaitingRecords<T>(TimeOrderedView records, Codec<T> codec, Emitter<? super T> late) {
-  void add(T record, Slot slot, Outbox outbox) {
+  void add(T record, EventSlot slot, Outbox outbox) {
     if (outbox.time() <= slot.watermark) {
       outbox.countLate();
       late.emit(record);
@@ -20,7 +20,7 @@ record WaitingRecords<T>(TimeOrderedView records, Codec<T> codec, Emitter<? supe
     var bytes = new ByteWriter();
     codec.write(record, bytes);
     records.add(
-        Slot.wakeTime(outbox.time()), new ByteReader().reset(bytes.array(), 0, bytes.size()));
+        EventSlot.wakeTime(outbox.time()), new ByteReader().reset(bytes.array(), 0, bytes.size()));
   }
 
   /** The time of the first, or {@link KeyedState#NO_WAKE}. */

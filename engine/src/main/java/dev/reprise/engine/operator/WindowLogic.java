@@ -44,7 +44,7 @@ public final class WindowLogic<K, T, R> implements InPlaceLogic {
   private final WindowedFlow.Result<K, List<Object>, R> result;
   private final Codec<K> keyCodec;
   private final RowCodec<T> inputCodec;
-  private final Slot slot;
+  private final EventSlot slot;
   private final Outbox outbox;
   private final Emitter<R> out;
   private final Emitter<T> late;
@@ -66,7 +66,7 @@ public final class WindowLogic<K, T, R> implements InPlaceLogic {
       TotalBytes<T> totalBytes,
       TotalsInPlace<T> inPlace,
       RowCodec<T> inputCodec,
-      Slot slot,
+      EventSlot slot,
       Outbox outbox,
       Emitter<R> out,
       Emitter<T> late) {

@@ -5,25 +5,25 @@ import dev.reprise.capture.log.TraceWriter;
 import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.engine.operator.EventSlot;
 import dev.reprise.engine.operator.InPlaceLogic;
 import dev.reprise.engine.operator.InPlaceLogic.Outcome;
-import dev.reprise.engine.operator.Slot;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.state.memory.OpenValue;
 import dev.reprise.state.memory.Prefetched;
 
 /**
  * The loop over a batch's rows for a window or a session. Most rows are added to their totals where
- * those lie, with no copy of the key's value. Any other row goes through the {@link Slot}, in
+ * those lie, with no copy of the key's value. Any other row goes through the {@link EventSlot}, in
  * order.
  */
 final class InPlaceLoop implements KeyedTask.RowHandler {
   private final InPlaceLogic logic;
   private final Prefetched prefetched;
-  private final Slot slot;
+  private final EventSlot slot;
   private final Outbox outbox;
 
-  InPlaceLoop(InPlaceLogic logic, Prefetched prefetched, Slot slot, Outbox outbox) {
+  InPlaceLoop(InPlaceLogic logic, Prefetched prefetched, EventSlot slot, Outbox outbox) {
     this.logic = logic;
     this.prefetched = prefetched;
     this.slot = slot;

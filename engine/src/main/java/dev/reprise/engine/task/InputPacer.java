@@ -172,7 +172,7 @@ public final class InputPacer {
       more = passPiece(task);
     }
     var piece = new Bytes(records.array(), from, more ? cursor.start() : records.to());
-    LogEntry.Alarms overdue = waits && !visited ? task.overdue(piece) : null;
+    LogEntry.DueKeys overdue = waits && !visited ? task.overdue(piece) : null;
     visited = overdue != null;
     if (visited) {
       return overdue;

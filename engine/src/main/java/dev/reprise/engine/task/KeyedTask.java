@@ -14,25 +14,25 @@ import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.json.SchemaJson;
 import dev.reprise.data.record.Keys;
 import dev.reprise.data.record.Records;
-import dev.reprise.engine.effects.Pending;
+import dev.reprise.engine.effects.AnswerPending;
+import dev.reprise.engine.graph.BroadcastTable;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Joined;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.graph.Sessions;
-import dev.reprise.engine.graph.Table;
 import dev.reprise.engine.operator.ClockTimers;
+import dev.reprise.engine.operator.EventSlot;
 import dev.reprise.engine.operator.FieldsLogic;
 import dev.reprise.engine.operator.InPlaceLogic;
 import dev.reprise.engine.operator.JoinLogic;
 import dev.reprise.engine.operator.KeyedLogic;
 import dev.reprise.engine.operator.ProcessLogic;
 import dev.reprise.engine.operator.SessionLogic;
-import dev.reprise.engine.operator.Slot;
 import dev.reprise.engine.operator.TableLogic;
 import dev.reprise.engine.operator.TotalBytes;
 import dev.reprise.engine.operator.TotalsInPlace;
 import dev.reprise.engine.operator.WindowLogic;
-import dev.reprise.engine.output.Chain;
+import dev.reprise.engine.output.EmitterChain;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.state.KeyedState;
 import dev.reprise.store.manifest.Plan;
@@ -50,14 +50,14 @@ public final class KeyedTask implements Task {
   private static final int AHEAD = 256;
 
   private final KeyedState state;
-  private final Slot slot;
+  private final EventSlot slot;
   private final Outbox outbox;
   private final TraceWriter trace;
   private final RowCodec<?> inputCodec;
   private final KeyedLogic logic;
   private final RowHandler loop;
-  private final Tables tables;
-  private final ByteWriter movedAlarms;
+  private final TableCopies tables;
+  private final ByteWriter movedClockTimers;
   private final Schema inputSchema;
   private final Schema keySchema;
   private long emittedWatermark;
@@ -81,12 +81,12 @@ public final class KeyedTask implements Task {
    * @param state stays the caller's to snapshot and close
    */
   public KeyedTask(Dataflow dataflow, Plan plan, LogHeader start, KeyedState state) {
-    var chain = new Chain(dataflow, plan, start);
+    var chain = new EmitterChain(dataflow, plan, start);
     if (!(chain.stage.logic() instanceof Logic.Keyed keyed)) {
       throw new IllegalArgumentException("in this code, " + start.operator() + " has no key");
     }
     this.state = state;
-    this.slot = new Slot(state, start.hasOldRules());
+    this.slot = new EventSlot(state, start.hasOldRules());
     this.outbox = chain.outbox;
     this.trace = outbox.trace();
     this.inputSchema = new Schema.Parser().parse(plan.operator(start.operator()).inputSchema());
@@ -98,14 +98,14 @@ public final class KeyedTask implements Task {
             ? chain.specialized.create(InPlaceLoop.class, it, state.prefetched(), slot, outbox)
             : chain.specialized.create(RowLoop.class, logic, slot, outbox);
     ClockTimers clockTimers = logic.clockTimers();
-    this.movedAlarms = clockTimers == null ? new ByteWriter() : clockTimers.moved;
+    this.movedClockTimers = clockTimers == null ? new ByteWriter() : clockTimers.moved;
     this.tables =
-        new Tables(plan, plan.tasks(start.operator()).get(start.task()), chain.stage, outbox);
+        new TableCopies(plan, plan.tasks(start.operator()).get(start.task()), chain.stage, outbox);
     this.slot.watermark = start.watermark();
     this.emittedWatermark = start.emittedWatermark();
   }
 
-  private KeyedLogic link(Chain chain, Logic.Keyed keyed, RowCodec<?> input) {
+  private KeyedLogic link(EmitterChain chain, Logic.Keyed keyed, RowCodec<?> input) {
     var out = chain.link(chain.stage.steps());
     return switch (keyed) {
       case Logic.Processed<?, ?, ?, ?> process when !process.isPlain() ->
@@ -134,7 +134,7 @@ public final class KeyedTask implements Task {
               outbox,
               out,
               chain.link(sessions.lateSteps()));
-      case Table<?, ?, ?> table -> new TableLogic<>(table, chain, inputSchema, slot);
+      case BroadcastTable<?, ?, ?> table -> new TableLogic<>(table, chain, inputSchema, slot);
       case Joined<?, ?, ?, ?> join ->
           JoinLogic.of(join, new JoinLogic.Setting(chain, inputSchema, slot, out));
     };
@@ -143,7 +143,7 @@ public final class KeyedTask implements Task {
   @Override
   public void apply(LogEntry.Cause cause) {
     outbox.enter();
-    movedAlarms.clear();
+    movedClockTimers.clear();
     switch (cause) {
       case LogEntry.Input input -> {
         if (!tables.apply(input)) {
@@ -156,7 +156,7 @@ public final class KeyedTask implements Task {
         cursor.moveTo(timers.time(), timers.key());
         fire(0);
       }
-      case LogEntry.Alarms alarms -> visit(alarms.keys());
+      case LogEntry.DueKeys dueKeys -> visit(dueKeys.keys());
       case LogEntry.Lines _ -> throw new Malformed("a keyed operator's log has a source's lines");
     }
   }
@@ -191,7 +191,7 @@ public final class KeyedTask implements Task {
   /** Fires about {@code limit} due timers, and returns the cause that fires the same ones. */
   public LogEntry.Timers fireSlice(int limit) {
     outbox.enter();
-    movedAlarms.clear();
+    movedClockTimers.clear();
     cursor.moveTo(Long.MIN_VALUE, Bytes.EMPTY);
     fire(limit);
     return new LogEntry.Timers(cursor.time(), cursor.key(), trace.fired());
@@ -240,16 +240,16 @@ public final class KeyedTask implements Task {
       noteKeys(1);
       slot.openInState(all.array(), all.keyOffset(), all.keyLength(), hashes[0]);
       try {
-        logic.onAlarm();
+        logic.onDueKey();
         slot.checkSize();
       } catch (Throwable e) {
         passOnIfPending(e);
         throw new EventFailed(
-            (hasAlarms() ? "the clock timer of " : "the timer of ")
+            (hasClockTimers() ? "the clock timer of " : "the timer of ")
                 + SchemaJson.print(keySchema, slot.key())
                 + " at "
                 + all.time(),
-            new LogEntry.Alarms(new Bytes(all.array(), all.start(), all.end())),
+            new LogEntry.DueKeys(new Bytes(all.array(), all.start(), all.end())),
             slot.before(),
             e);
       }
@@ -258,13 +258,13 @@ public final class KeyedTask implements Task {
     advance(state.firstDue(slot.watermark, dueKey));
   }
 
-  /** Whether the operator has processing-time timers, and so needs an {@link AlarmIndex}. */
-  public boolean hasAlarms() {
+  /** Whether the operator has clock timers, and so needs a {@link ClockTimerIndex}. */
+  public boolean hasClockTimers() {
     return logic.clockTimers() != null;
   }
 
-  Bytes movedAlarms() {
-    return Bytes.of(movedAlarms);
+  Bytes movedClockTimers() {
+    return Bytes.of(movedClockTimers);
   }
 
   private void advance(long firstDue) {
@@ -273,7 +273,7 @@ public final class KeyedTask implements Task {
   }
 
   private void passOnIfPending(Throwable thrown) {
-    if (thrown instanceof Pending pending) {
+    if (thrown instanceof AnswerPending pending) {
       slot.before(); // Drops the event's changes.
       throw pending;
     }
@@ -302,7 +302,7 @@ public final class KeyedTask implements Task {
   }
 
   /** Fires the due timers of these records' keys ahead of the others. Null if they have none. */
-  LogEntry.@Nullable Alarms overdue(Bytes records) {
+  LogEntry.@Nullable DueKeys overdue(Bytes records) {
     var keys = new ByteWriter();
     for (var all = new Records().reset(records.array(), records.from(), records.to());
         all.next(); ) {
@@ -311,7 +311,7 @@ public final class KeyedTask implements Task {
         Records.begin(keys, all.array(), all.keyOffset(), all.keyLength(), wake);
       }
     }
-    return keys.size() == 0 ? null : new LogEntry.Alarms(Bytes.of(keys));
+    return keys.size() == 0 ? null : new LogEntry.DueKeys(Bytes.of(keys));
   }
 
   /** The timer of the key at a cursor. */
@@ -336,7 +336,7 @@ public final class KeyedTask implements Task {
   }
 
   /** Whoever starts the task must load these before its first cause. */
-  public Tables tables() {
+  public TableCopies tables() {
     return tables;
   }
 

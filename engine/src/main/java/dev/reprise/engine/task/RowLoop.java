@@ -1,8 +1,8 @@
 package dev.reprise.engine.task;
 
 import dev.reprise.data.batch.Rows;
+import dev.reprise.engine.operator.EventSlot;
 import dev.reprise.engine.operator.KeyedLogic;
-import dev.reprise.engine.operator.Slot;
 import dev.reprise.engine.output.Outbox;
 
 /**
@@ -11,10 +11,10 @@ import dev.reprise.engine.output.Outbox;
  */
 final class RowLoop implements KeyedTask.RowHandler {
   private final KeyedLogic logic;
-  private final Slot slot;
+  private final EventSlot slot;
   private final Outbox outbox;
 
-  RowLoop(KeyedLogic logic, Slot slot, Outbox outbox) {
+  RowLoop(KeyedLogic logic, EventSlot slot, Outbox outbox) {
     this.logic = logic;
     this.slot = slot;
     this.outbox = outbox;

@@ -12,10 +12,10 @@ import dev.reprise.data.format.SetAside;
 import dev.reprise.data.format.SourceDecoder;
 import dev.reprise.data.skeleton.LinePacker;
 import dev.reprise.data.skeleton.SkeletonLearner;
-import dev.reprise.engine.effects.Pending;
+import dev.reprise.engine.effects.AnswerPending;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Logic;
-import dev.reprise.engine.output.Chain;
+import dev.reprise.engine.output.EmitterChain;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
@@ -54,7 +54,7 @@ public final class SourceTask implements Task {
   private boolean readingAlone;
 
   public SourceTask(Dataflow dataflow, Plan plan, LogHeader start) {
-    var chain = new Chain(dataflow, plan, start);
+    var chain = new EmitterChain(dataflow, plan, start);
     if (!(chain.stage.logic() instanceof Logic.Source<?> source)) {
       throw new IllegalArgumentException("in this code, " + start.operator() + " is not a source");
     }
@@ -159,7 +159,7 @@ public final class SourceTask implements Task {
           checkLeap(reached, allowed);
         }
         reached = Math.max(reached, allowed);
-      } catch (Pending e) {
+      } catch (AnswerPending e) {
         throw e;
       } catch (Throwable e) {
         throw failed(name, chunk, start, line, e);

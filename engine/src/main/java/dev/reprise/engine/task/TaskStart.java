@@ -30,7 +30,8 @@ public record TaskStart(
   }
 
   /** A keyed task that is ready for its first cause, with the state that its runner must close. */
-  public record Opened(KeyedTask task, KeyedState state, @Nullable AlarmIndex alarms) {}
+  public record Opened(
+      KeyedTask task, KeyedState state, @Nullable ClockTimerIndex clockTimerIndex) {}
 
   /** The task's keys' state. */
   public StartingState state() {
@@ -39,7 +40,7 @@ public record TaskStart(
 
   /** The broadcast tables that every task of its operator starts with. */
   public List<Cell> tables() {
-    return Tables.read(store, written, snapshots, plan, task.operator().name());
+    return TableCopies.read(store, written, snapshots, plan, task.operator().name());
   }
 
   /** Opens {@link #state}, or a copy of it. */
@@ -53,17 +54,17 @@ public record TaskStart(
     try {
       var keyed = new KeyedTask(dataflow, plan, header, state);
       tables.forEach(keyed.tables()::load);
-      return new Opened(keyed, state, keyed.hasAlarms() ? alarms(opener) : null);
+      return new Opened(keyed, state, keyed.hasClockTimers() ? clockTimerIndex(opener) : null);
     } catch (RuntimeException | Error e) {
       state.close();
       throw e;
     }
   }
 
-  private AlarmIndex alarms(StateOpener opener) {
+  private ClockTimerIndex clockTimerIndex(StateOpener opener) {
     List<TaskSnapshot> own =
         snapshots.stream().filter(it -> it.operator().equals(task.operator().name())).toList();
-    return new AlarmIndex(open(Runs.ofAlarms(own, firstGroup(), lastGroup()), opener));
+    return new ClockTimerIndex(open(Runs.ofClockTimers(own, firstGroup(), lastGroup()), opener));
   }
 
   private KeyedState open(List<Run> runs, StateOpener opener) {

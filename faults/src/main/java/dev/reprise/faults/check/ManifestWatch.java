@@ -7,12 +7,12 @@ import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Change;
 import dev.reprise.store.manifest.Entry;
-import dev.reprise.store.manifest.Envelope;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Fence;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.VersionedJson;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashSet;
@@ -167,7 +167,7 @@ public final class ManifestWatch {
   private Optional<Change> read(long number) throws IOException {
     try {
       String name = changeName(number);
-      return Optional.of(Envelope.open(name, store.read(name), Change.class));
+      return Optional.of(VersionedJson.open(name, store.read(name), Change.class));
     } catch (NoSuchFileException trimmed) {
       return Optional.empty();
     }

@@ -3,7 +3,7 @@ package dev.reprise.replay.audit;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Jars;
 import dev.reprise.replay.Scratch;
-import dev.reprise.replay.bundle.Counts;
+import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.replay.verify.Verdict;
@@ -57,16 +57,16 @@ public final class Auditor {
                   .formatted(
                       verdict,
                       pipeline,
-                      Counts.of(epochs, "listed epoch"),
-                      Counts.of(identical, "task"),
-                      Counts.of(events, "event"),
+                      Plurals.of(epochs, "listed epoch"),
+                      Plurals.of(identical, "task"),
+                      Plurals.of(events, "event"),
                       diverged,
                       unverified);
       return gaps + pending == 0
           ? audited
           : audited
               + "; not audited: gaps in %s, and %s pending"
-                  .formatted(Counts.of(gaps, "epoch"), pending);
+                  .formatted(Plurals.of(gaps, "epoch"), pending);
     }
   }
 

@@ -164,6 +164,6 @@ public record Contents(
     if (crash != null) {
       return "the crash of " + scope + ", which never committed";
     }
-    return cut == Cut.WHOLE_EPOCHS ? scope : Counts.of(events, "event") + " of " + scope;
+    return cut == Cut.WHOLE_EPOCHS ? scope : Plurals.of(events, "event") + " of " + scope;
   }
 }

@@ -20,7 +20,7 @@ import java.util.List;
  * <pre>
  * opening = 1 | JSON
  * step    = 2 | first event | events | count of numbers | each number, less the one before
- *             | log entries: the cause, its effects, and an output for each route
+ *             | log entries: the cause, its result, and an output for each route
  * closing = 3 | JSON
  * cell    = wake: i64 | key length | key | count of parts | each: id: i64, length, bytes
  *           | 0, or 1 and the value
@@ -53,7 +53,7 @@ final class FrameCodec {
         }
         var entries = new LogEncoder(out::write);
         entries.append(step.cause());
-        entries.append(step.effects());
+        entries.append(step.result());
         step.outputs().forEach(entries::append);
       }
     }
@@ -85,14 +85,14 @@ final class FrameCodec {
     var entries =
         new LogReader(new ByteArrayInputStream(in.array(), in.position(), in.remaining()));
     if (!(entries.next() instanceof LogEntry.Cause cause)
-        || !(entries.next() instanceof LogEntry.Effects effects)) {
-      throw new Malformed("a bundle has a step without a cause and its effects");
+        || !(entries.next() instanceof LogEntry.Result result)) {
+      throw new Malformed("a bundle has a step without a cause and its result");
     }
     List<LogEntry.Output> outputs = new ArrayList<>();
     while (entries.next() instanceof LogEntry.Output output) {
       outputs.add(output);
     }
-    return new Step(firstEvent, events, numbers, cause, effects, outputs);
+    return new Step(firstEvent, events, numbers, cause, result, outputs);
   }
 
   static void write(Cell cell, ByteWriter out) {

@@ -2,7 +2,7 @@ package dev.reprise.replay.bundle;
 
 import dev.reprise.capture.log.Fingerprint;
 import dev.reprise.capture.log.LogEntry;
-import dev.reprise.capture.log.Readings;
+import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.capture.log.Trace;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
@@ -31,7 +31,7 @@ public record Step(
     int events,
     List<Long> numbers,
     LogEntry.Cause cause,
-    LogEntry.Effects effects,
+    LogEntry.Result result,
     List<LogEntry.Output> outputs)
     implements Frame {
 
@@ -42,7 +42,7 @@ public record Step(
         0,
         List.of(),
         new LogEntry.Input(0, input, input, Bytes.EMPTY),
-        new LogEntry.Effects(emitted, Trace.EMPTY),
+        new LogEntry.Result(emitted, Trace.EMPTY),
         List.of());
   }
 
@@ -54,7 +54,7 @@ public record Step(
         1,
         List.of(),
         new LogEntry.Input(channel, Long.MIN_VALUE, Long.MIN_VALUE, record),
-        new LogEntry.Effects(Long.MIN_VALUE, new Trace.Builder().end(Fingerprint.NONE).build()),
+        new LogEntry.Result(Long.MIN_VALUE, new Trace.Builder().end(Fingerprint.NONE).build()),
         List.of());
   }
 
@@ -78,7 +78,7 @@ public record Step(
       case LogEntry.Lines lines -> lines.lines();
       case LogEntry.Input input -> input.records();
       case LogEntry.Timers timers -> timers.fired();
-      case LogEntry.Alarms alarms -> alarms.keys();
+      case LogEntry.DueKeys dueKeys -> dueKeys.keys();
     };
   }
 
@@ -91,7 +91,7 @@ public record Step(
     return switch (cause) {
       case LogEntry.Lines _ -> Event.Kind.LINE;
       case LogEntry.Input _ -> Event.Kind.RECORD;
-      case LogEntry.Timers _, LogEntry.Alarms _ -> Event.Kind.TIMER;
+      case LogEntry.Timers _, LogEntry.DueKeys _ -> Event.Kind.TIMER;
     };
   }
 
@@ -112,7 +112,7 @@ public record Step(
   /** Takes the step apart, with {@code next} giving the bytes of each output on a route. */
   public List<Event> split(IntFunction<Bytes> next) {
     var inputs = new ItemCursor(inputs(), kind() == Event.Kind.LINE);
-    Trace.Cursor trace = effects.trace().cursor();
+    Trace.Cursor trace = result.trace().cursor();
     List<Event> split = new ArrayList<>();
     while (split.size() < events) {
       List<LogEntry.Output> own = new ArrayList<>();
@@ -126,7 +126,7 @@ public record Step(
 
   /** Whether another run of this cause, with the same routes, had the same events and results. */
   public boolean sameAs(Step other) {
-    return effects.trace().agreesWith(other.effects.trace())
+    return result.trace().agreesWith(other.result.trace())
         && outputs.equals(other.outputs)
         && (kind() != Event.Kind.TIMER || inputs().equals(other.inputs()));
   }
@@ -145,7 +145,7 @@ public record Step(
 
   /** All that is left of a step for a key that has no event in it. */
   public Step withoutEvents() {
-    return watermarks(number(events), inputWatermark(), effects.watermark());
+    return watermarks(number(events), inputWatermark(), result.watermark());
   }
 
   /** This step with only some of its events, of which there is at least one. */
@@ -162,13 +162,14 @@ public record Step(
       trace.end(event.state());
     }
     List<Long> keptNumbers = kept.stream().map(Event::number).toList();
-    Readings readings = Readings.decode(effects.readings()).only(new TreeSet<>(keptNumbers));
+    OutsideReadings readings =
+        OutsideReadings.decode(result.readings()).only(new TreeSet<>(keptNumbers));
     return new Step(
         kept.getFirst().number(),
         kept.size(),
         keptNumbers,
         causeOf(kept.getFirst(), Bytes.of(inputs)),
-        new LogEntry.Effects(effects.watermark(), trace.build(), readings.encode()),
+        new LogEntry.Result(result.watermark(), trace.build(), readings.encode()),
         sent.entrySet().stream()
             .map(route -> new LogEntry.Output(route.getKey(), Bytes.of(route.getValue())))
             .toList());
@@ -190,7 +191,7 @@ public record Step(
         cause instanceof LogEntry.Timers timers
             ? new LogEntry.Timers(Event.first(last.input()).time(), last.key(), timers.fired())
             : cause;
-    return new Step(firstEvent, events, numbers, upToIt, effects, outputs)
+    return new Step(firstEvent, events, numbers, upToIt, result, outputs)
         .ending(Long.MIN_VALUE, Long.MIN_VALUE);
   }
 
@@ -199,7 +200,7 @@ public record Step(
       case LogEntry.Input input ->
           new LogEntry.Input(input.channel(), input.channelWatermark(), input.watermark(), inputs);
       case LogEntry.Timers timers -> new LogEntry.Timers(timers.time(), timers.key(), inputs);
-      case LogEntry.Alarms _ -> new LogEntry.Alarms(inputs);
+      case LogEntry.DueKeys _ -> new LogEntry.DueKeys(inputs);
       case LogEntry.Lines lines ->
           lines.part(first.input().from(), lines.firstLine() + first.number() - firstEvent, inputs);
     };
@@ -214,18 +215,18 @@ public record Step(
         cause instanceof LogEntry.Input batch
             ? new LogEntry.Input(batch.channel(), input, input, batch.records())
             : cause,
-        new LogEntry.Effects(emitted, effects.trace(), effects.readings()),
+        new LogEntry.Result(emitted, result.trace(), result.readings()),
         outputs);
   }
 
   /** This step with a trace of the same events that knows more of their states. */
   public Step traced(Trace trace) {
-    var fuller = new LogEntry.Effects(effects.watermark(), trace, effects.readings());
+    var fuller = new LogEntry.Result(result.watermark(), trace, result.readings());
     return new Step(firstEvent, events, numbers, cause, fuller, outputs);
   }
 
   public Step with(List<LogEntry.Output> newOutputs) {
-    return new Step(firstEvent, events, numbers, cause, effects, newOutputs);
+    return new Step(firstEvent, events, numbers, cause, result, newOutputs);
   }
 
   private static void append(Bytes bytes, ByteWriter to) {

@@ -12,8 +12,8 @@ import dev.reprise.replay.Progress;
 import dev.reprise.replay.Selection;
 import dev.reprise.replay.bundle.BundleWriter;
 import dev.reprise.replay.bundle.Contents;
-import dev.reprise.replay.bundle.Counts;
 import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.describe.Describer;
 import dev.reprise.replay.stored.Archive;
@@ -57,7 +57,7 @@ public final class BundleFetcher {
     @Override
     public String toString() {
       return "%s: %s (%s, %s)"
-          .formatted(file, scope, Counts.of(events, "event"), Counts.of(bytes, "byte"));
+          .formatted(file, scope, Plurals.of(events, "event"), Plurals.of(bytes, "byte"));
     }
   }
 
@@ -213,9 +213,9 @@ public final class BundleFetcher {
     Cell cell = crash.cell();
     try (var out = new BundleWriter(file)) {
       Bytes told = crash.readings() == null ? Bytes.EMPTY : Bytes.of(crash.readings());
-      var effects = new LogEntry.Effects(crash.header().emittedWatermark(), Trace.EMPTY, told);
+      var result = new LogEntry.Result(crash.header().emittedWatermark(), Trace.EMPTY, told);
       out.add(opening);
-      out.add(new Step(crash.event(), 0, List.of(), cause, effects, List.of()));
+      out.add(new Step(crash.event(), 0, List.of(), cause, result, List.of()));
       out.add(Frame.Closing.EARLY);
       if (cell != null) {
         out.add(cell);

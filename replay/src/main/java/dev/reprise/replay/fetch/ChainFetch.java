@@ -287,7 +287,7 @@ final class ChainFetch {
             if (step.events() > 0) {
               out.add(step.ending(Long.MIN_VALUE, watermark));
             }
-            watermark = Math.max(watermark, step.effects().watermark());
+            watermark = Math.max(watermark, step.result().watermark());
           }
         }
         out.add(Frame.Closing.EARLY);

@@ -1,7 +1,7 @@
 package dev.reprise.replay.fetch;
 
 import dev.reprise.replay.Selection;
-import dev.reprise.replay.bundle.Counts;
+import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.store.Parallel;
@@ -66,13 +66,13 @@ final class ChainWindow {
       if (!thrifty || cheap.isEmpty()) {
         throw new IllegalArgumentException(
             "--wide takes up to %s of logs, and these epochs have %s; leave it out, or give fewer --epochs"
-                .formatted(Counts.ofBytes(CHEAP_BYTES), Counts.ofBytes(bytes)));
+                .formatted(Plurals.ofBytes(CHEAP_BYTES), Plurals.ofBytes(bytes)));
       }
       captures.keySet().retainAll(cheap);
       limits.clear();
       limits.add(
           "The chain starts at epoch %s, as --wide takes up to %s of logs."
-              .formatted(captures.firstKey(), Counts.ofBytes(CHEAP_BYTES)));
+              .formatted(captures.firstKey(), Plurals.ofBytes(CHEAP_BYTES)));
     }
   }
 
@@ -86,7 +86,8 @@ final class ChainWindow {
       String why = null;
       if (taken == reach) {
         why =
-            "is more than %s away; --epochs N reaches further".formatted(Counts.of(reach, "epoch"));
+            "is more than %s away; --epochs N reaches further"
+                .formatted(Plurals.of(reach, "epoch"));
       } else if (epoch == null || epoch.operators().isEmpty()) {
         why = archive.whyNone(number, focus.plan().operators().getLast().name());
       } else if (!sameAsFocus(history.version(epoch.attempt()))) {

@@ -56,7 +56,7 @@ public final class KeySlice {
       out.add(step);
     }
     input = Math.max(input, step.inputWatermark());
-    emitted = Math.max(emitted, step.effects().watermark());
+    emitted = Math.max(emitted, step.result().watermark());
     nextEvent = step.number(step.events());
     keptInput = own ? input : keptInput;
     keptEmitted = own ? emitted : keptEmitted;

@@ -142,7 +142,7 @@ public final class Trimmer {
       keep(to < step.events() ? part.ending(inputWatermark, emittedWatermark) : part);
     }
     inputWatermark = Math.max(inputWatermark, step.inputWatermark());
-    emittedWatermark = Math.max(emittedWatermark, step.effects().watermark());
+    emittedWatermark = Math.max(emittedWatermark, step.result().watermark());
   }
 
   private void keep(Step step) throws IOException {

@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.data.bytes.Bytes;
-import dev.reprise.engine.task.Tables;
+import dev.reprise.engine.task.TableCopies;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.Scratch;
@@ -187,7 +187,7 @@ record Excerpt(Contents whole, Scratch scratch) {
           }
         }
         input = Math.max(input, step.inputWatermark());
-        emitted = Math.max(emitted, step.effects().watermark());
+        emitted = Math.max(emitted, step.result().watermark());
       }
     }
 
@@ -248,15 +248,15 @@ record Excerpt(Contents whole, Scratch scratch) {
     try (var out = new BundleWriter(file);
         Tape tape = part.tape()) {
       while (tape.next() instanceof Frame.Opening opening) {
-        tables.addAll(Tables.keys(opening.plan(), opening.header().operator()));
+        tables.addAll(TableCopies.keys(opening.plan(), opening.header().operator()));
         keys.addAll(tables);
         var slice = new KeySlice(opening, out);
         List<Plan.Route> routes = opening.plan().routes(opening.task());
         long before = opening.header().emittedWatermark();
         while (tape.next() instanceof Step step) {
           // Only a whole task's step has the watermark from after its lines.
-          long behind = part.contents().wholeTask() ? before : step.effects().watermark();
-          before = step.effects().watermark();
+          long behind = part.contents().wholeTask() ? before : step.result().watermark();
+          before = step.result().watermark();
           if (step.kind() != Event.Kind.LINE) {
             slice.cut(step, keys);
           } else {

@@ -13,8 +13,8 @@ import dev.reprise.replay.Progress;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Contents;
-import dev.reprise.replay.bundle.Counts;
 import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.bundle.Tape;
 import dev.reprise.replay.describe.Describer;
 import dev.reprise.replay.verify.WholeHashes;
@@ -253,7 +253,7 @@ public final class Keeper {
     }
     data.add(
         "their outputs and lookups in production, and "
-            + Counts.of(approvedLines, "approved line"));
+            + Plurals.of(approvedLines, "approved line"));
     if (!parameters.isEmpty()) {
       data.add("the values of the parameters " + String.join(", ", parameters));
     }
@@ -266,7 +266,7 @@ public final class Keeper {
     String fields = Describer.shape(task.schema(task.operator().inputSchema()));
     if (task.operator().keySchema() == null) {
       return "%s of %s, with %s and any others"
-          .formatted(Counts.of(events, "whole line"), task.operator().name(), fields);
+          .formatted(Plurals.of(events, "whole line"), task.operator().name(), fields);
     }
     List<String> keys = new ArrayList<>();
     part.forEachCell(cell ->
@@ -275,7 +275,7 @@ public final class Keeper {
                 + task.key(Bytes.of(cell.key()))));
     return "%s of %s in %s, with %s; and the state before, with %s"
         .formatted(
-            Counts.of(events, "event"),
+            Plurals.of(events, "event"),
             String.join(" and ", keys),
             task.operator().name(),
             fields,

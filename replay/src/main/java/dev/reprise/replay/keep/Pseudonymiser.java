@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.capture.log.LogEntry;
-import dev.reprise.capture.log.Readings;
+import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.json.SchemaJson;
@@ -172,30 +172,28 @@ public record Pseudonymiser(Pseudonyms pseudonyms, Scratch scratch) {
             : rewrite(was.input(), task.operator(), task, was.kind() == Event.Kind.RECORD);
     var is = new Event(was.number(), was.kind(), input, outputs, was.state());
     Step step =
-        one.only(List.of(is))
-            .stoppingAt(is)
-            .ending(one.inputWatermark(), one.effects().watermark());
-    var effects =
-        new LogEntry.Effects(
-            step.effects().watermark(),
-            step.effects().trace(),
-            rewrite(Readings.decode(step.effects().readings())).encode());
+        one.only(List.of(is)).stoppingAt(is).ending(one.inputWatermark(), one.result().watermark());
+    var result =
+        new LogEntry.Result(
+            step.result().watermark(),
+            step.result().trace(),
+            rewrite(OutsideReadings.decode(step.result().readings())).encode());
     return new Step(
-        step.firstEvent(), step.events(), step.numbers(), step.cause(), effects, step.outputs());
+        step.firstEvent(), step.events(), step.numbers(), step.cause(), result, step.outputs());
   }
 
-  private Readings rewrite(Readings readings) {
-    List<Readings.Asked> asked = new ArrayList<>();
-    for (Readings.Asked was : readings.asked()) {
-      Readings.Answer answer = was.answer();
+  private OutsideReadings rewrite(OutsideReadings readings) {
+    List<OutsideReadings.Asked> asked = new ArrayList<>();
+    for (OutsideReadings.Asked was : readings.asked()) {
+      OutsideReadings.Answer answer = was.answer();
       asked.add(
-          new Readings.Asked(
+          new OutsideReadings.Asked(
               was.event(),
-              new Readings.Question(was.question().lookup(), text(was.question().json())),
-              new Readings.Answer(
+              new OutsideReadings.Question(was.question().lookup(), text(was.question().json())),
+              new OutsideReadings.Answer(
                   answer.outcome(), text(answer.body()), answer.order(), answer.millis())));
     }
-    return new Readings(readings.clock(), readings.ticks(), asked);
+    return new OutsideReadings(readings.clock(), readings.ticks(), asked);
   }
 
   /** A line stays byte for byte as it was, unless something in it is replaced. */

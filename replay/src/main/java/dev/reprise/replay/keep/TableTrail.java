@@ -3,7 +3,7 @@ package dev.reprise.replay.keep;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Records;
 import dev.reprise.data.record.TableChange;
-import dev.reprise.engine.task.Tables;
+import dev.reprise.engine.task.TableCopies;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.state.Cell;
@@ -37,7 +37,7 @@ final class TableTrail {
         TableChange change = TableChange.read(Bytes.of(bytes));
         latest.compute(change.key(), (_, _) -> change.value() == null ? null : bytes);
       }
-      return Tables.cell(Bytes.of(table.key()), List.copyOf(latest.values()));
+      return TableCopies.cell(Bytes.of(table.key()), List.copyOf(latest.values()));
     }
 
     List<Step> since(Place earlier) {

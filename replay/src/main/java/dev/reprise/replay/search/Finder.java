@@ -9,8 +9,8 @@ import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.EventId;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Span;
-import dev.reprise.replay.bundle.Counts;
 import dev.reprise.replay.bundle.ItemCursor;
+import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.describe.CsvTrees;
 import dev.reprise.replay.describe.Trees;
 import dev.reprise.replay.stored.Archive;
@@ -134,7 +134,7 @@ public final class Finder {
               ? "Cannot tell: nothing matched in what could be searched."
               : (matches == 1 ? "1 match" : String.format(Locale.ROOT, "%,d matches", matches))
                   + " in "
-                  + Counts.of(epochs, "epoch");
+                  + Plurals.of(epochs, "epoch");
       return (counts + (limited ? "; stopped at the limit" : "") + "\n" + String.join("\n", notes))
           .strip();
     }

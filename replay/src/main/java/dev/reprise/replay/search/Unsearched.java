@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.reprise.replay.Expiries;
 import dev.reprise.replay.Span;
-import dev.reprise.replay.bundle.Counts;
+import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
@@ -56,7 +56,7 @@ final class Unsearched {
             "Not searched, %s: %s (%s%s)."
                 .formatted(
                     reason,
-                    Counts.of(epochs.size(), "epoch"),
+                    Plurals.of(epochs.size(), "epoch"),
                     epochs.stream().limit(MOST_NAMED).map(String::valueOf).collect(joining(", ")),
                     epochs.size() > MOST_NAMED ? ", ..." : "")));
     if (expired != null) {

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.reprise.capture.log.LogHeader;
-import dev.reprise.capture.log.Readings;
+import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.replay.CannotVerify;
@@ -124,13 +124,15 @@ public final class Listing {
         if (event.event().kind() != Event.Kind.TIMER) {
           json.set("input", Trees.of(moment.input()));
         }
-        for (Readings.Asked asked : event.lookups()) {
+        for (OutsideReadings.Asked asked : event.lookups()) {
           json.withArrayProperty("lookups")
               .addObject()
               .put("lookup", asked.question().lookup())
               .<ObjectNode>set("question", Trees.of(asked.question().json()))
               .set(
-                  asked.answer().outcome() == Readings.Outcome.ANSWERED ? "answer" : "failure",
+                  asked.answer().outcome() == OutsideReadings.Outcome.ANSWERED
+                      ? "answer"
+                      : "failure",
                   Trees.of(asked.answer().text()));
         }
         ArrayNode outputs = json.putArray("outputs");

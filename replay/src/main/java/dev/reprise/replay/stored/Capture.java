@@ -2,7 +2,7 @@ package dev.reprise.replay.stored;
 
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Keys;
-import dev.reprise.engine.task.Tables;
+import dev.reprise.engine.task.TableCopies;
 import dev.reprise.engine.task.TaskStart;
 import dev.reprise.engine.upgrade.StartingState;
 import dev.reprise.state.Cell;
@@ -87,7 +87,7 @@ public record Capture(
 
   /** The broadcast tables that every task of an operator began with. Its bundles need them all. */
   public List<Cell> startingTables(String operator) {
-    return Tables.read(store, startingPlan, starting, plan(), operator);
+    return TableCopies.read(store, startingPlan, starting, plan(), operator);
   }
 
   public Cell closingCell(String operator, byte[] key) throws IOException {

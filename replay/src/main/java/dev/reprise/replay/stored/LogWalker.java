@@ -60,18 +60,18 @@ final class LogWalker {
         }
         case LogEntry.Trailer last -> trailer = last;
         case LogEntry.Aligned _, LogEntry.Output _, LogEntry.Anchors _ -> between.accept(entry);
-        case LogEntry.Header _, LogEntry.Effects _ -> throw new Malformed("a log is out of order");
+        case LogEntry.Header _, LogEntry.Result _ -> throw new Malformed("a log is out of order");
       }
     }
     return null;
   }
 
   private Step step(LogEntry.Cause cause) throws IOException {
-    if (!(entries.next() instanceof LogEntry.Effects effects)) {
-      throw new Malformed("a log has a cause without its effects");
+    if (!(entries.next() instanceof LogEntry.Result result)) {
+      throw new Malformed("a log has a cause without its result");
     }
     System.arraycopy(sent, 0, sentBefore, 0, sent.length);
-    var step = new Step(events, effects.trace().count(sent), List.of(), cause, effects, List.of());
+    var step = new Step(events, result.trace().count(sent), List.of(), cause, result, List.of());
     events += step.events();
     channel = -1;
     arrival = 0;

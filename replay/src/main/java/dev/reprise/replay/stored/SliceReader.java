@@ -7,7 +7,7 @@ import dev.reprise.capture.log.SegmentNotes;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
-import dev.reprise.engine.task.Tables;
+import dev.reprise.engine.task.TableCopies;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.ItemCursor;
@@ -60,7 +60,7 @@ public final class SliceReader {
     this.capture = capture;
     this.task = task;
     this.routes = capture.plan().routes(task);
-    this.tables = Tables.keys(capture.plan(), task.operator().name());
+    this.tables = TableCopies.keys(capture.plan(), task.operator().name());
     IndexedLog own = new IndexedLog(capture, task);
     this.log = own;
     this.opening = BackgroundRead.of(() -> StepReader.opening(own.header(), capture, task));

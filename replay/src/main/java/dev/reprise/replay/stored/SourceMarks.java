@@ -40,7 +40,7 @@ final class SourceMarks {
     var source = new SourceMarks(capture, task);
     source.mark();
     for (Step step; (step = source.walker.next()) != null; ) {
-      source.watermark = step.effects().watermark();
+      source.watermark = step.result().watermark();
       source.markIfDue();
     }
     source.mark();

@@ -51,7 +51,7 @@ public final class TouchedKeys {
       watermark = opening.header().watermark();
       emitted = opening.header().emittedWatermark();
     } else if (frame instanceof Step step) {
-      emitted = Math.max(emitted, step.effects().watermark());
+      emitted = Math.max(emitted, step.result().watermark());
       if (step.cause() instanceof LogEntry.Input input) {
         watermark = Math.max(watermark, input.watermark());
       }

@@ -6,7 +6,7 @@ import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.Code;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
-import dev.reprise.replay.bundle.Counts;
+import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.verify.NarratedEvent;
 import dev.reprise.replay.verify.Narration;
 import java.io.IOException;
@@ -74,7 +74,7 @@ public record Lineage(
         if (part.contents().events() > EVENTS_A_PART) {
           notes.add(
               "Only the last %s of %s were looked at."
-                  .formatted(Counts.of(EVENTS_A_PART, "event"), part.contents().operator()));
+                  .formatted(Plurals.of(EVENTS_A_PART, "event"), part.contents().operator()));
         }
       }
       return new Tracer(narrations, bundle.contents()).trace(notes);

@@ -116,7 +116,8 @@ final class Tracer {
     }
     Set<TreeJson.Timer> left = timers(timer, timer.after());
     Set<TreeJson.Timer> due = timers(timer, timer.before());
-    // An alarm fires all that the clock has passed, and not only the timer that it came for.
+    // A visit to a due key fires all that the clock has passed, and not only the timer that it came
+    // for.
     Set<TreeJson.Timer> open =
         due.stream().filter(it -> it.time() == time || !left.contains(it)).collect(toSet());
     if (open.stream().noneMatch(it -> it.time() == time)) {

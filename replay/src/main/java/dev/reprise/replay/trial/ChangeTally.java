@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.reprise.replay.EventId;
 import dev.reprise.replay.bundle.Contents;
-import dev.reprise.replay.bundle.Counts;
+import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.verify.Pairing;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -162,7 +162,7 @@ public record ChangeTally(
   @Override
   public String toString() {
     List<String> lines = new ArrayList<>();
-    String changes = "This code changes " + Counts.of(changed, "event");
+    String changes = "This code changes " + Plurals.of(changed, "event");
     lines.add(
         skipped == 0
             ? String.format(Locale.ROOT, "%s; production had %,d.", changes, events)
@@ -176,7 +176,7 @@ public record ChangeTally(
     rows.forEach(row -> lines.add("  " + row));
     thrown.stream().limit(THROWN_SHOWN).forEach(it -> lines.add("It throws " + it));
     if (thrown.size() > THROWN_SHOWN) {
-      lines.add("It throws " + Counts.of(thrown.size() - THROWN_SHOWN, "more time") + ".");
+      lines.add("It throws " + Plurals.of(thrown.size() - THROWN_SHOWN, "more time") + ".");
     }
     // What is wrong about an input usually lies in the events that it led to.
     if (fetchedFor != null && (focus != null || EventId.parse(fetchedFor) == null)) {

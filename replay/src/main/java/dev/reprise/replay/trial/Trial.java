@@ -5,7 +5,7 @@ import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Jars;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Scratch;
-import dev.reprise.replay.bundle.Counts;
+import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.verify.Verdict;
 import dev.reprise.store.Store;
@@ -60,7 +60,7 @@ public record Trial(
         "%s: %s of %s, from %s to %s%s"
             .formatted(
                 verdict,
-                Counts.of(epochs.size(), "epoch"),
+                Plurals.of(epochs.size(), "epoch"),
                 pipeline,
                 epochs.getFirst(),
                 epochs.getLast(),

@@ -11,7 +11,7 @@ import dev.reprise.replay.Progress;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.Selection;
 import dev.reprise.replay.bundle.Bundle;
-import dev.reprise.replay.bundle.Counts;
+import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.describe.Divergence;
 import dev.reprise.replay.fetch.BundleFetcher;
 import dev.reprise.replay.stored.Archive;
@@ -181,7 +181,7 @@ final class TrialRun {
         .forEach((name, gaps) ->
             unverified.add(
                 "%s has no capture in %s from epoch %s on"
-                    .formatted(name, Counts.of(gaps, "epoch"), from)));
+                    .formatted(name, Plurals.of(gaps, "epoch"), from)));
     long expired =
         history.lastEpoch()
             - from
@@ -286,7 +286,7 @@ final class TrialRun {
     if (all > tried.size()) {
       notes.add(
           "Not tried: %s. A change there, and all that follows from it, is not seen here. For more: --epochs N, up to %s."
-              .formatted(Counts.of(all - tried.size(), "older epoch"), all));
+              .formatted(Plurals.of(all - tried.size(), "older epoch"), all));
     }
     return notes;
   }

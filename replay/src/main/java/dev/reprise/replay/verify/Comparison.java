@@ -7,8 +7,8 @@ import dev.reprise.data.codec.SameBytes;
 import dev.reprise.engine.effects.UnansweredCall;
 import dev.reprise.engine.task.EventFailed;
 import dev.reprise.replay.bundle.Contents;
-import dev.reprise.replay.bundle.Counts;
 import dev.reprise.replay.bundle.Event;
+import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.describe.Describer;
 import dev.reprise.replay.describe.Divergence;
@@ -149,8 +149,8 @@ public final class Comparison {
   }
 
   @Nullable Divergence watermark(Step recorded, Step replayed) {
-    long was = recorded.effects().watermark();
-    long is = replayed.effects().watermark();
+    long was = recorded.result().watermark();
+    long is = replayed.result().watermark();
     return was == is
         ? null
         : at(
@@ -212,8 +212,8 @@ public final class Comparison {
     return Side.words(
         "%s, %s, state digest %016x"
             .formatted(
-                Counts.of(trailer.events(), "event"),
-                Counts.of(trailer.outputs(), "output"),
+                Plurals.of(trailer.events(), "event"),
+                Plurals.of(trailer.outputs(), "output"),
                 trailer.stateDigest()));
   }
 

@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
-import dev.reprise.capture.log.Readings;
+import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.replay.EventId;
 import dev.reprise.replay.bundle.Event;
@@ -34,14 +34,14 @@ public record HandledEvent(
     boolean added,
     @Nullable Cell before,
     @Nullable Cell after,
-    List<Readings.Asked> lookups) {
+    List<OutsideReadings.Asked> lookups) {
 
   /** Production's events in a step. In a crash's, the one event never ended. */
   public static List<HandledEvent> recorded(
       LogHeader log, Describer task, Step step, boolean crash) {
     var asked =
-        Readings.decode(step.effects().readings()).asked().stream()
-            .collect(groupingBy(Readings.Asked::event));
+        OutsideReadings.decode(step.result().readings()).asked().stream()
+            .collect(groupingBy(OutsideReadings.Asked::event));
     return (crash ? List.of(Event.unfinished(step)) : step.split(task.routes()))
         .stream()
             .map(it ->
@@ -131,7 +131,9 @@ public record HandledEvent(
         lookups.stream()
             .map(it ->
                 it.question()
-                    + (it.answer().outcome() == Readings.Outcome.ANSWERED ? " gave " : " failed: ")
+                    + (it.answer().outcome() == OutsideReadings.Outcome.ANSWERED
+                        ? " gave "
+                        : " failed: ")
                     + it.answer().text())
             .toList(),
         event.outputs().stream()

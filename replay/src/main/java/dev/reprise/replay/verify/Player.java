@@ -150,7 +150,7 @@ public final class Player {
             ? state.firstDue(Math.min(upTo, task.watermark()), dueKey)
             : KeyedState.NO_WAKE;
     var timer = new LogEntry.Timers(time, Bytes.of(dueKey), Bytes.EMPTY);
-    var none = new LogEntry.Effects(upTo, Trace.EMPTY);
+    var none = new LogEntry.Result(upTo, Trace.EMPTY);
     return time == KeyedState.NO_WAKE
         ? null
         : play(new Step(number, 0, List.of(), timer, none, List.of()));
@@ -159,7 +159,7 @@ public final class Player {
   /** Plays a step's cause with its readings, and gives the events the step's numbers. */
   public Played play(Step recorded) {
     LogEntry.Cause cause = recorded.cause();
-    Bytes readings = recorded.effects().readings();
+    Bytes readings = recorded.result().readings();
     outside.play(readings, new EventNumbers(recorded, task));
     Outbox outbox = task.outbox();
     int routes = outbox.routes().size();
@@ -179,10 +179,10 @@ public final class Player {
         cause instanceof LogEntry.Timers timers
             ? new LogEntry.Timers(timers.time(), timers.key(), outbox.trace().fired())
             : cause;
-    var effects = new LogEntry.Effects(task.emittedWatermark(), outbox.trace().trace(), readings);
+    var result = new LogEntry.Result(task.emittedWatermark(), outbox.trace().trace(), readings);
     int events = (int) (outbox.events() - before);
     return new Played(
-        new Step(recorded.firstEvent(), events, recorded.numbers(), played, effects, outputs),
+        new Step(recorded.firstEvent(), events, recorded.numbers(), played, result, outputs),
         failure);
   }
 

@@ -216,8 +216,7 @@ public final class Rerun implements AutoCloseable {
 
   private void accept(Frame frame) throws IOException, CannotVerify {
     if (failure() == null) {
-      emitted =
-          frame instanceof Step step ? Math.max(emitted, step.effects().watermark()) : emitted;
+      emitted = frame instanceof Step step ? Math.max(emitted, step.result().watermark()) : emitted;
       verifier().accept(frame);
     }
   }
@@ -231,7 +230,7 @@ public final class Rerun implements AutoCloseable {
             : step.kind() == Event.Kind.TIMER ? step.withoutEvents() : step;
     // A slice lacks the other keys' timers, which held production's watermark back.
     long watermark =
-        step.kind() == Event.Kind.LINE ? emitted : Math.min(emitted, step.effects().watermark());
+        step.kind() == Event.Kind.LINE ? emitted : Math.min(emitted, step.result().watermark());
     tap.add(part, own.ending(step.inputWatermark(), watermark));
     List<Event> events = own.split(routes);
     for (Event event : events) {

@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.record.Records;
-import dev.reprise.engine.task.Tables;
+import dev.reprise.engine.task.TableCopies;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Frame;
@@ -49,7 +49,7 @@ final class Retyped {
 
   Bytes convert(Bytes record) {
     if (upgrade == null
-        || Tables.keys(opening.plan(), opening.header().operator())
+        || TableCopies.keys(opening.plan(), opening.header().operator())
             .contains(Event.key(Event.first(record)))) {
       return record;
     }

@@ -218,7 +218,7 @@ final class Splice {
       for (Edit edit : added.getOrDefault(i, List.of())) {
         if (edit.isAddedLate() && i < steps.size() && steps.get(i).inputWatermark() > edit.behind) {
           // A slice has only the last of several rises, and the sender's own came on the way.
-          long emitted = Math.min(edit.behind, steps.get(i).effects().watermark());
+          long emitted = Math.min(edit.behind, steps.get(i).result().watermark());
           fed.add(new Fed(Step.watermarks(next, edit.behind, emitted), false));
         }
         fed.add(new Fed(Step.ofRecord(next, edit.channel, Objects.requireNonNull(edit.is)), true));
@@ -234,7 +234,7 @@ final class Splice {
                     ? step.withoutEvents()
                     : isRecord(step) ? step.reading(record, routes) : step,
                 false,
-                slicedSource ? step.effects().watermark() : Long.MIN_VALUE));
+                slicedSource ? step.result().watermark() : Long.MIN_VALUE));
         next = step.number(step.events());
       }
     }
@@ -254,7 +254,7 @@ final class Splice {
       if (frame instanceof Step step) {
         for (Step one : step.singly(routes)) {
           if (slicedSource) {
-            steps.add(one.ending(Long.MIN_VALUE, step.effects().watermark()));
+            steps.add(one.ending(Long.MIN_VALUE, step.result().watermark()));
           } else if (watermarksApart && isRecord(one)) {
             steps.add(one.ending(Long.MIN_VALUE, Long.MIN_VALUE));
             steps.add(one.withoutEvents());

@@ -3,7 +3,7 @@ package dev.reprise.replay.verify;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.reprise.replay.CannotVerify;
-import dev.reprise.replay.bundle.Counts;
+import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.describe.Divergence;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +60,8 @@ public record Verdict(
   public String toString() {
     var text = new StringBuilder(verdict + ": " + scope);
     if (verdict == Outcome.IDENTICAL) {
-      text.append(" (%s, %s)".formatted(Counts.of(events, "event"), Counts.of(outputs, "output")));
+      text.append(
+          " (%s, %s)".formatted(Plurals.of(events, "event"), Plurals.of(outputs, "output")));
     }
     if (divergence != null) {
       text.append("\n  ").append(divergence.toString().replace("\n", "\n  "));

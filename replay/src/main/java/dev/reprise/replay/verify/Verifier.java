@@ -16,7 +16,7 @@ import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.bundle.Tape;
 import dev.reprise.replay.describe.Divergence;
 import dev.reprise.replay.stored.Capture;
-import dev.reprise.runtime.Environment;
+import dev.reprise.runtime.JvmSettings;
 import dev.reprise.state.Cell;
 import dev.reprise.state.KeyedState;
 import dev.reprise.store.manifest.Plan;
@@ -236,17 +236,17 @@ public final class Verifier implements AutoCloseable {
       byFingerprint |=
           recorded.events() > 0
               && recorded.kind() != Event.Kind.LINE
-              && !recorded.effects().trace().hasWholeHashes();
+              && !recorded.result().trace().hasWholeHashes();
       events += compare.matched();
-      outputs += divergence == null ? recorded.effects().trace().outputs(recorded.events()) : 0;
+      outputs += divergence == null ? recorded.result().trace().outputs(recorded.events()) : 0;
     }
     nextEvent = recorded.number(recorded.events());
     Divergence watermark =
         contents.wholeTask() && divergence == null
             ? compare.watermark(recorded, played.step())
             : null;
-    if (recorded.effects().watermark() > emitted) {
-      emitted = recorded.effects().watermark();
+    if (recorded.result().watermark() > emitted) {
+      emitted = recorded.result().watermark();
       fireOverdue(compare);
     }
     divergence = divergence == null ? watermark : divergence;
@@ -372,7 +372,7 @@ public final class Verifier implements AutoCloseable {
 
   /** The settings that differ from production's, which may explain a divergence. */
   private @Nullable String environment() {
-    Map<String, String> here = Environment.current();
+    Map<String, String> here = JvmSettings.current();
     List<String> differences = new ArrayList<>();
     new TreeMap<>(player().opening.header().environment())
         .forEach((name, there) -> {

@@ -34,7 +34,7 @@ public final class WholeHashes implements Tape {
       throws IOException {
     this.recorded = bundle.tape();
     this.production =
-        new Verifier(bundle, code, scratch).listen((_, step) -> played = step.effects().trace());
+        new Verifier(bundle, code, scratch).listen((_, step) -> played = step.result().trace());
   }
 
   @Override

@@ -202,8 +202,8 @@ class AlteredLogTest {
     alter(
         "in",
         entry ->
-            entry instanceof LogEntry.Effects it
-                ? new LogEntry.Effects(it.watermark() ^ 1, it.trace(), it.readings())
+            entry instanceof LogEntry.Result it
+                ? new LogEntry.Result(it.watermark() ^ 1, it.trace(), it.readings())
                 : entry);
 
     assertOnlyDivergence("in", Kind.WATERMARK);

@@ -60,7 +60,7 @@ class BlameTest {
   void aClockTimerIsNotBlamedOnALaterRecord() throws Exception {
     try (var run = new Recording(dir, 1, Reminders.class)) {
       feed(feed(feed(run, 1, "alarm", 1, 1500), 2, "count", 2, 0), 3, "count", 3, 0);
-      // Three lines, three records, the alarm and the record that it sends.
+      // Three lines, three records, the clock timer and the record that it sends.
       run.start(1, Set.of("in", "ledger", "branches")).commitAfter(7).stop();
 
       Lineage lineage = trace(run, "{\"id\":1,\"branch\":\"a\"");

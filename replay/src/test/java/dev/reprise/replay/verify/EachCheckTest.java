@@ -166,7 +166,7 @@ class EachCheckTest {
         withStep(
             task,
             step -> step.kind() == Event.Kind.RECORD,
-            step -> step.ending(step.inputWatermark(), step.effects().watermark() - 1)),
+            step -> step.ending(step.inputWatermark(), step.result().watermark() - 1)),
         Kind.WATERMARK);
   }
 

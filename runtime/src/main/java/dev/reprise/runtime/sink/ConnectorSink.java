@@ -36,19 +36,19 @@ public final class ConnectorSink implements PartSink {
   }
 
   @Override
-  public void publish(CommittedParts parts, Crew crew) throws IOException {
+  public void publish(CommittedParts parts, PublishingNodes publishers) throws IOException {
     Sink.Output output = parts.forSink(here.store, () -> {});
     if (!(loaded.sink() instanceof ParallelSink sink)) {
       loaded.sink().publish(output);
     } else if (!sink.has(output)) {
-      Map<Integer, Errand> errands = new TreeMap<>();
+      Map<Integer, PublishingErrand> errands = new TreeMap<>();
       parts.parts().stream()
-          .collect(groupingBy(part -> part.share() % crew.size()))
-          .forEach(
-              (place, own) -> errands.put(place, new Errand.Send(submission, parts.only(own))));
-      errands.keySet().removeAll(crew.run(errands).keySet());
+          .collect(groupingBy(part -> part.share() % publishers.size()))
+          .forEach((place, own) ->
+              errands.put(place, new PublishingErrand.Send(submission, parts.only(own))));
+      errands.keySet().removeAll(publishers.run(errands).keySet());
       // Each takes as much memory as a node's whole share.
-      for (Errand left : errands.values()) {
+      for (PublishingErrand left : errands.values()) {
         here.run(left, opener, threads, () -> {});
       }
       sink.published(output);

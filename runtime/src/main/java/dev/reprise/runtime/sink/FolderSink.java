@@ -42,13 +42,16 @@ public final class FolderSink implements PartSink {
   }
 
   @Override
-  public void publish(CommittedParts output, Crew crew) throws IOException {
+  public void publish(CommittedParts output, PublishingNodes publishers) throws IOException {
     Map<String, Content> files = new TreeMap<>();
-    var makers = new Makers(output.epoch(), crew);
+    var makers = new Makers(output.epoch(), publishers);
     for (OutgoingPart part : output.parts()) {
       PartFile file = PartFile.of(store, part, to);
       files.put(file.name(), file);
-      makers.files.computeIfAbsent(part.task() % crew.size(), _ -> new ArrayList<>()).add(file);
+      makers
+          .files
+          .computeIfAbsent(part.task() % publishers.size(), _ -> new ArrayList<>())
+          .add(file);
     }
     claimed().publish(output.epoch(), output.committed(), files, output::checkOwn, makers, threads);
   }
@@ -57,21 +60,22 @@ public final class FolderSink implements PartSink {
   private final class Makers implements OutputFolder.Helpers {
     final Map<Integer, List<PartFile>> files = new TreeMap<>();
     private final long epoch;
-    private final Crew crew;
+    private final PublishingNodes publishers;
 
-    Makers(long epoch, Crew crew) {
+    Makers(long epoch, PublishingNodes publishers) {
       this.epoch = epoch;
-      this.crew = crew;
+      this.publishers = publishers;
     }
 
     @Override
     public Map<String, String> hide() throws IOException {
-      Map<Integer, Errand> errands = new TreeMap<>();
+      Map<Integer, PublishingErrand> errands = new TreeMap<>();
       files.forEach((place, own) ->
           errands.put(
-              place, new Errand.Hide(to, epoch, own.stream().map(PartFile::part).toList())));
+              place,
+              new PublishingErrand.Hide(to, epoch, own.stream().map(PartFile::part).toList())));
       Map<String, String> tickets = new TreeMap<>();
-      crew.run(errands).values().forEach(tickets::putAll);
+      publishers.run(errands).values().forEach(tickets::putAll);
       // A node that could not hide its files would only hold up their showing.
       files.values().removeIf(own -> !tickets.containsKey(own.getFirst().name()));
       return tickets;
@@ -79,15 +83,15 @@ public final class FolderSink implements PartSink {
 
     @Override
     public Set<String> show(long madeMillis, Map<String, String> tickets) throws IOException {
-      Map<Integer, Errand.Show> errands = new TreeMap<>();
+      Map<Integer, PublishingErrand.Show> errands = new TreeMap<>();
       files.forEach((place, own) -> {
         Map<String, String> some = new TreeMap<>();
         for (PartFile file : own) {
           some.compute(file.name(), (name, _) -> tickets.get(name));
         }
-        errands.put(place, new Errand.Show(to, epoch, madeMillis, some));
+        errands.put(place, new PublishingErrand.Show(to, epoch, madeMillis, some));
       });
-      errands.keySet().retainAll(crew.run(new TreeMap<>(errands)).keySet());
+      errands.keySet().retainAll(publishers.run(new TreeMap<>(errands)).keySet());
       return errands.values().stream()
           .flatMap(done -> done.tickets().keySet().stream())
           .collect(Collectors.toSet());

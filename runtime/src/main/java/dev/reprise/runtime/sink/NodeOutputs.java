@@ -58,9 +58,9 @@ public final class NodeOutputs implements AutoCloseable {
    *
    * @param progress is called, on any thread, as each is made
    */
-  public synchronized CompletableFuture<?> prepare(Errand errand, Runnable progress) {
+  public synchronized CompletableFuture<?> prepare(PublishingErrand errand, Runnable progress) {
     List<CompletableFuture<?>> awaited = new ArrayList<>();
-    if (errand instanceof Errand.Hide(var to, var epoch, var parts)) {
+    if (errand instanceof PublishingErrand.Hide(var to, var epoch, var parts)) {
       Set<StoredObject> wanted = parts.stream().map(OutgoingPart::object).collect(toSet());
       for (EarlyCopy copy : copies.values()) {
         if (copy.to.equals(to) && wanted.contains(copy.file.part().object())) {
@@ -75,19 +75,19 @@ public final class NodeOutputs implements AutoCloseable {
 
   /** Does an errand, and returns its tickets, if it has any. */
   public Map<String, String> run(
-      Errand errand, LoadedSink.Opener opener, Executor threads, Runnable progress)
+      PublishingErrand errand, LoadedSink.Opener opener, Executor threads, Runnable progress)
       throws IOException {
     return switch (errand) {
-      case Errand.Hide hide ->
+      case PublishingErrand.Hide hide ->
           folders.use(hide.to(), (folder, _) -> hide(folder, hide, threads, progress));
-      case Errand.Show show ->
+      case PublishingErrand.Show show ->
           folders.use(
               show.to(),
               (folder, _) -> {
                 folder.show(show.epoch(), show.madeMillis(), show.tickets(), threads);
                 return Map.of();
               });
-      case Errand.Send send -> {
+      case PublishingErrand.Send send -> {
         sinks.send(send, opener, progress);
         yield Map.of();
       }
@@ -95,7 +95,7 @@ public final class NodeOutputs implements AutoCloseable {
   }
 
   private Map<String, String> hide(
-      OutputFolder folder, Errand.Hide errand, Executor threads, Runnable progress)
+      OutputFolder folder, PublishingErrand.Hide errand, Executor threads, Runnable progress)
       throws IOException {
     Map<String, String> tickets = new ConcurrentSkipListMap<>();
     Parallel.forEach(

@@ -33,7 +33,8 @@ final class OpenSinks {
     this.millis = millis;
   }
 
-  void send(Errand.Send errand, LoadedSink.Opener opener, Runnable progress) throws IOException {
+  void send(PublishingErrand.Send errand, LoadedSink.Opener opener, Runnable progress)
+      throws IOException {
     var key = new Key(errand.to(), errand.submission().code(), errand.shares().publisher());
     Sink.Output output = errand.shares().forSink(store, progress);
     Idle kept = idle.remove(key);

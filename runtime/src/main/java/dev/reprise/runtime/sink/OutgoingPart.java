@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.reprise.api.connect.Sink;
 import dev.reprise.data.bytes.Bytes;
-import dev.reprise.data.format.Outgoing;
+import dev.reprise.data.format.OutgoingValues;
 import dev.reprise.data.format.OutputFile;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Encoding;
@@ -99,6 +99,6 @@ public record OutgoingPart(
 
   /** Passes on the records in its staged lines. */
   void pass(Bytes lines, Sink.Receiver receiver) throws IOException {
-    Courier.pass(lines, ids, first, Outgoing.before(receiver, encoding));
+    AtLeastOnceSender.pass(lines, ids, first, OutgoingValues.before(receiver, encoding));
   }
 }

@@ -10,5 +10,5 @@ public interface PartSink extends Closeable {
   default void prepare() throws IOException {}
 
   /** As {@link Sink#publish}. */
-  void publish(CommittedParts output, Crew crew) throws IOException;
+  void publish(CommittedParts output, PublishingNodes publishers) throws IOException;
 }

@@ -94,7 +94,7 @@ final class DeletedFiles {
     } catch (NoSuchFileException _) {
       found = null;
     }
-    if (found == null && !source.sightings().rolledBack().contains(name)) {
+    if (found == null && !source.seenFiles().rolledBack().contains(name)) {
       return null;
     }
     files.remove(name);

@@ -87,14 +87,14 @@ final class FileReader implements Source.Reader {
 
   /** Checks that a followed file still has what was read of it before a rollback or a step back. */
   void takeUp(boolean isNew) throws IOException {
-    for (ReadSoFar reached : source.sightings().claim(name)) {
+    for (ReadSoFar reached : source.seenFiles().claim(name)) {
       read = read.with(0, false);
       if (!source.lost.contains(name) && !has(name, reached)) {
         throw missing("was deleted or replaced, and what was read of it must be read again");
       }
     }
     if (isNew) {
-      source.sightings().saw(name, read);
+      source.seenFiles().saw(name, read);
     }
   }
 
@@ -108,7 +108,7 @@ final class FileReader implements Source.Reader {
   }
 
   private IOException missing(String how) throws IOException {
-    source.sightings().await();
+    source.seenFiles().await();
     return new IOException(
         "%s in %s %s: put it back. To go on without those records, add lost=%s to the input's options with `reprise upgrade --in`"
             .formatted(name, folder.url(), how, URLEncoder.encode(name, UTF_8)));
@@ -157,7 +157,7 @@ final class FileReader implements Source.Reader {
       }
       read = read.with(0, lengthSeen == read.offset());
       if (read.offset() > before.offset() || (before.all() && !read.all())) {
-        source.sightings().saw(name, read);
+        source.seenFiles().saw(name, read);
       }
       return noteHoldUp(status, now);
     } catch (NoSuchFileException _) {
@@ -175,7 +175,7 @@ final class FileReader implements Source.Reader {
       }
       checkNotRenamed();
       source.ended();
-      source.sightings().gone(name);
+      source.seenFiles().gone(name);
       source.deleted().add(name, read, linesRead);
       source.holdUps.remove(name);
       gone = true;

@@ -49,7 +49,7 @@ public final class FolderSource implements Source {
   /** For each file whose records wait, a sentence that says why. */
   final NavigableMap<String, String> holdUps = new ConcurrentSkipListMap<>();
 
-  private @Nullable Sightings sightings;
+  private @Nullable SeenFiles seenFiles;
   private @Nullable DeletedFiles deleted;
 
   /** Which directory had the folder's name when it last held a file. */
@@ -81,12 +81,12 @@ public final class FolderSource implements Source {
   }
 
   /** A task that follows the folder calls this before it opens a file. */
-  public void noteIn(Sightings seen) {
-    sightings = seen;
+  public void noteIn(SeenFiles seen) {
+    seenFiles = seen;
   }
 
-  Sightings sightings() {
-    return Objects.requireNonNull(sightings);
+  SeenFiles seenFiles() {
+    return Objects.requireNonNull(seenFiles);
   }
 
   /** Starts from the deleted files that a snapshot remembers for this task. */
@@ -151,7 +151,7 @@ public final class FolderSource implements Source {
       lister.start();
       patrol.start();
       var names = new TreeSet<>(last.lengths().keySet());
-      names.addAll(sightings().rolledBack());
+      names.addAll(seenFiles().rolledBack());
       return List.copyOf(names);
     }
     lister.rethrow();

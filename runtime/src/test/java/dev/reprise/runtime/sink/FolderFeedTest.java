@@ -105,7 +105,7 @@ class FolderFeedTest {
 
   /** What the copies hold that an errand gets. */
   private List<String> hide() throws IOException {
-    var errand = new Errand.Hide(to, 1, List.copyOf(parts));
+    var errand = new PublishingErrand.Hide(to, 1, List.copyOf(parts));
     node.prepare(errand, () -> {}).join();
     List<String> contents = new ArrayList<>();
     for (String ticket : node.run(errand, null, Runnable::run, () -> {}).values()) {

@@ -80,7 +80,7 @@ public record History(
    * @throws IllegalStateException if the change breaks the commit protocol
    */
   public History after(Change next) {
-    return new Fold(this).apply(next).history();
+    return new HistoryFold(this).apply(next).history();
   }
 
   public Setbacks setbacks() {

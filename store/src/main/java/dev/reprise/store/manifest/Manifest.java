@@ -155,7 +155,7 @@ public final class Manifest {
     var change = new Change(base.change() + 1, fence, nowMillis, entries);
     History next = base.after(change);
     long number = change.number();
-    boolean created = store.create(changeName(number), Envelope.seal(change));
+    boolean created = store.create(changeName(number), VersionedJson.seal(change));
     if (created && boundary(base.change()) < number) {
       return new Appended(next, true);
     }
@@ -170,7 +170,8 @@ public final class Manifest {
   /** Stores {@code history}, so that readers need only the changes after it. */
   public void summarise(History history) throws IOException {
     store.put(
-        marks + SUMMARY + Layout.number(history.change()), ByteBuffer.wrap(Envelope.seal(history)));
+        marks + SUMMARY + Layout.number(history.change()),
+        ByteBuffer.wrap(VersionedJson.seal(history)));
   }
 
   /**
@@ -229,7 +230,7 @@ public final class Manifest {
 
   private History fold(History base, List<Change> tail) throws Damaged {
     try {
-      var fold = new Fold(base);
+      var fold = new HistoryFold(base);
       tail.forEach(fold::apply);
       return tail.isEmpty() ? base : fold.history();
     } catch (IllegalStateException e) {
@@ -295,7 +296,7 @@ public final class Manifest {
   }
 
   private <T> T read(String name, Class<T> type) throws IOException {
-    return Envelope.open(name, store.read(name), type);
+    return VersionedJson.open(name, store.read(name), type);
   }
 
   private NoSuchFileException gone(Epoch epoch) {

@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.store.Content;
 import dev.reprise.store.Deferring;
-import dev.reprise.store.Identity;
 import dev.reprise.store.Json;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.RenamingStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
+import dev.reprise.store.StoreIdentity;
 import dev.reprise.store.Stores;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -136,7 +136,7 @@ public final class OutputFolder {
     if (known) {
       return join(store, pipeline, output, folder);
     }
-    if (!folder.create(owner(pipeline), Identity.of(store).getBytes(UTF_8))) {
+    if (!folder.create(owner(pipeline), StoreIdentity.of(store).getBytes(UTF_8))) {
       throw new Taken(folder, pipeline);
     }
     return claimed;
@@ -145,7 +145,7 @@ public final class OutputFolder {
   /** Opens, for a helper, a folder that has been claimed. */
   public static OutputFolder join(Store store, String pipeline, String output, Store folder)
       throws IOException {
-    if (!new String(folder.read(owner(pipeline)), UTF_8).equals(Identity.of(store))) {
+    if (!new String(folder.read(owner(pipeline)), UTF_8).equals(StoreIdentity.of(store))) {
       throw new Taken(folder, pipeline);
     }
     return new OutputFolder(store, pipeline, output, folder);

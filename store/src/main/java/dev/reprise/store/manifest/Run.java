@@ -10,7 +10,8 @@ import dev.reprise.store.StoredObject;
  * @param lastHash nor a higher one
  * @param wakesFrom the object's timers before this time have fired or moved
  * @param writtenMillis when its content was settled, which decides when it is next compacted
- * @param alarms whether it is of the index of processing-time timers, and not of the keys' state
+ * @param alarms whether it is of the index of clock timers, and not of the keys' state. The name is
+ *     that of the stored field.
  */
 public record Run(
     StoredObject object,
@@ -45,7 +46,7 @@ public record Run(
         copy, firstKeyGroup, lastKeyGroup, firstHash, lastHash, wakesFrom, writtenMillis, alarms);
   }
 
-  public Run ofAlarms() {
+  public Run ofClockTimers() {
     return new Run(
         object, firstKeyGroup, lastKeyGroup, firstHash, lastHash, wakesFrom, writtenMillis, true);
   }

@@ -1,0 +1,181 @@
+package dev.reprise.cluster.control;
+
+import dev.reprise.cluster.protocol.Checkup;
+import dev.reprise.cluster.protocol.Context;
+import dev.reprise.cluster.protocol.ControlMessage.Condition;
+import dev.reprise.cluster.protocol.Member;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The controller's judgement of which nodes are sick, and so take no work.
+ *
+ * <p>A node says when its work is going badly, which is as true of one with a hot key, or in a full
+ * cluster, as of a sick one. So that only gets it a {@link Checkup}. If that looks bad, it takes
+ * more, in rounds, beside a few witnesses, and is sick if it has an {@link Ailment} in all of them.
+ * It earns its place back by passing as many, after a wait that doubles each time.
+ */
+final class NodeHealth {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeHealth.class);
+
+  private static final int ROUNDS_TO_JUDGE = 3;
+  private static final long MILLIS_TO_JUDGE = 5_000;
+  private static final long BETWEEN_CHECKUPS_MILLIS = 5_000;
+  private static final long LONGEST_ROUND_MILLIS = 4_000;
+  private static final int MOST_A_ROUND = 32;
+  private static final int WITNESSES = 4;
+  private static final long FIRST_WAIT_MILLIS = 15_000;
+  private static final long LONGEST_WAIT_MILLIS = 600_000;
+  private static final long FORGIVEN_AFTER_MILLIS = 3 * LONGEST_WAIT_MILLIS;
+
+  private static final class Chart {
+    boolean troubled;
+    long examinedAt = -BETWEEN_CHECKUPS_MILLIS;
+
+    /** How many rounds in a row have spoken for a change of verdict, and since when. */
+    int streak;
+
+    long streakSince;
+    @Nullable String sickness;
+    long sickUntil;
+    int offences;
+  }
+
+  private final Map<Member, Chart> charts = new LinkedHashMap<>();
+
+  /** Those that the last controller found sick, by id, until they join. */
+  private final Map<String, String> inherited;
+
+  /** Who is in the present round, and what each has reported. */
+  private final Map<Member, @Nullable Checkup> examined = new LinkedHashMap<>();
+
+  private long round;
+  private long roundAt;
+
+  NodeHealth(long term, Map<String, String> sick) {
+    round = term << 32;
+    inherited = new TreeMap<>(sick);
+  }
+
+  void heard(Member node, Condition condition, long now) {
+    Chart chart = charts.computeIfAbsent(node, _ -> new Chart());
+    String sickness = inherited.remove(node.id());
+    if (sickness != null) {
+      fallSick(chart, sickness, now);
+    }
+    chart.troubled = condition.troubled();
+    if (condition.round() == round && examined.containsKey(node)) {
+      examined.put(node, condition.checkup());
+    }
+  }
+
+  /** A sick node may well fall silent too, and is no better when it comes back. */
+  void left(Member node) {
+    Chart chart = charts.remove(node);
+    examined.remove(node);
+    if (chart != null && chart.sickness != null) {
+      inherited.put(node.id(), chart.sickness);
+    }
+  }
+
+  /** The round for which the node is to take a checkup, or 0. */
+  long round(Member node) {
+    return examined.containsKey(node) ? round : 0;
+  }
+
+  /** Why each sick node is, by id. */
+  Map<String, String> sick() {
+    Map<String, String> sick = new TreeMap<>();
+    charts.forEach((node, chart) -> sick.compute(node.id(), (_, _) -> chart.sickness));
+    return sick;
+  }
+
+  /** Ends a round that is over. Returns the nodes of a new one, if it began one. */
+  List<Member> tick(long now) {
+    if (examined.containsValue(null) && now - roundAt < LONGEST_ROUND_MILLIS) {
+      return List.of();
+    }
+    examined.forEach((node, checkup) -> judge(node, checkup, now));
+    examined.clear();
+    if (charts.size() > 1) {
+      choose(now);
+    }
+    if (!examined.isEmpty()) {
+      round++;
+      roundAt = now;
+    }
+    return List.copyOf(examined.keySet());
+  }
+
+  private void choose(long now) {
+    List<Map.Entry<Member, Chart>> due = new ArrayList<>(charts.entrySet());
+    due.removeIf(entry -> !due(entry.getValue(), now));
+    due.sort(
+        Comparator.comparing((Map.Entry<Member, Chart> entry) -> entry.getValue().streak == 0)
+            .thenComparingLong(entry -> entry.getValue().examinedAt));
+    due.stream().limit(MOST_A_ROUND).forEach(entry -> examined.put(entry.getKey(), null));
+    if (due.stream().anyMatch(it -> it.getValue().streak > 0 || it.getValue().sickness != null)) {
+      charts.entrySet().stream()
+          .filter(entry -> entry.getValue().streak == 0 && entry.getValue().sickness == null)
+          .sorted(Comparator.comparingLong(entry -> entry.getValue().examinedAt))
+          .limit(WITNESSES)
+          .forEach(entry -> examined.put(entry.getKey(), null));
+    }
+  }
+
+  private static boolean due(Chart chart, long now) {
+    return chart.streak > 0
+        || (now - chart.examinedAt >= BETWEEN_CHECKUPS_MILLIS
+            && (chart.sickness == null ? chart.troubled : now >= chart.sickUntil));
+  }
+
+  private void judge(Member node, @Nullable Checkup checkup, long now) {
+    Chart chart = charts.get(node);
+    if (chart == null) {
+      return;
+    }
+    chart.examinedAt = now;
+    if (checkup == null) {
+      chart.streak = 0; // Silence has its own remedy.
+      return;
+    }
+    List<Checkup> peers = new ArrayList<>();
+    examined.forEach((other, theirs) -> {
+      if (theirs != null && !other.equals(node)) {
+        peers.add(theirs);
+      }
+    });
+    Ailment ailment = Ailment.of(checkup, peers);
+    boolean alone = chart.streak == 0 && peers.size() < Math.min(WITNESSES, charts.size() - 1);
+    boolean bad = ailment != null || ((alone || peers.isEmpty()) && Ailment.anySign(checkup));
+    chart.streakSince = chart.streak == 0 ? roundAt : chart.streakSince;
+    chart.streak = bad == (chart.sickness == null) ? chart.streak + 1 : 0;
+    if (chart.streak < ROUNDS_TO_JUDGE || now - chart.streakSince < MILLIS_TO_JUDGE) {
+      return;
+    }
+    chart.streak = 0;
+    if (chart.sickness != null) {
+      LOG.info("{} is well again", node);
+      chart.sickness = null;
+      chart.sickUntil = now;
+    } else if (ailment != null
+        && (ailment.disables() || 2 * (sick().size() + 1) <= charts.size())) {
+      fallSick(chart, ailment.describe(checkup), now);
+      LOG.warn("{} is sick, and takes no work: {}", node, chart.sickness);
+    }
+  }
+
+  private static void fallSick(Chart chart, String sickness, long now) {
+    chart.offences = now - chart.sickUntil > FORGIVEN_AFTER_MILLIS ? 0 : chart.offences;
+    chart.sickness = sickness;
+    chart.sickUntil =
+        now + Context.backOff(FIRST_WAIT_MILLIS, chart.offences++, LONGEST_WAIT_MILLIS);
+  }
+}

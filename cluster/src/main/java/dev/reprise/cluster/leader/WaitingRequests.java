@@ -1,0 +1,263 @@
+package dev.reprise.cluster.leader;
+
+import dev.reprise.cluster.protocol.Context;
+import dev.reprise.cluster.protocol.OpenRequest;
+import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.cluster.protocol.Reply;
+import dev.reprise.cluster.protocol.Request;
+import dev.reprise.store.Damaged;
+import dev.reprise.store.manifest.Entry;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Hold;
+import dev.reprise.store.manifest.Version;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requests that wait at a leader. Each is judged against the history alone: it is refused, or
+ * holds already, or needs an entry. That makes repeating one harmless, even across a failover.
+ */
+final class WaitingRequests {
+  private final Context context;
+  private final Publisher publisher;
+  private final Housekeeper housekeeper;
+  private final List<OpenRequest> waiting = new ArrayList<>();
+
+  WaitingRequests(Context context, Publisher publisher, Housekeeper housekeeper) {
+    this.context = context;
+    this.publisher = publisher;
+    this.housekeeper = housekeeper;
+  }
+
+  void add(OpenRequest question) {
+    waiting.add(question);
+  }
+
+  boolean anyWait() {
+    return !waiting.isEmpty();
+  }
+
+  void dismiss() {
+    waiting.forEach(question -> question.answer(new Reply.Retry("the pipeline's leader changed")));
+    waiting.clear();
+  }
+
+  /** Answers those that can't wait for the manifest, whose last read ended in {@code failure}. */
+  void postpone(@Nullable Exception failure) {
+    Reply reply =
+        failure instanceof Damaged
+            ? new Reply.Refused(failure.getMessage() + "; restore it from a copy of the store")
+            : new Reply.Retry(failure == null ? "its manifest is being read" : failure.toString());
+    waiting.removeIf(question -> {
+      boolean due = question.overdue() || reply instanceof Reply.Refused;
+      if (due) {
+        question.answer(reply);
+      }
+      return due;
+    });
+  }
+
+  /** Only one at a time gets an entry, so that two that conflict take effect in turn. */
+  void propose(ChangeDraft draft) {
+    History history = draft.history();
+    for (OpenRequest question : waiting) {
+      if (history.change() == 0
+          && question.request() instanceof Request.Submit submit
+          && submit.origin() != null) {
+        continue; // A fork commits an epoch, which the manifest's first change may not.
+      }
+      List<Entry> entries =
+          refusal(question, history) == null ? needed(question, history) : List.of();
+      if (!entries.isEmpty()) {
+        entries.forEach(draft::add);
+        return;
+      }
+    }
+  }
+
+  /** Whether a request waits for a history that is newer than {@code verifiedAt}. */
+  boolean askedSince(History history, long verifiedAt) {
+    return waiting.stream().anyMatch(question -> !current(question, history, verifiedAt));
+  }
+
+  /**
+   * Answers those that can be.
+   *
+   * @param verifiedAt when {@code history} was last known to be the newest, or -1 if this leader
+   *     has yet to fence the others
+   */
+  void answer(History history, long verifiedAt, boolean tasksRun, Supplier<PipelineStatus> status) {
+    waiting.removeIf(question -> {
+      boolean current = current(question, history, verifiedAt);
+      Reply reply = current ? refusal(question, history) : null;
+      if (reply == null && current && holds(question, history, tasksRun)) {
+        reply = new Reply.Done(status.get());
+      } else if (reply == null && question.overdue()) {
+        reply =
+            current
+                ? new Reply.Redirect(context.self)
+                : new Reply.Retry("the pipeline's leader can't write to the store");
+      }
+      if (reply != null) {
+        question.answer(reply);
+      }
+      return reply != null;
+    });
+  }
+
+  /**
+   * One that only looks may have a slightly old answer, and so gets one while the store is down.
+   */
+  private static boolean current(OpenRequest question, History history, long verifiedAt) {
+    Request request = question.request();
+    boolean looks = request instanceof Request.Status || request instanceof Request.Await;
+    return verifiedAt >= question.askedAt() || (looks && history.state() != History.State.ABSENT);
+  }
+
+  private @Nullable Reply refusal(OpenRequest question, History history) {
+    if (history.state() == History.State.ABSENT) {
+      return question.request() instanceof Request.Submit ? null : new Reply.Unknown();
+    }
+    Version version = history.version();
+    String name = version.submission().name();
+    String why =
+        switch (question.request()) {
+          case Request.Submit submit when !Upgrades.made(submit.id(), history) ->
+              "the name " + name + " is taken, and its captures are kept under it; choose another";
+          case Request.Upgrade upgrade -> Upgrades.refusal(upgrade, history);
+          case Request.Switch _ when history.ended() -> name + " has ended";
+          case Request.Rescale _ when history.ended() || history.drained() -> name + " has ended";
+          case Request.Rescale rescale
+              when rescale.parallelism() < 1
+                  || rescale.parallelism() > version.plan().keyGroups() ->
+              "the parallelism of " + name + " must be from 1 to " + version.plan().keyGroups();
+          case Request.Purge purge -> held(purge, history);
+          default -> null;
+        };
+    return why == null ? null : new Reply.Refused(why);
+  }
+
+  private @Nullable String held(Request.Purge purge, History history) {
+    long now = context.env.wallMillis();
+    for (Hold hold : history.holds()) {
+      for (Epoch epoch : history.epochs()) {
+        if (epoch.status() != Epoch.Status.EXPIRED
+            && epoch.overlaps(purge.fromMillis(), purge.toMillis())
+            && hold.covers(epoch, now)) {
+          return "epoch %d is under a hold on %s to %s, until %s; end that hold first"
+              .formatted(
+                  epoch.number(),
+                  Instant.ofEpochMilli(hold.fromMillis()),
+                  Instant.ofEpochMilli(hold.toMillis()),
+                  Instant.ofEpochMilli(hold.untilMillis()));
+        }
+      }
+    }
+    return null;
+  }
+
+  private List<Entry> needed(OpenRequest question, History history) {
+    long now = context.env.wallMillis();
+    return switch (question.request()) {
+      case Request.Submit(var id, var submission, var plan, var origin)
+          when history.state() == History.State.ABSENT ->
+          origin == null
+              ? List.of(new Entry.Submitted(id, submission, plan))
+              : Upgrades.from(origin, id, submission, plan, history, now);
+      case Request.Upgrade(var id, _, var submission, var plan, _, var origin)
+          when !Upgrades.made(id, history) ->
+          origin == null
+              ? List.of(new Entry.Upgraded(id, submission, plan))
+              : Upgrades.from(origin, id, submission, plan, history, now);
+      default -> Stream.ofNullable(oneEntry(question, history)).toList();
+    };
+  }
+
+  private @Nullable Entry oneEntry(OpenRequest question, History history) {
+    return switch (question.request()) {
+      case Request.Switch(_, boolean stop, long seen)
+          when seen == history.switches() && stop != history.stopped() ->
+          stop ? new Entry.Stopped() : new Entry.Resumed();
+      case Request.Cancel _ when !history.ended() -> new Entry.Cancelled();
+      case Request.Rescale rescale -> rescaled(history, rescale.parallelism());
+      case Request.Keep keep -> keeps(history, keep.hold()) ? null : new Entry.Held(keep.hold());
+      case Request.Purge purge ->
+          purged(history, purge.fromMillis(), Math.min(purge.toMillis(), question.askedAtWall()));
+      default -> null;
+    };
+  }
+
+  private @Nullable Entry rescaled(History history, int parallelism) {
+    Version version = history.version();
+    var plan = version.plan().rescaled(parallelism);
+    // An earlier rescale that is still waiting for its attempt goes first.
+    boolean contested =
+        waiting.stream()
+            .anyMatch(other ->
+                other.request() instanceof Request.Rescale earlier
+                    && version.plan().rescaled(earlier.parallelism()).equals(version.plan()));
+    return contested ? null : new Entry.Submitted(version.request(), version.submission(), plan);
+  }
+
+  private boolean keeps(History history, Hold hold) {
+    return hold.untilMillis() > context.env.wallMillis()
+        ? history.holds().contains(hold)
+        : history.holds().stream().noneMatch(hold::sameRange);
+  }
+
+  private static @Nullable Entry purged(History history, long from, long to) {
+    boolean remains =
+        history.crashes().stream().anyMatch(c -> from <= c.timeMillis() && c.timeMillis() <= to)
+            || history.epochs().stream()
+                .filter(epoch -> epoch.overlaps(from, to))
+                .anyMatch(e -> e.status() != Epoch.Status.EXPIRED || e.deleteAtMillis() > 0);
+    return remains ? new Entry.Purged(from, to) : null;
+  }
+
+  private boolean holds(OpenRequest question, History history, boolean tasksRun) {
+    if (!needed(question, history).isEmpty()) {
+      return false;
+    }
+    return switch (question.request()) {
+      case Request.Await _ -> closed(history);
+      case Request.Cancel _ -> closed(history) || publisher.problem() != null;
+      case Request.Rescale rescale ->
+          (history.version().firstAttempt() <= history.attempt() || history.stopped())
+              && history
+                  .version()
+                  .plan()
+                  .rescaled(rescale.parallelism())
+                  .equals(history.version().plan());
+      case Request.Upgrade _ ->
+          history.version().firstAttempt() <= history.attempt()
+              || history.stopped()
+              || history.ended()
+              || history.drained()
+              || (question.overdue()
+                  && publisher.backlogFull(history)
+                  && publisher.problem() != null);
+      case Request.Switch _ ->
+          !history.stopped() || (!tasksRun && (atRest(history) || publisher.problem() != null));
+      case Request.Purge _ -> housekeeper.evictionsSwept(history);
+      default -> true;
+    };
+  }
+
+  private boolean closed(History history) {
+    return history.ended() && settled(history);
+  }
+
+  /** Whether a copy of the store would say that nothing is left to do. */
+  private static boolean atRest(History history) {
+    return history.published() == history.lastEpoch() && history.pending().isEmpty();
+  }
+
+  private boolean settled(History history) {
+    return publisher.published() == history.lastEpoch() && history.pending().isEmpty();
+  }
+}

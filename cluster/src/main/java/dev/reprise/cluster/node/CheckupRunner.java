@@ -1,0 +1,109 @@
+package dev.reprise.cluster.node;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.reprise.cluster.protocol.Checkup;
+import dev.reprise.cluster.protocol.Checkup.Write;
+import dev.reprise.runtime.ProcessorShare;
+import dev.reprise.runtime.Worker;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoreFull;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeoutException;
+
+/** Takes this node's {@link Checkup checkups}, one at a time. */
+final class CheckupRunner {
+  /** Every node writes the same name, so that in a store on several servers all reach the same. */
+  private static final String OBJECT = "cluster/checkup";
+
+  private static final int OBJECT_BYTES = 1 << 20;
+  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(2_000);
+
+  private interface Action {
+    void run() throws IOException;
+  }
+
+  /** A write that hangs is not joined by another. The next checkup goes on timing it. */
+  private final class Trial {
+    private final Action action;
+    private CompletableFuture<Write> result = CompletableFuture.completedFuture(new Write(0, null));
+    private long begunAt;
+
+    /** What the write before took. One that is late too is taken to be as slow. */
+    private long lastMillis;
+
+    Trial(Action action) {
+      this.action = action;
+    }
+
+    void begin() {
+      if (result.isDone()) {
+        lastMillis = result.join().millis();
+        begunAt = System.nanoTime();
+        result = CompletableFuture.supplyAsync(this::run, threads);
+      }
+    }
+
+    private Write run() {
+      try {
+        action.run();
+        return new Write(millis(), null);
+      } catch (IOException | RuntimeException e) {
+        return new Write(millis(), e.toString());
+      }
+    }
+
+    Write await(long deadline) throws InterruptedException {
+      try {
+        return result.get(deadline - System.nanoTime(), NANOSECONDS);
+      } catch (TimeoutException | ExecutionException _) {
+        return new Write(Math.max(lastMillis, millis()), null);
+      }
+    }
+
+    private long millis() {
+      return NANOSECONDS.toMillis(System.nanoTime() - begunAt);
+    }
+  }
+
+  private final Worker worker;
+  private final Executor threads;
+  private final Trial disk;
+  private final Trial upload;
+
+  CheckupRunner(Store store, JarCache jars, Worker worker, Executor threads) {
+    this.worker = worker;
+    this.threads = threads;
+    disk = new Trial(jars::tryWriting);
+    upload = new Trial(() -> write(store));
+  }
+
+  private static void write(Store store) throws IOException {
+    try {
+      store.put(OBJECT, ByteBuffer.allocate(OBJECT_BYTES));
+      store.delete(OBJECT);
+    } catch (StoreFull _) {
+      // It was reached, and that is no fault of this node's.
+    }
+  }
+
+  private double uploads() {
+    return (double) worker.bytesUnderWay(OBJECT_BYTES) / OBJECT_BYTES;
+  }
+
+  /** Blocks for a second or two. */
+  synchronized Checkup examine() throws InterruptedException, IOException {
+    long deadline = System.nanoTime() + PATIENCE_NANOS;
+    double uploads = uploads();
+    disk.begin();
+    upload.begin();
+    ProcessorShare processor = ProcessorShare.measure();
+    uploads = Math.max(uploads, uploads());
+    return new Checkup(processor, disk.await(deadline), upload.await(deadline), uploads);
+  }
+}

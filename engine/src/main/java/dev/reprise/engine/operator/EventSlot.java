@@ -1,0 +1,224 @@
+package dev.reprise.engine.operator;
+
+import dev.reprise.capture.log.TraceWriter;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.engine.output.Outbox;
+import dev.reprise.state.Cell;
+import dev.reprise.state.KeyedState;
+import dev.reprise.state.memory.Prefetched;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The current event's key and state. Changes reach the task's state only when the event ends, so a
+ * failed event leaves the state that a crash bundle needs, and the pipeline's code can never catch
+ * a failure of the store.
+ */
+public final class EventSlot {
+  /** A crash keeps no more than this of its key's lists and maps. */
+  private static final int CRASH_PART_BYTES = 32 << 20;
+
+  private final KeyedState state;
+  private final Prefetched prefetched;
+  private final ByteReader key = new ByteReader();
+  private final ByteReader stored = new ByteReader();
+  private final ByteWriter written = new ByteWriter();
+  private byte[] keyBytes = {};
+  private int keyOffset;
+  private int keyLength;
+  private long keyHash;
+  private long storedWake;
+
+  /** Whether the key is the state's current one, and not merely open in {@link #prefetched}. */
+  private boolean selected = true;
+
+  private boolean wasPresent;
+  private boolean present;
+  private boolean changed;
+  private @Nullable SlotParts parts;
+
+  /** The key's wake time, as the event will leave it. */
+  public long wake;
+
+  /** The operator's input watermark. */
+  public long watermark;
+
+  /** Whether the pipeline's code has ever asked for the watermark. */
+  public boolean watermarkRead;
+
+  /** Whether the task replays a recording of release 0.2.0 or before. */
+  final boolean oldRules;
+
+  public EventSlot(KeyedState state, boolean oldRules) {
+    this.oldRules = oldRules;
+    this.state = state;
+    this.prefetched = state.prefetched();
+  }
+
+  /** The two extreme values mean "no timer" and "no watermark yet". */
+  static long wakeTime(long asked) {
+    return Math.clamp(asked, Long.MIN_VALUE + 1, KeyedState.NO_WAKE - 1);
+  }
+
+  SlotParts parts() {
+    if (parts == null) {
+      parts = new SlotParts(state, this::select, this::key);
+    }
+    return parts;
+  }
+
+  /** Opens the {@code index}th key of those last prefetched. */
+  public void open(int index, byte[] keys, int offset, int length, long hash) {
+    if (!prefetched.open(index, keys, offset, length, hash, stored)) {
+      openInState(keys, offset, length, hash);
+      return;
+    }
+    beginPrefetched(keys, offset, length, hash);
+  }
+
+  /** Opens the key that the state has just found due. */
+  public void openDue(byte[] key, int length, long hash) {
+    if (prefetched.openDue(key, length, hash, stored)) {
+      beginPrefetched(key, 0, length, hash);
+    } else {
+      openInState(key, 0, length, hash);
+    }
+  }
+
+  private void beginPrefetched(byte[] keys, int offset, int length, long hash) {
+    begin(keys, offset, length, hash);
+    present = wasPresent = true;
+    wake = storedWake = prefetched.wake();
+  }
+
+  public void openInState(byte[] keys, int offset, int length, long hash) {
+    begin(keys, offset, length, hash);
+    select();
+    present = wasPresent = state.read(stored);
+    wake = storedWake = state.wake();
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void begin(byte[] keys, int offset, int length, long hash) {
+    if (keyBytes != keys) { // Spares the collector's write barrier.
+      keyBytes = keys;
+    }
+    keyOffset = offset;
+    keyLength = length;
+    keyHash = hash;
+    changed = false;
+    selected = false;
+    if (parts != null) {
+      parts.nextId = 0;
+    }
+  }
+
+  private void select() {
+    if (!selected) {
+      state.select(keyBytes, keyOffset, keyLength, keyHash);
+      selected = true;
+    }
+  }
+
+  public ByteReader key() {
+    return key.reset(keyBytes, keyOffset, keyOffset + keyLength);
+  }
+
+  /** Whether the key had a value before this event. */
+  boolean hadValue() {
+    return wasPresent;
+  }
+
+  /** The value from before this event. */
+  ByteReader stored() {
+    stored.position(0);
+    return stored;
+  }
+
+  /** An empty writer for the key's new value. */
+  ByteWriter replace() {
+    changed = true;
+    present = true;
+    written.clear();
+    return written;
+  }
+
+  void remove() {
+    changed = true;
+    present = false;
+  }
+
+  /** Makes a value that is too large the event's failure, and not the store's. */
+  public void checkSize() {
+    if (written.size() > KeyedState.MAX_VALUE_BYTES && changed && present) {
+      KeyedState.checkSize(written.size());
+    }
+  }
+
+  /** Traces and counts the event, and makes its changes. */
+  public void endEvent(Outbox outbox) {
+    if (outbox.trace().on()) {
+      trace(outbox.trace(), outbox.events());
+    }
+    outbox.endEvent();
+    commit();
+  }
+
+  private void trace(TraceWriter trace, long event) {
+    if (trace.wantsAnchor(keyHash)) {
+      anchor(trace, event);
+    }
+    long value;
+    if (!present) {
+      value = 0;
+    } else if (changed) {
+      value = trace.hashValue(written.array(), 0, written.size());
+    } else {
+      value = trace.hashValue(stored.array(), 0, stored.limit());
+    }
+    if (parts != null) {
+      value += parts.hash();
+    }
+    trace.endEvent(trace.hashState(keyHash, value, wake));
+  }
+
+  /** A value is not all of the state once the key has parts. */
+  private void anchor(TraceWriter trace, long event) {
+    if (parts == null || parts.nextId == 0) {
+      trace.anchor(event, storedWake, wasPresent ? stored() : null);
+    }
+  }
+
+  private void commit() {
+    if (selected
+        || !(changed
+            ? present && prefetched.update(written.array(), written.size(), wake)
+            : wake == storedWake)) {
+      commitToState();
+    }
+  }
+
+  private void commitToState() {
+    select();
+    if (parts != null) {
+      parts.commit();
+    }
+    if (changed && present) {
+      state.write(written.array(), 0, written.size());
+    } else if (changed && wasPresent) {
+      state.remove();
+    }
+    if (wake != storedWake) {
+      state.wake(wake);
+    }
+  }
+
+  /** The key's state before this event. */
+  public Cell before() {
+    if (parts != null) {
+      parts.discard();
+    }
+    select();
+    return state.cell(CRASH_PART_BYTES);
+  }
+}

@@ -1,0 +1,95 @@
+package dev.reprise.engine.output;
+
+import dev.reprise.api.Emitter;
+import dev.reprise.capture.log.LogHeader;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.format.Formats;
+import dev.reprise.data.record.Keys;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.FusedStep;
+import dev.reprise.engine.graph.Stage;
+import dev.reprise.store.manifest.Plan;
+import java.util.List;
+import java.util.Map;
+
+/** Turns a stage's tree of steps into emitters that end in one task's outbox. */
+public final class EmitterChain {
+  public final Stage stage;
+  public final Outbox outbox;
+  public final Specialized specialized;
+  private final int keyGroups;
+  private final int taskIndex;
+
+  public EmitterChain(Dataflow dataflow, Plan recorded, LogHeader start) {
+    Plan plan = dataflow.plan(recorded.operator(start.operator()).parallelism(), Map.of());
+    this.stage = dataflow.stage(start.operator());
+    this.outbox = new Outbox(plan.routes(plan.tasks(stage.name()).get(start.task())), start);
+    this.specialized = new Specialized(dataflow.definedBy(), stage.name());
+    this.keyGroups = recorded.keyGroups();
+    this.taskIndex = start.task();
+  }
+
+  /** An emitter that passes each record to all of the steps, in order. */
+  public Emitter<Object> link(List<FusedStep> steps) {
+    if (steps.isEmpty()) {
+      return record -> {};
+    }
+    Emitter<Object> first = link(steps.getFirst());
+    return steps.size() == 1
+        ? first
+        : specialized.create(ForkStep.class, first, link(steps.subList(1, steps.size())));
+  }
+
+  private Emitter<Object> link(FusedStep step) {
+    return switch (step) {
+      case FusedStep.Mapped<?, ?> map ->
+          specialized.create(MapStep.class, map.function(), link(map.next()));
+      case FusedStep.Filtered<?> filter ->
+          specialized.create(FilterStep.class, filter.keep(), link(filter.next()));
+      case FusedStep.FlatMapped<?, ?> flatMap ->
+          specialized.create(FlatMapStep.class, flatMap.function(), link(flatMap.next()));
+      case FusedStep.ToEdge edge ->
+          specialized.create(
+              EdgeWriter.class,
+              edge.keying(),
+              outbox,
+              firstRoute(edge.port()),
+              consumers(edge.port()),
+              keyGroups);
+      case FusedStep.Forwarded<?> forward ->
+          link(new FusedStep.ToEdge(forward.port(), ownKey(forward)));
+      case FusedStep.ToSink<?> sink -> link(sink);
+    };
+  }
+
+  private <T> Emitter<Object> link(FusedStep.ToSink<T> sink) {
+    return specialized.create(
+        SinkWriter.class,
+        Formats.writer(sink.format(), sink.type()),
+        outbox,
+        firstRoute(sink.port()));
+  }
+
+  /** Gives every record the lowest number that belongs to the consumer with this task's index. */
+  private <T> FusedStep.Keying<T, Long, T> ownKey(FusedStep.Forwarded<T> forward) {
+    int consumers = consumers(forward.port());
+    var bytes = new ByteWriter();
+    for (long number = 0; ; number++) {
+      bytes.clear();
+      bytes.writeZigzag(number);
+      int group = Keys.group(Keys.hash(bytes.array(), 0, bytes.size()), keyGroups);
+      if (Keys.owner(group, keyGroups, consumers) == taskIndex % consumers) {
+        Long key = number;
+        return new FusedStep.Keying<>(Long.class, _ -> key, forward.type(), record -> record);
+      }
+    }
+  }
+
+  private int consumers(int port) {
+    return firstRoute(port + 1) - firstRoute(port);
+  }
+
+  private int firstRoute(int port) {
+    return (int) outbox.routes().stream().filter(route -> route.port() < port).count();
+  }
+}

@@ -1,0 +1,68 @@
+package dev.reprise.runtime;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How some tasks of one operator have been doing for the last few seconds.
+ *
+ * @param events the records and timers that they have handled in this attempt
+ * @param busy how many of them were working or waiting for a core, on average
+ * @param backPressured how many were waiting for a consumer to take their output, on average
+ * @param busiest the share of its time that {@code busiestTask} was busy
+ * @param watermark the lowest that they have emitted, which is {@code slowestTask}'s
+ * @param stuckMillis the longest that one of them has been busy without finishing a batch
+ * @param behind whether a source has a backlog
+ * @param idle whether the input of all is idle. Otherwise, the watermark leaves out those whose is
+ * @param held what in a source's input keeps the records after it from being read
+ * @param live whether it is a source whose input arrives as time passes
+ */
+public record OperatorGauge(
+    String operator,
+    int tasks,
+    long events,
+    double eventsPerSecond,
+    double busy,
+    double backPressured,
+    double busiest,
+    int busiestTask,
+    long watermark,
+    int slowestTask,
+    long stuckMillis,
+    boolean behind,
+    boolean idle,
+    @Nullable String held,
+    boolean live) {
+
+  /** One gauge for each operator, in the order that they first appear. */
+  public static List<OperatorGauge> byOperator(Stream<OperatorGauge> gauges) {
+    Map<String, OperatorGauge> merged = new LinkedHashMap<>();
+    gauges.forEach(gauge -> merged.merge(gauge.operator, gauge, OperatorGauge::plus));
+    return List.copyOf(merged.values());
+  }
+
+  private OperatorGauge plus(OperatorGauge other) {
+    OperatorGauge hotter = other.busiest > busiest ? other : this;
+    boolean lower = other.watermark < watermark;
+    OperatorGauge slower = (idle != other.idle ? idle : lower != idle) ? other : this;
+    return new OperatorGauge(
+        operator,
+        tasks + other.tasks,
+        events + other.events,
+        eventsPerSecond + other.eventsPerSecond,
+        busy + other.busy,
+        backPressured + other.backPressured,
+        hotter.busiest,
+        hotter.busiestTask,
+        slower.watermark,
+        slower.slowestTask,
+        Math.max(stuckMillis, other.stuckMillis),
+        behind || other.behind,
+        idle && other.idle,
+        held != null ? held : other.held,
+        live || other.live);
+  }
+}

@@ -1,0 +1,128 @@
+package dev.reprise.runtime;
+
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.LogHeader;
+import dev.reprise.capture.log.Origin;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.engine.effects.LiveOutside;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.task.Task;
+import dev.reprise.runtime.exchange.Inbox;
+import dev.reprise.state.KeyedState;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Gives a running task its outside, and has its lookups started before its events need them. */
+final class TaskEffects {
+  /** How far beyond the next cause events are tried out. */
+  private static final int EVENTS_AHEAD = 4096;
+
+  /** A task that has made no lookup in its first so many records, or timers, tries out no more. */
+  private static final int TRIAL_EVENTS = 10_000;
+
+  final LiveOutside outside;
+  Origin origin = Origin.fresh();
+
+  private final TaskRunner runner;
+  private final IdentityHashMap<byte[], LookupScout.Survey> ahead = new IdentityHashMap<>();
+  private @Nullable LookupScout scout;
+  private long recordsTried;
+  private long timersTried;
+
+  TaskEffects(TaskRunner runner) {
+    this.runner = runner;
+    this.outside = new LiveOutside(() -> runner.task().outbox().events(), this::await);
+  }
+
+  /** Has lookups overlap, if the pipeline declares any. {@code tasks} copies the real task. */
+  void scoutWith(
+      Dataflow dataflow,
+      LogHeader start,
+      @Nullable KeyedState state,
+      BiFunction<Dataflow, @Nullable KeyedState, Task> tasks) {
+    if (dataflow.hasLookups()) {
+      scout =
+          new LookupScout(
+              outside, start, state, draft -> tasks.apply(runner.define(), draft), runner::wake);
+    }
+  }
+
+  private void await(CompletableFuture<?> call) {
+    var _ = call.whenComplete((_, _) -> runner.wake());
+    while (!call.isDone()) {
+      runner.park(Long.MAX_VALUE);
+    }
+  }
+
+  private @Nullable LookupScout scout(long tried) {
+    return scout != null && (outside.looksUp() || tried < TRIAL_EVENTS) ? scout : null;
+  }
+
+  /** Returns once the answers that these lines are likely to need are in. */
+  void prepare(LogEntry.Lines lines) {
+    LookupScout active = scout(recordsTried);
+    if (active != null) {
+      recordsTried += finish(active, active.survey(lines), null);
+    }
+  }
+
+  void prepare(LogEntry.Input input, Inbox inbox) {
+    LookupScout active = ahead.isEmpty() ? scout(recordsTried) : scout;
+    if (active != null && input.records().length() > 0) {
+      LookupScout.Survey survey = ahead.remove(input.records().array());
+      if (survey == null) {
+        survey = active.survey(input.channel(), input.records(), runner.task().watermark());
+      }
+      recordsTried += finish(active, survey, inbox);
+    }
+  }
+
+  void prepare(LogEntry.DueKeys dueKeys) {
+    LookupScout active = scout(timersTried);
+    if (active != null) {
+      timersTried += finish(active, active.survey(dueKeys), null);
+    }
+  }
+
+  void prepareTimers(int limit) {
+    LookupScout active = scout(timersTried);
+    if (active != null) {
+      timersTried += finish(active, active.surveyTimers(runner.task().watermark(), limit), null);
+    }
+  }
+
+  private int finish(LookupScout active, LookupScout.Survey survey, @Nullable Inbox inbox) {
+    for (active.advance(); ; active.advance()) {
+      if (inbox != null && outside.looksUp()) {
+        lookAhead(active, inbox);
+      }
+      if (survey.finished()) {
+        return active.handOver(survey);
+      }
+      long linger = runner.shipper.flushIfIdle(System.nanoTime());
+      if (linger > 0) {
+        runner.park(linger);
+      }
+    }
+  }
+
+  /** After a wrong guess, those ahead are let run out, so that drafts start from the real state. */
+  private void lookAhead(LookupScout active, Inbox inbox) {
+    if (ahead.isEmpty()) {
+      outside.surprised = false;
+    }
+    for (Iterator<Inbox.Arrival> waiting = inbox.waiting();
+        waiting.hasNext() && active.events() < EVENTS_AHEAD && !outside.surprised; ) {
+      Inbox.Arrival next = waiting.next();
+      Bytes records = next.batch().records();
+      if (records.length() > 0 && !ahead.containsKey(records.array())) {
+        ahead.put(
+            records.array(), active.survey(next.channel(), records, runner.task().watermark()));
+      }
+    }
+    active.advance();
+  }
+}

@@ -1,0 +1,79 @@
+package dev.reprise.runtime;
+
+import org.jspecify.annotations.Nullable;
+
+/** Adds up how one task spends its time. The task's thread writes it, and any may read it. */
+final class TaskMeter {
+  enum Activity {
+    BUSY,
+    IDLE,
+    BACK_PRESSURED
+  }
+
+  /** Rates are averages over one to two of these, if gauges are read that often. */
+  static final long WINDOW_NANOS = 2_000_000_000;
+
+  private record Totals(long at, long events, long busy, long backPressured) {}
+
+  private final long[] nanos = new long[Activity.values().length];
+  private Activity activity = Activity.IDLE;
+  private long since;
+  private long events;
+  private long watermark = Long.MIN_VALUE;
+  private boolean idle;
+  private Totals older;
+  private Totals newer;
+
+  TaskMeter(long now) {
+    since = now;
+    older = newer = new Totals(now, 0, 0, 0);
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  synchronized void begin(Activity next, long now) {
+    nanos[activity.ordinal()] += now - since;
+    activity = next;
+    since = now;
+  }
+
+  /** Notes that a piece of work has ended. */
+  synchronized void stepped(long allEvents, long emittedWatermark, boolean isIdle, long now) {
+    begin(Activity.BUSY, now);
+    events = allEvents;
+    watermark = emittedWatermark;
+    idle = isIdle;
+  }
+
+  synchronized OperatorGauge read(
+      String operator, int task, boolean behind, @Nullable String held, boolean live, long now) {
+    var totals =
+        new Totals(now, events, spent(Activity.BUSY, now), spent(Activity.BACK_PRESSURED, now));
+    if (now - newer.at >= WINDOW_NANOS) {
+      older = newer;
+      newer = totals;
+    }
+    double window = Math.max(1, now - older.at);
+    double busy = (totals.busy - older.busy) / window;
+    return new OperatorGauge(
+        operator,
+        1,
+        events,
+        (events - older.events) * 1e9 / window,
+        busy,
+        (totals.backPressured - older.backPressured) / window,
+        busy,
+        task,
+        watermark,
+        task,
+        activity == Activity.BUSY ? Math.max(0, now - since) / 1_000_000 : 0,
+        behind,
+        idle,
+        held,
+        live);
+  }
+
+  @SuppressWarnings("EnumOrdinal")
+  private long spent(Activity on, long now) {
+    return nanos[on.ordinal()] + (on == activity ? Math.max(0, now - since) : 0);
+  }
+}

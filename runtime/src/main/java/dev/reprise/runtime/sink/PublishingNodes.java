@@ -1,0 +1,19 @@
+package dev.reprise.runtime.sink;
+
+import java.io.IOException;
+import java.util.Map;
+
+/** The nodes among which a leader shares out publishing. */
+public interface PublishingNodes {
+  /**
+   * How many places it has. Task {@code i} ran at place {@code i % size()} in the newest attempt.
+   */
+  int size();
+
+  /**
+   * Has each place do its errand, side by side, and returns once all have ended or been given up.
+   *
+   * @return the tickets, if any, from each place that finished. The others' may still be under way
+   */
+  Map<Integer, Map<String, String>> run(Map<Integer, PublishingErrand> errands) throws IOException;
+}

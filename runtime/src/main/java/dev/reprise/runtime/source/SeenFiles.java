@@ -1,0 +1,134 @@
+package dev.reprise.runtime.source;
+
+import dev.reprise.api.connect.Source.Cursor;
+import dev.reprise.state.upload.Uploads;
+import dev.reprise.store.Json;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.FileRead;
+import dev.reprise.store.manifest.Layout;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+
+/**
+ * What one task has seen of a followed folder that no commit covers yet. It is noted in the store,
+ * so that the attempt after a rollback knows which files it must find.
+ *
+ * <p>A file is noted when it is found, and when it first moves on in an epoch. Notes are written in
+ * the background, several at a time, and are garbage once their epoch commits.
+ */
+public final class SeenFiles {
+  private static final long PAUSE_NANOS = 250_000_000;
+
+  private record Sighting(String file, Cursor reached) {}
+
+  private record Note(String input, List<Sighting> sightings) {}
+
+  private final String input;
+  private final Uploads uploads;
+  private final Supplier<String> names;
+  private final Map<String, List<ReadSoFar>> rolledBack = new HashMap<>();
+
+  /** The files that have a note in the open epoch, and whether it covers any of their bytes. */
+  private final Map<String, Boolean> noted = new HashMap<>();
+
+  private final List<Sighting> unwritten = new ArrayList<>();
+  private CompletableFuture<?> written = CompletableFuture.completedFuture(null);
+  private long nextWriteAt = System.nanoTime();
+
+  /** {@code names} gives a new name for a note of the open epoch. */
+  public SeenFiles(String input, Uploads uploads, Supplier<String> names) {
+    this.input = input;
+    this.uploads = uploads;
+    this.names = names;
+  }
+
+  /** Reads the notes that came after a commit, which was by that attempt and before that epoch. */
+  public void recall(Store store, String pipeline, long attempt, long epoch) throws IOException {
+    for (Store.Listed object :
+        store.list(Layout.data(pipeline), Layout.data(pipeline, attempt, epoch))) {
+      if (Layout.parseData(object.name()).filter(it -> it.kind() == Layout.Kind.SEEN).isEmpty()) {
+        continue;
+      }
+      Note note = Json.parse(store.read(object.name()), Note.class);
+      for (Sighting each : note.input.equals(input) ? note.sightings : List.<Sighting>of()) {
+        expect(new FileRead(each.file, each.reached.offset(), each.reached.note(), 0, 0));
+        noted.merge(each.file, each.reached.offset() > 0, Boolean::logicalOr);
+      }
+    }
+  }
+
+  /** The file must still have what was read of it. */
+  void expect(FileRead file) {
+    rolledBack.computeIfAbsent(file.name(), _ -> new ArrayList<>()).add(ReadSoFar.of(file));
+  }
+
+  /** The files that attempts which were rolled back saw, less those that have been claimed. */
+  Set<String> rolledBack() {
+    return rolledBack.keySet();
+  }
+
+  /** How far those attempts got in a file. It is given once. */
+  List<ReadSoFar> claim(String file) {
+    List<ReadSoFar> reached = rolledBack.remove(file);
+    return reached == null ? List.of() : reached;
+  }
+
+  void saw(String file, ReadSoFar reached) {
+    Boolean hasBytes = noted.get(file);
+    if (hasBytes == null || (!hasBytes && reached.offset() > 0)) {
+      noted.put(file, reached.offset() > 0);
+      unwritten.add(new Sighting(file, reached.cursor()));
+    }
+  }
+
+  /** Another file may take its name. */
+  void gone(String file) {
+    noted.remove(file);
+  }
+
+  /** Starts to write what is new, unless it has only just done so. */
+  public void write(long now) {
+    if (!unwritten.isEmpty() && now - nextWriteAt >= 0) {
+      nextWriteAt = now + PAUSE_NANOS;
+      write();
+    }
+  }
+
+  private void write() {
+    if (!unwritten.isEmpty()) {
+      var note = ByteBuffer.wrap(Json.bytes(new Note(input, unwritten)));
+      unwritten.clear();
+      written =
+          CompletableFuture.allOf(
+              written, uploads.put(Uploads.Priority.CHECKPOINT, names.get(), note));
+    }
+  }
+
+  /** Call it while names are still those of the epoch that is ending. */
+  public void endEpoch() {
+    write();
+    noted.clear();
+  }
+
+  /** Returns once all is durable, so that a failure over a file does not outrun its note. */
+  void await() throws IOException {
+    write();
+    try {
+      written.get();
+    } catch (ExecutionException e) {
+      throw new IOException("can't note which files of " + input + " were seen", e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+}

@@ -1,0 +1,268 @@
+package dev.reprise.store.manifest;
+
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Epoch.Status;
+import dev.reprise.store.manifest.History.State;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+
+/** Adds changes to a history, and refuses any that the commit protocol does not allow. */
+final class HistoryFold {
+  private static final int CRASHES_KEPT = 8;
+
+  private final List<Version> versions;
+  private final List<Epoch> epochs;
+  private final List<Hold> holds;
+  private final List<Crash> crashes;
+  private long change;
+  private Fence fence;
+  private State state;
+  private long attempt;
+  private List<String> nodes;
+  private long lastEpoch;
+  private List<TaskSnapshot> snapshots;
+  private long lateRecords;
+  private long published;
+  private long lastEviction;
+  private long endMillis;
+  private long replacedAttempt;
+  private long switches;
+  private Setbacks setbacks;
+
+  HistoryFold(History base) {
+    versions = new ArrayList<>(base.versions());
+    epochs = new ArrayList<>(base.epochs());
+    holds = new ArrayList<>(base.holds());
+    crashes = new ArrayList<>(base.crashes());
+    change = base.change();
+    fence = base.fence();
+    state = base.state();
+    attempt = base.attempt();
+    nodes = base.nodes();
+    lastEpoch = base.lastEpoch();
+    snapshots = base.snapshots();
+    lateRecords = base.lateRecords();
+    published = base.published();
+    lastEviction = base.lastEviction();
+    endMillis = base.endMillis();
+    replacedAttempt = base.replacedAttempt();
+    switches = base.switches();
+    setbacks = base.setbacks();
+  }
+
+  HistoryFold apply(Change next) {
+    require(next.number() == change + 1, "is out of order");
+    require(!fence.outranks(next.fence()), "comes from a fenced leader");
+    for (Entry entry : next.entries()) {
+      require(state != State.ABSENT || entry instanceof Entry.Submitted, "precedes the submission");
+      apply(entry, next.timeMillis());
+    }
+    holds.removeIf(hold -> hold.untilMillis() <= next.timeMillis());
+    if (!crashes.isEmpty()) {
+      History soFar = history();
+      crashes.removeIf(crash -> !soFar.retains(crash, next.timeMillis()));
+    }
+    if (next.entries().stream().anyMatch(HistoryFold::releases)) {
+      forget();
+      long retention = versions.getLast().submission().retention().millis();
+      setbacks = setbacks.without(time -> next.timeMillis() - time >= retention);
+    }
+    change = next.number();
+    fence = next.fence();
+    return this;
+  }
+
+  /** The result shares its epochs with this fold. */
+  History history() {
+    return new History(
+        change,
+        fence,
+        state,
+        List.copyOf(versions),
+        attempt,
+        nodes,
+        lastEpoch,
+        snapshots,
+        lateRecords,
+        published,
+        Collections.unmodifiableList(epochs),
+        List.copyOf(holds),
+        List.copyOf(crashes),
+        lastEviction,
+        endMillis,
+        replacedAttempt,
+        switches,
+        setbacks);
+  }
+
+  private void apply(Entry entry, long now) {
+    switch (entry) {
+      case Entry.Submitted submitted -> {
+        // One that was cancelled may still need another place for its output.
+        require(
+            state == State.ABSENT || state == State.ACTIVE || published < lastEpoch,
+            "submits to a pipeline that has ended");
+        state = state == State.ABSENT ? State.ACTIVE : state;
+        versions.removeIf(version -> version.firstAttempt() > attempt);
+        versions.add(
+            new Version(
+                attempt + 1, submitted.request(), submitted.submission(), submitted.plan()));
+      }
+      case Entry.Upgraded(String request, Submission submission, Plan plan) -> {
+        apply(new Entry.Submitted(request, submission, plan), now);
+        replacedAttempt = attempt;
+      }
+      case Entry.Stopped _, Entry.Resumed _ -> {
+        require(
+            state == State.ACTIVE && switches % 2 == (entry instanceof Entry.Stopped ? 0 : 1),
+            "stops or resumes out of turn");
+        switches++;
+      }
+      case Entry.AttemptStarted started -> {
+        require(state == State.ACTIVE && started.attempt() == attempt + 1, "misnumbers an attempt");
+        attempt = started.attempt();
+        nodes = started.nodes();
+        if (attempt > 1) {
+          setbacks = setbacks.with(new Setbacks.Restart(attempt, now, started.reason()));
+        }
+      }
+      case Entry.Lagged(Setbacks.Spell spell) -> setbacks = setbacks.with(spell);
+      case Entry.EpochCommitted committed -> commit(committed, now);
+      case Entry.CaptureListed listed -> {
+        require(
+            pending(listed.epoch()).attempt() == listed.attempt(), "lists another attempt's logs");
+        update(listed.epoch(), epoch -> epoch.listed(listed, change + 1));
+      }
+      case Entry.Gap gap ->
+          update(pending(gap.epoch()).number(), epoch -> epoch.gap(gap.reasons()));
+      case Entry.Published done -> {
+        require(done.epoch() <= lastEpoch, "publishes an epoch that has not committed");
+        published = Math.max(published, done.epoch());
+      }
+      case Entry.Crashed crashed -> {
+        crashes.add(crashed.crash());
+        if (crashes.size() > CRASHES_KEPT) {
+          crashes.removeFirst();
+        }
+      }
+      case Entry.Finished _ -> {
+        require(
+            published == lastEpoch && epochs.stream().noneMatch(e -> e.status() == Status.PENDING),
+            "finishes with an epoch open");
+        end(State.FINISHED, now);
+      }
+      case Entry.Cancelled _ -> end(State.CANCELLED, now);
+      case Entry.Held(Hold hold) -> {
+        holds.removeIf(hold::sameRange);
+        holds.add(hold);
+      }
+      case Entry.Expired(long first, long last, long deleteAt) -> {
+        epochs.replaceAll(e -> first <= e.number() && e.number() <= last ? e.expired(deleteAt) : e);
+        lastEviction = deleteAt == 0 ? change + 1 : lastEviction;
+      }
+      case Entry.Purged(long from, long to) -> {
+        lastEviction = change + 1;
+        epochs.replaceAll(epoch -> epoch.overlaps(from, to) ? epoch.expired(0) : epoch);
+        crashes.removeIf(crash -> from <= crash.timeMillis() && crash.timeMillis() <= to);
+        setbacks = setbacks.without(time -> from <= time && time <= to);
+      }
+      case Entry.Collected collected -> collect(collected.epochs());
+    }
+  }
+
+  private void commit(Entry.EpochCommitted committed, long now) {
+    require(
+        state == State.ACTIVE && committed.attempt() == attempt && attempt > replacedAttempt,
+        "commits for an ended attempt");
+    require(change > 0, "commits an epoch, which would keep it from being trimmed");
+    require(committed.epoch() == lastEpoch + 1, "misnumbers an epoch");
+    List<TaskSnapshot> closing = committed.snapshots();
+    Set<StoredObject> runs = TaskSnapshot.runs(closing);
+    var sizes =
+        new Epoch.Sizes(
+            closing.stream().mapToLong(TaskSnapshot::events).sum(),
+            0,
+            closing.stream()
+                .flatMap(snapshot -> snapshot.staged().stream())
+                .mapToLong(part -> part.object().length())
+                .sum(),
+            runs.stream().mapToLong(StoredObject::length).sum(),
+            TaskSnapshot.runs(snapshots).stream()
+                .filter(run -> !runs.contains(run))
+                .mapToLong(StoredObject::length)
+                .sum());
+    lastEpoch = committed.epoch();
+    snapshots = closing;
+    lateRecords += closing.stream().mapToLong(TaskSnapshot::late).sum();
+    epochs.add(
+        new Epoch(
+            lastEpoch,
+            attempt,
+            Math.min(committed.startMillis(), now),
+            now,
+            Status.PENDING,
+            List.of(),
+            Map.of(),
+            sizes,
+            change + 1,
+            0,
+            0));
+  }
+
+  private void collect(List<Long> numbers) {
+    numbers.forEach(number -> update(number, Epoch::collected));
+    if (numbers.contains(lastEpoch)) {
+      require(state != State.ACTIVE, "collects the state of a pipeline that is running");
+      snapshots = List.of();
+    }
+  }
+
+  private static boolean releases(Entry entry) {
+    return entry instanceof Entry.Expired
+        || entry instanceof Entry.Purged
+        || entry instanceof Entry.Collected;
+  }
+
+  /** Drops the epochs of which nothing is left, and the versions that only they ran. */
+  private void forget() {
+    epochs.removeIf(epoch -> epoch.status() == Status.EXPIRED && epoch.commitChange() == 0);
+    long oldestAttempt =
+        LongStream.concat(
+                epochs.stream().limit(1).mapToLong(Epoch::attempt),
+                crashes.stream().mapToLong(Crash::attempt))
+            .reduce(attempt, Math::min);
+    while (versions.size() > 1 && versions.get(1).firstAttempt() <= oldestAttempt) {
+      versions.removeFirst();
+    }
+  }
+
+  private void end(State as, long now) {
+    require(state == State.ACTIVE, "ends a pipeline twice");
+    state = as;
+    endMillis = now;
+  }
+
+  private Epoch pending(long number) {
+    int index = History.indexOf(epochs, number);
+    require(index >= 0 && epochs.get(index).status() == Status.PENDING, "settles a closed epoch");
+    return epochs.get(index);
+  }
+
+  private void update(long number, UnaryOperator<Epoch> how) {
+    int index = History.indexOf(epochs, number);
+    if (index >= 0) {
+      epochs.set(index, how.apply(epochs.get(index)));
+    }
+  }
+
+  private void require(boolean allowed, String otherwise) {
+    if (!allowed) {
+      throw new IllegalStateException("manifest change " + (change + 1) + " " + otherwise);
+    }
+  }
+}
