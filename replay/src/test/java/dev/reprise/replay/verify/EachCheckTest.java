@@ -1,5 +1,6 @@
 package dev.reprise.replay.verify;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -30,6 +31,7 @@ import dev.reprise.replay.keep.Transcript;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.verify.Verdict.Outcome;
 import dev.reprise.state.Cell;
+import dev.reprise.store.Json;
 import dev.reprise.store.manifest.Plan;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -282,6 +284,24 @@ class EachCheckTest {
                       "bank", "ledger", 0, 0, 1, it.key(), it.cut(), it.events(), null, null)),
           "epoch 0 is not in this bundle");
     }
+  }
+
+  @Test
+  void aQuietEpochThatIsMissingBetweenTwoWholeOnes() throws Exception {
+    List<Frame> frames = frames(key);
+    String third =
+        new String(Json.bytes(frames.getFirst()), UTF_8).replace("\"epoch\":1", "\"epoch\":3");
+    frames.addAll(
+        List.of(Json.parse(third.getBytes(UTF_8), Frame.Opening.class), frames.getLast()));
+
+    assertCannotVerify(
+        replay(
+            key,
+            frames,
+            it ->
+                new Contents(
+                    "bank", "ledger", 0, 1, 3, it.key(), it.cut(), it.events(), null, null)),
+        "epoch 2 is not in this bundle");
   }
 
   record Branch(String name) {}
