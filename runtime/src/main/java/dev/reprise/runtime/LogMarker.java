@@ -52,7 +52,7 @@ final class LogMarker {
     beginSegment();
   }
 
-  /** Follows each cause into the log, after its effects. */
+  /** Follows each cause into the log, after its result. */
   void logged(LogEntry.Cause cause) {
     if (cause instanceof LogEntry.Input input) {
       received[input.channel()] += task.outbox().events() - events;

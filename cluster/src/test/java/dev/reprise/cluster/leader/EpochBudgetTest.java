@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 /** Short epochs can't make a manifest grow without bound. */
 class EpochBudgetTest {
-  private static final long THREE_DAYS = Duration.ofHours(72).toMillis();
+  private static final long THREE_DAYS = Duration.ofDays(3).toMillis();
 
   private final List<Epoch> epochs = new ArrayList<>();
   private long now = Duration.ofDays(20_000).toMillis();
