@@ -205,9 +205,13 @@ class PublishingTest {
                     }
                     return again ? true : result;
                   });
-      IOException refusal = catchIOException(() -> claimed(lenient));
-      assertThat(String.valueOf(refusal).contains("brings a deleted file back")).isEqualTo(revives);
-      assertThat(folder.list("", "")).as("the owner").hasSize(revives ? 0 : 1);
+      if (revives) {
+        assertThat(catchIOException(() -> claimed(lenient)))
+            .hasMessageContaining("brings a deleted file back");
+      } else {
+        assertThat(succeeds(claimed(lenient))).isTrue();
+      }
+      assertThat(folder.list(revives ? "" : "p-", "")).hasSize(revives ? 0 : 2);
     }
   }
 
