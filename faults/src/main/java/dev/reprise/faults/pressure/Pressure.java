@@ -1,6 +1,7 @@
 package dev.reprise.faults.pressure;
 
 import dev.reprise.faults.rig.Cli;
+import dev.reprise.faults.rig.Cluster;
 import dev.reprise.faults.rig.Machine;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,9 +34,12 @@ public final class Pressure implements Callable<Integer> {
     DAMAGED_DISK,
     FULL_DISK;
 
-    /** Whether nodes reach the store by the proxy, and not by the throttle. */
-    boolean refusesLogs() {
-      return this == FLAPPING || this == DISK || this == DAMAGED_DISK || this == FULL_DISK;
+    Cluster.Link link() {
+      return switch (this) {
+        case FLAPPING -> Cluster.Link.THROTTLE_AND_PROXY;
+        case DISK, DAMAGED_DISK, FULL_DISK -> Cluster.Link.PROXY;
+        default -> Cluster.Link.THROTTLE;
+      };
     }
   }
 

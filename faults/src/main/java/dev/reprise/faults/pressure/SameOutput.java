@@ -8,6 +8,7 @@ import dev.reprise.faults.ledger.LedgerCheck;
 import dev.reprise.faults.ledger.Traffic;
 import dev.reprise.faults.load.LedgerJob;
 import dev.reprise.faults.rig.Place;
+import dev.reprise.fixtures.Throttle;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,11 +21,14 @@ import java.util.stream.Collectors;
  * order must hold the same lines each time, and the one that does must be right each time.
  */
 final class SameOutput {
-  private static final int EPOCHS = 32;
+  private static final int EPOCHS = 44;
   private static final int CALM_EPOCHS = 4;
 
   /** Logs are refused for longer than the nodes have room for them. */
   private static final int REFUSED_EPOCHS = 9;
+
+  /** Then they still are, and the link also takes only half of what checkpoints need. */
+  private static final int THROTTLED_EPOCHS = 5;
 
   private record Run(String epochs, List<String> lines) {}
 
@@ -46,9 +50,12 @@ final class SameOutput {
   static void check(Trial trial) throws IOException, InterruptedException {
     trial.startNodes();
     var same = new SameOutput(trial);
+    Throttle link = trial.cluster.throttle();
+    long start = System.currentTimeMillis();
     Run off = same.run("off", "none");
+    double checkpoints = link.sent() * 1000.0 / (System.currentTimeMillis() - start);
     Run on = same.run("on", "all");
-    Thread flapper = Thread.ofPlatform().daemon().start(same::flap);
+    Thread flapper = Thread.ofPlatform().daemon().start(() -> same.flap(checkpoints / 2));
     Run flapping = same.run("flapping", "all");
     flapper.interrupt();
 
@@ -61,15 +68,19 @@ final class SameOutput {
         off.lines.size());
   }
 
-  private void flap() {
+  private void flap(double bytesPerSecond) {
     try {
       while (true) {
         Thread.sleep(CALM_EPOCHS * trial.options.epochMillis);
         trial.refuseLogs();
         Thread.sleep(REFUSED_EPOCHS * trial.options.epochMillis);
+        trial.cluster.throttle().limit(bytesPerSecond);
+        Thread.sleep(THROTTLED_EPOCHS * trial.options.epochMillis);
+        trial.cluster.throttle().lift();
         trial.cluster.proxy().passAll();
       }
     } catch (InterruptedException _) {
+      trial.cluster.throttle().lift();
       trial.cluster.proxy().passAll();
     }
   }

@@ -40,7 +40,7 @@ final class Trial implements AutoCloseable {
     this.folder = folder;
     boolean s3 = scenario != Pressure.Scenario.FULL_DIRECTORY;
     var shape = new Cluster.Shape(NODES, null, s3, List.of(), options.nodeOptions(scenario));
-    cluster = new Cluster(shape, folder, !scenario.refusesLogs());
+    cluster = new Cluster(shape, folder, scenario.link());
   }
 
   void startNodes() throws IOException, InterruptedException {

@@ -38,6 +38,13 @@ public final class Cluster implements AutoCloseable {
       List<String> wrapper,
       List<String> nodeOptions) {}
 
+  /** What lies between the nodes and MinIO. Only nodes on loopback can have a throttle. */
+  public enum Link {
+    PROXY,
+    THROTTLE,
+    THROTTLE_AND_PROXY
+  }
+
   private static final int PORT = 7000;
 
   private final Path data;
@@ -51,11 +58,10 @@ public final class Cluster implements AutoCloseable {
 
   /** Starts the store, but no node. */
   public Cluster(Shape shape, Path folder) throws IOException, InterruptedException {
-    this(shape, folder, false);
+    this(shape, folder, Link.PROXY);
   }
 
-  /** If {@code throttled}, nodes on loopback reach MinIO through {@link #throttle} instead. */
-  public Cluster(Shape shape, Path folder, boolean throttled)
+  public Cluster(Shape shape, Path folder, Link link)
       throws IOException, InterruptedException {
     data = Files.createDirectories(folder.resolve("data"));
     Path logs = Files.createDirectories(folder.resolve("logs"));
@@ -67,7 +73,7 @@ public final class Cluster implements AutoCloseable {
             ? null
             : new StoreProxy(
                 hub, new InetSocketAddress(InetAddress.getLoopbackAddress(), minio.port()));
-    throttle = minio != null && throttled ? new Throttle(minio.port()) : null;
+    throttle = minio == null || link == Link.PROXY ? null : new Throttle(link == Link.THROTTLE ? minio.port() : proxy().address().getPort());
     Map<String, String> environment = new HashMap<>(Minio.environment());
     environment.put("REPRISE_STORE", place("store").direct());
     cli = new Cli(environment, data);
