@@ -3,9 +3,12 @@ package dev.reprise.faults;
 import dev.reprise.faults.load.LedgerJob;
 import dev.reprise.faults.rig.Cluster;
 import dev.reprise.faults.rig.NodeProcess;
+import dev.reprise.store.manifest.Change;
 import dev.reprise.store.manifest.Entry;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -15,12 +18,16 @@ import java.util.stream.Stream;
  *
  * @param shifts the attempts that began because a node had more than its share
  * @param newLeaders those that began because the leader changed
- * @param handovers the times that a leader resigned at a barrier
+ * @param handovers the times that a leader resigned at a barrier, before the newest attempt began
  */
 record Restarts(long attempts, long shifts, long newLeaders, long handovers, long failures) {
   static Restarts of(Cluster cluster, LedgerJob job) throws IOException {
-    List<Entry.AttemptStarted> starts =
+    List<Change> changes =
         job.manifest().changes().values().stream()
+            .filter(it -> it.entries().stream().anyMatch(Entry.AttemptStarted.class::isInstance))
+            .toList();
+    List<Entry.AttemptStarted> starts =
+        changes.stream()
             .flatMap(change -> change.entries().stream())
             .filter(Entry.AttemptStarted.class::isInstance)
             .map(Entry.AttemptStarted.class::cast)
@@ -29,8 +36,11 @@ record Restarts(long attempts, long shifts, long newLeaders, long handovers, lon
         starts.getLast().attempt(),
         starts.stream().filter(it -> it.reason().endsWith("had more than its share")).count(),
         starts.stream().filter(it -> it.reason().equals("its leader changed")).count(),
-        logged(cluster, "Handing " + job.name() + " over"),
-        logged(cluster, " of " + job.name() + " failed"));
+        logged(cluster, "Handing " + job.name() + " over").stream()
+            .map(line -> Instant.parse(line.substring(0, line.indexOf(' '))))
+            .filter(time -> time.toEpochMilli() <= changes.getLast().timeMillis())
+            .count(),
+        logged(cluster, " of " + job.name() + " failed").size());
   }
 
   /** Whether every attempt since then began with a move. */
@@ -40,13 +50,13 @@ record Restarts(long attempts, long shifts, long newLeaders, long handovers, lon
         && attempts - before.attempts == shifts - before.shifts + handedOver;
   }
 
-  private static long logged(Cluster cluster, String text) throws IOException {
-    long count = 0;
+  private static List<String> logged(Cluster cluster, String text) throws IOException {
+    List<String> found = new ArrayList<>();
     for (NodeProcess node : cluster.nodes()) {
       try (Stream<String> lines = Files.lines(node.log())) {
-        count += lines.filter(it -> it.contains(text)).count();
+        lines.filter(it -> it.contains(text)).forEach(found::add);
       }
     }
-    return count;
+    return found;
   }
 }
