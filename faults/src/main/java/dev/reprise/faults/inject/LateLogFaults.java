@@ -3,6 +3,7 @@ package dev.reprise.faults.inject;
 import static dev.reprise.faults.inject.Fault.Need.NETWORK;
 import static dev.reprise.faults.inject.Fault.Need.S3;
 
+import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.faults.check.Promise;
 import dev.reprise.faults.inject.Stage.Role;
 import dev.reprise.faults.rig.NodeProcess;
@@ -13,7 +14,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Things that happen while logs wait for the store. Only a node's death may cost them. */
+/**
+ * Things that happen while logs wait for the store. Only a node's death may cost them.
+ *
+ * <p>Requests go straight from this process. On a busy machine a command can take longer to start
+ * than a round retains its captures.
+ */
 final class LateLogFaults {
   private static final int WAITING_EPOCHS = 3;
 
@@ -33,7 +39,7 @@ final class LateLogFaults {
           Fault.of(role + " loses the store for 10 s", stage -> loseStore(stage, role), S3, NETWORK)
               .costing(0));
     }
-    faults.add(whileLogsWait("rescale", Role.WORKER, (stage, _) -> stage.rescale()));
+    faults.add(whileLogsWait("rescale", Role.WORKER, LateLogFaults::rescale));
     return faults;
   }
 
@@ -87,9 +93,17 @@ final class LateLogFaults {
           }
           stage.cluster.proxy().passAll();
         });
-    stage.cluster.cli().run("drain", drained.address()).orThrow();
+    try (var client = ClusterClient.connect(stage.cluster.store())) {
+      client.drain(drained.address(), false);
+    }
     drained.kill();
     relief.join();
+  }
+
+  private static void rescale(Stage stage, int node) throws IOException {
+    try (var client = ClusterClient.connect(stage.cluster.store())) {
+      client.rescale(stage.ledger.name(), stage.otherParallelism());
+    }
   }
 
   private static void loseStore(Stage stage, Role role) throws IOException, InterruptedException {

@@ -148,8 +148,12 @@ public final class Stage {
 
   /** Has the ledger begin a new attempt, at another parallelism. */
   void rescale() throws IOException, InterruptedException {
+    rescale(otherParallelism());
+  }
+
+  int otherParallelism() {
     int now = ledger.history().version().plan().operator("post").parallelism();
-    rescale(2 + Math.floorMod(now - 2 + 1 + random.nextInt(4), 5));
+    return 2 + Math.floorMod(now - 2 + 1 + random.nextInt(4), 5);
   }
 
   void rescale(int next) throws IOException, InterruptedException {
