@@ -2,15 +2,19 @@ package dev.reprise.faults.inject;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.reprise.faults.check.Commit;
+import dev.reprise.faults.check.HoldCheck;
 import dev.reprise.faults.check.Promise;
 import dev.reprise.faults.ledger.Ledger;
 import dev.reprise.faults.ledger.LedgerJar;
 import dev.reprise.faults.load.PoisonJob;
 import dev.reprise.faults.rig.Cli;
 import dev.reprise.faults.rig.NodeProcess;
+import dev.reprise.faults.rig.Wait;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Manifest;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -99,23 +103,21 @@ final class Operations {
   private static void hold(Stage stage) throws IOException, InterruptedException {
     stage.strike(List.of());
     Instant now = Instant.now();
-    Cli.Result held =
-        stage
-            .cluster
-            .cli()
-            .run(
-                "hold",
-                stage.ledger.name(),
-                "--from",
-                now.minusSeconds(4),
-                "--to",
-                now.minusSeconds(2),
-                "--until",
-                now.plusSeconds(90));
-    // The fault before may have left the range without captures, or purged some.
-    if (!held.err().contains("nothing to hold") && !held.err().contains("Already expired")) {
-      held.orThrow();
-    }
+    Instant from = now.minusSeconds(4);
+    Instant to = now.minusSeconds(2);
+    Instant until = now.plusSeconds(90);
+    String name = stage.ledger.name();
+    Cli.Result answer =
+        stage.cluster.cli().run("hold", name, "--from", from, "--to", to, "--until", until);
+    stage.note("  " + answer);
+    History after = new Manifest(stage.cluster.store(), name).read();
+    Wait.until(Duration.ofMinutes(1), () -> stage.ledger.history().change() >= after.change());
+    List<Epoch> committed =
+        stage.ledger.manifest().commits().values().stream().map(Commit::epoch).toList();
+    var asked = new Hold(from.toEpochMilli(), to.toEpochMilli(), until.toEpochMilli());
+    new HoldCheck(asked, committed, after.epochs(), after.holds())
+        .flaw(answer)
+        .ifPresent(flaw -> stage.findings.broke(Promise.PINNED, flaw + ", but " + answer));
   }
 
   /** Purges a few epochs from the middle, whose neighbours share their runs. */

@@ -61,8 +61,7 @@ public final class Cluster implements AutoCloseable {
     this(shape, folder, Link.PROXY);
   }
 
-  public Cluster(Shape shape, Path folder, Link link)
-      throws IOException, InterruptedException {
+  public Cluster(Shape shape, Path folder, Link link) throws IOException, InterruptedException {
     data = Files.createDirectories(folder.resolve("data"));
     Path logs = Files.createDirectories(folder.resolve("logs"));
     network = shape.network() == null ? null : new Network(shape.network(), shape.nodes());
@@ -73,7 +72,10 @@ public final class Cluster implements AutoCloseable {
             ? null
             : new StoreProxy(
                 hub, new InetSocketAddress(InetAddress.getLoopbackAddress(), minio.port()));
-    throttle = minio == null || link == Link.PROXY ? null : new Throttle(link == Link.THROTTLE ? minio.port() : proxy().address().getPort());
+    throttle =
+        minio == null || link == Link.PROXY
+            ? null
+            : new Throttle(link == Link.THROTTLE ? minio.port() : proxy().address().getPort());
     Map<String, String> environment = new HashMap<>(Minio.environment());
     environment.put("REPRISE_STORE", place("store").direct());
     cli = new Cli(environment, data);
