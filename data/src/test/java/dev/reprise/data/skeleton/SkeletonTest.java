@@ -21,6 +21,7 @@ import dev.reprise.data.json.BadLine;
 import dev.reprise.data.json.LineReader;
 import dev.reprise.data.record.MessageLines;
 import dev.reprise.fixtures.Fuzz;
+import dev.reprise.fixtures.Strays;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
@@ -173,8 +174,15 @@ class SkeletonTest {
             Sparse.class,
             Rare.class,
             Samples.Everything.class);
-    var seeds = new AtomicInteger();
-    Fuzz.run(18, _ -> compare(types.get(seeds.get() % types.size()), seeds.getAndIncrement()));
+    Strays.assertNoneIn(() -> {
+      for (int seed = 0; seed < 18 * Integer.getInteger("fuzz.times", 1); seed++) {
+        try {
+          compare(types.get(seed % types.size()), seed);
+        } catch (AssertionError | RuntimeException e) {
+          throw new AssertionError("seed " + seed, e);
+        }
+      }
+    });
   }
 
   private static <T> void compare(Class<T> type, long seed) {

@@ -10,6 +10,7 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.format.UnreadableLine;
 import dev.reprise.data.record.Keys;
 import dev.reprise.data.record.Records;
+import dev.reprise.data.record.SourceLines;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
 import java.io.IOException;
@@ -375,18 +376,11 @@ final class FileReader implements Source.Reader {
 
   /** Where the first {@code count} lines end, or 0 if there are fewer. */
   private static int endOfLines(byte[] buffer, int length, int count) {
-    for (int i = 0; i < length; i++) {
-      if (buffer[START + i] == '\n' && --count == 0) {
-        return i + 1;
-      }
-    }
-    return 0;
+    var lines = new SourceLines(new Bytes(buffer, START, START + length));
+    return lines.skip(count) == count ? lines.position() - START : 0;
   }
 
   private static int endOfLastLine(byte[] buffer, int length) {
-    while (length > 0 && buffer[START + length - 1] != '\n') {
-      length--;
-    }
-    return length;
+    return SourceLines.endOfWhole(buffer, START, START + length) - START;
   }
 }
