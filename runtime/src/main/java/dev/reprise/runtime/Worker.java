@@ -41,6 +41,7 @@ public final class Worker implements AutoCloseable {
   public Worker(Store store, @Nullable Path cacheDir, Limits limits, LogDisk logDisk) {
     this.store = store;
     this.state = new StateEngine(store, cacheDir, limits.stateBytes, limits.diskBytes);
+    state.paceCompaction();
     this.recorder = new Recorder(limits.recorderBytes, logDisk);
     this.output = new OutputMemory(limits.outputBytes);
     this.uploads = new UploadQueue(store, recorder::urgent);

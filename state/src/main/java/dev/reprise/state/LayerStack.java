@@ -1,5 +1,7 @@
 package dev.reprise.state;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.reprise.state.memory.Generation;
 import dev.reprise.state.run.CellCursor;
 import dev.reprise.state.run.Layer;
@@ -8,7 +10,10 @@ import dev.reprise.state.run.RunReader;
 import dev.reprise.state.upload.Uploads.Priority;
 import dev.reprise.store.manifest.Run;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +30,11 @@ final class LayerStack {
   private static final Logger LOG = LoggerFactory.getLogger(LayerStack.class);
 
   private static final int RUNS_A_SLICE = 16;
+
+  /** Short merges keep the layers few, and cost little. */
+  private static final int UNPACED_RUNS = 4;
+
+  private static final long LOOK_NANOS = 100_000_000;
   private static final int RUNS_IN_A_LARGE_LAYER = 32;
 
   /** The layers, and how many generations have been flushed into them. */
@@ -237,17 +247,46 @@ final class LayerStack {
             Layer soFar = writer.durable().join();
             install(inputs.after(soFar.runs().getLast().range().last()).list(), soFar);
           }
-          engine.compactionTurns.acquireUninterruptibly();
-          try {
-            writer.writeRun();
-          } finally {
-            engine.compactionTurns.release();
+          CompactionPace pace = engine.pace;
+          if (pace == null || writer.count() < UNPACED_RUNS) {
+            writeRun(writer);
+          } else {
+            writeRunAndRest(writer, pace);
           }
         }
         install(List.of(), writer.durable().join());
       } catch (IOException | RuntimeException e) {
         writer.abandon(installedRuns);
         throw e;
+      }
+    }
+
+    private void writeRun(LayerWriter writer) throws IOException {
+      engine.compactionTurns.acquireUninterruptibly();
+      try {
+        writer.writeRun();
+      } finally {
+        engine.compactionTurns.release();
+      }
+    }
+
+    private void writeRunAndRest(LayerWriter writer, CompactionPace pace) throws IOException {
+      ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+      long begunAt = System.nanoTime();
+      long usedBefore = threads.getCurrentThreadCpuTime();
+      writeRun(writer);
+      long used = threads.getCurrentThreadCpuTime() - usedBefore;
+      synchronized (LayerStack.this) {
+        long until = pace.charge(begunAt, used, piledLayers());
+        while (until - System.nanoTime() > 0
+            && !open.isClosed()
+            && !CompactionPace.isUrgent(piledLayers())) {
+          try {
+            NANOSECONDS.timedWait(LayerStack.this, Math.min(LOOK_NANOS, until - System.nanoTime()));
+          } catch (InterruptedException _) {
+            throw new InterruptedIOException("the node is stopping");
+          }
+        }
       }
     }
 
@@ -286,11 +325,13 @@ final class LayerStack {
    * minutes, and a barrier would wait with the task, so that merge's layers are not counted.
    */
   synchronized void awaitFewerLayers() throws InterruptedException {
-    while (!running.isEmpty()
-        && view.layers.list().size() - running.getFirst().held.size()
-            >= CompactionPolicy.STALL_LAYERS) {
+    while (piledLayers() >= CompactionPolicy.STALL_LAYERS) {
       wait();
     }
+  }
+
+  private int piledLayers() {
+    return running.isEmpty() ? 0 : view.layers.list().size() - running.getFirst().held.size();
   }
 
   /** Stops background work, and runs {@code then} once no generation is being read. */

@@ -43,6 +43,9 @@ public final class StateEngine implements AutoCloseable {
   /** Taken for one object at a time, so that a long compaction can't hold up short ones. */
   final Semaphore compactionTurns = new Semaphore(Math.max(2, CORES / 2), true);
 
+  /** Null where nothing else wants the cores, as in a replay. */
+  volatile @Nullable CompactionPace pace;
+
   /**
    * Takes no memory, and starts no thread but the disk cache's, until a task needs them.
    *
@@ -83,6 +86,11 @@ public final class StateEngine implements AutoCloseable {
   /** Returns at once: the runs are read as they are needed, and warmed up in the background. */
   public KeyedState open(StateSpec spec) {
     return new TaskState(this, spec);
+  }
+
+  /** Keeps long merges to a share of the cores from now on. */
+  public void paceCompaction() {
+    pace = new CompactionPace(CORES, System.nanoTime());
   }
 
   /** Where runs are read from. */

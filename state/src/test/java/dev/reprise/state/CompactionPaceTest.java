@@ -1,0 +1,28 @@
+package dev.reprise.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.Collections;
+import java.util.PriorityQueue;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CompactionPaceTest {
+  private static final long RUN_NANOS = 100_000_000;
+  private static final int CORES = 4;
+  private static final int RUNS = 1_000;
+
+  @ParameterizedTest
+  @CsvSource({"1, 0, 0.15", "16, 0, 0.15", "16, 12, 0.3", "2, 16, 0.5"})
+  void mergesTogetherGetAShareThatGrowsAsLayersPileUp(int merges, int layers, double share) {
+    var pace = new CompactionPace(CORES, 0);
+    var ready = new PriorityQueue<>(Collections.nCopies(merges, 0L));
+    long now = 0;
+    for (int run = 0; run < RUNS; run++) {
+      now = ready.remove();
+      ready.add(Math.max(now + RUN_NANOS, pace.charge(now, RUN_NANOS, layers)));
+    }
+    assertThat((double) RUNS * RUN_NANOS / now / CORES).isCloseTo(share, within(0.01));
+  }
+}
