@@ -149,7 +149,8 @@ class ConsoleIT {
                 .matcher(Files.readString(Shell.REPOSITORY.resolve("deploy/alerts.yaml")))
                 .results())
         .isNotEmpty()
-        .allSatisfy(alerted -> assertThat(metrics).contains("\n" + alerted.group() + "{"));
+        .allSatisfy(
+            alerted -> assertThat(metrics).containsPattern("\n" + alerted.group() + "[{ ]"));
   }
 
   private static Optional<String> metricsPort() throws Exception {
