@@ -133,6 +133,10 @@ final class LayerStack {
   }
 
   private synchronized void push(Layer layer) {
+    CompactionPace pace = engine.pace;
+    if (pace != null) {
+      pace.flushed(layer.bytes());
+    }
     view =
         new View(
             replace(0, 0, layer.runs().isEmpty() ? List.of() : List.of(layer)), view.flushes + 1);
@@ -248,7 +252,7 @@ final class LayerStack {
             install(inputs.after(soFar.runs().getLast().range().last()).list(), soFar);
           }
           CompactionPace pace = engine.pace;
-          if (pace == null || writer.count() < UNPACED_RUNS) {
+          if (pace == null || writer.count() < UNPACED_RUNS || isUrgent() || pace.spendEarned()) {
             writeRun(writer);
           } else {
             writeRunAndRest(writer, pace);
@@ -277,10 +281,8 @@ final class LayerStack {
       writeRun(writer);
       long used = threads.getCurrentThreadCpuTime() - usedBefore;
       synchronized (LayerStack.this) {
-        long until = pace.charge(begunAt, used, piledLayers());
-        while (until - System.nanoTime() > 0
-            && !open.isClosed()
-            && !CompactionPace.isUrgent(piledLayers())) {
+        long until = pace.charge(begunAt, used);
+        while (until - System.nanoTime() > 0 && !open.isClosed() && !isUrgent()) {
           try {
             NANOSECONDS.timedWait(LayerStack.this, Math.min(LOOK_NANOS, until - System.nanoTime()));
           } catch (InterruptedException _) {
@@ -328,6 +330,10 @@ final class LayerStack {
     while (piledLayers() >= CompactionPolicy.STALL_LAYERS) {
       wait();
     }
+  }
+
+  private synchronized boolean isUrgent() {
+    return CompactionPace.isUrgent(piledLayers());
   }
 
   private int piledLayers() {

@@ -90,7 +90,7 @@ public final class StateEngine implements AutoCloseable {
 
   /** Keeps long merges to a share of the cores from now on. */
   public void paceCompaction() {
-    pace = new CompactionPace(CORES, System.nanoTime());
+    pace = new CompactionPace(CORES, runBytes, System.nanoTime());
   }
 
   /** Where runs are read from. */

@@ -14,14 +14,15 @@ class CompactionPaceTest {
   private static final int RUNS = 1_000;
 
   @ParameterizedTest
-  @CsvSource({"1, 0, 0.15", "16, 0, 0.15", "16, 12, 0.3", "2, 16, 0.5"})
-  void mergesTogetherGetAShareThatGrowsAsLayersPileUp(int merges, int layers, double share) {
-    var pace = new CompactionPace(CORES, 0);
+  @CsvSource({"1, 0, 0.15", "16, 0, 0.15", "16, 50, 0.25", "2, 125, 0.5"})
+  void mergesTogetherGetAShareAndWhatFlushesCallFor(int merges, int flushedARun, double share) {
+    var pace = new CompactionPace(CORES, 1_000, 0);
     var ready = new PriorityQueue<>(Collections.nCopies(merges, 0L));
     long now = 0;
     for (int run = 0; run < RUNS; run++) {
       now = ready.remove();
-      ready.add(Math.max(now + RUN_NANOS, pace.charge(now, RUN_NANOS, layers)));
+      pace.flushed(flushedARun);
+      ready.add(Math.max(now + RUN_NANOS, pace.spendEarned() ? 0 : pace.charge(now, RUN_NANOS)));
     }
     assertThat((double) RUNS * RUN_NANOS / now / CORES).isCloseTo(share, within(0.01));
   }
