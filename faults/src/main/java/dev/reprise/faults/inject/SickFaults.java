@@ -2,7 +2,6 @@ package dev.reprise.faults.inject;
 
 import static dev.reprise.faults.inject.Fault.Need.NETWORK;
 import static dev.reprise.faults.inject.Fault.Need.S3;
-import static dev.reprise.faults.inject.Fault.PRESSURE;
 
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.faults.check.Promise;
@@ -50,7 +49,7 @@ final class SickFaults {
               S3,
               NETWORK));
     }
-    return faults.stream().map(fault -> fault.costing(PRESSURE)).toList();
+    return faults;
   }
 
   private static void crawl(Stage stage, int node) throws IOException, InterruptedException {
