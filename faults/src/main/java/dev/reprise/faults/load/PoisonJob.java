@@ -20,7 +20,6 @@ import java.util.stream.Stream;
 
 /** A ledger whose input holds a record that makes its code throw, every time. */
 public final class PoisonJob {
-  private static final String NAME = "poisoned";
   private static final long POISON_ID = 4_000;
   private static final String EXCEPTION = "cannot post move " + POISON_ID;
   private static final int CRASHES = 3;
@@ -34,24 +33,26 @@ public final class PoisonJob {
   public static void run(Cluster cluster, long seed, Findings findings)
       throws IOException, InterruptedException {
     Cli cli = cluster.cli();
-    Path in = Files.createDirectories(cluster.data().resolve(NAME + "-in"));
+    // A round may be dealt this fault twice, and the first pipeline is then still there.
+    String name = "poisoned-" + Long.toHexString(seed);
+    Path in = Files.createDirectories(cluster.data().resolve(name + "-in"));
     var traffic = new Traffic(seed);
     Files.writeString(
         in.resolve(Traffic.file(0)),
         traffic.lines(0, 0, POISON_ID)
             + Traffic.poisonLine(POISON_ID)
             + traffic.lines(0, POISON_ID + 1, 2 * POISON_ID));
-    Place out = cluster.place(NAME + "-out");
+    Place out = cluster.place(name + "-out");
     Object[] options = {"--parallelism", cluster.nodes().size(), "--epoch", "500ms"};
-    LedgerJob.submit(cli, NAME, in + "?rate=500", out, options).orThrow();
+    LedgerJob.submit(cli, name, in + "?rate=500", out, options).orThrow();
 
-    var manifest = new Manifest(cluster.store(), NAME);
+    var manifest = new Manifest(cluster.store(), name);
     if (!Wait.until(Duration.ofMinutes(1), () -> manifest.read().crashes().size() >= CRASHES)) {
       findings.broke(Promise.CRASH_BUNDLE, "the pipeline was not restarted after its crash");
     }
-    expect(cli.run("status", NAME), findings, "post", EXCEPTION, "" + Ledger.POISON);
+    expect(cli.run("status", name), findings, "post", EXCEPTION, "" + Ledger.POISON);
     Path bundle = cluster.data().resolve("crash.bundle");
-    expect(cli.run("fetch", NAME, "--crash", "-o", bundle), findings);
+    expect(cli.run("fetch", name, "--crash", "-o", bundle), findings);
     expect(new Cli(Map.of(), cluster.data()).run("replay", bundle), findings, EXCEPTION);
 
     History history = manifest.read();
