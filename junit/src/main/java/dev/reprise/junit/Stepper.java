@@ -122,7 +122,7 @@ final class Stepper implements AutoCloseable {
       var was = new StateMeaningCheck.Code(code, parameters, written);
       var is = new StateMeaningCheck.Code(next, parameters, upgraded);
       try {
-        refusal = StateMeaningCheck.refusal(was, is, snapshots, this::samples, kept);
+        refusal = new StateMeaningCheck(was, is, snapshots, this::samples, kept).refusal();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -39,7 +39,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.apache.avro.Schema;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one version of an operator on a few real records, from empty state and with no way out, to
@@ -72,14 +71,27 @@ public final class DryRun {
 
   private final Dataflow dataflow;
 
+  /** There are no records to try, or the code hangs or can't read them. */
+  static final class Untried extends Exception {
+    private static final long serialVersionUID = 1;
+
+    final String reason;
+
+    Untried(String reason) {
+      super(reason);
+      this.reason = reason;
+    }
+  }
+
   /**
-   * Returns null if the code hangs or can't read the samples, since an upgrade may be the cure for
-   * just that.
+   * Tries the code, which messages call {@code version}.
    *
    * @param withKeys whether to look for keys, which takes a task
    */
-  static @Nullable DryRun of(StateMeaningCheck.Code code, List<Sample> samples, boolean withKeys)
-      throws InterruptedIOException {
+  static DryRun of(
+      String version, StateMeaningCheck.Code code, List<Sample> samples, boolean withKeys)
+      throws InterruptedIOException, Untried {
+    String operator = samples.getFirst().header.operator();
     var run =
         new FutureTask<>(() -> new DryRun(code.definition(), code.parameters(), samples, withKeys));
     Thread.ofPlatform().daemon().name("dry run").start(run);
@@ -87,10 +99,12 @@ public final class DryRun {
       return run.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
     } catch (TimeoutException e) {
       run.cancel(true);
-      return null;
+      throw new Untried(
+          "%s took over %d s on the records of %s".formatted(version, PATIENCE_SECONDS, operator));
     } catch (ExecutionException e) {
       if (e.getCause() instanceof IllegalArgumentException || e.getCause() instanceof Error) {
-        return null;
+        throw new Untried(
+            "%s failed on the records of %s with %s".formatted(version, operator, e.getCause()));
       }
       throw new IllegalStateException("the code could not be tried", e.getCause());
     } catch (InterruptedException e) {
@@ -240,7 +254,7 @@ public final class DryRun {
   }
 
   /** Those whose totals are told apart by their places alone. */
-  private static List<? extends Aggregate<?, ?>> aggregatesOf(Logic logic) {
+  static List<? extends Aggregate<?, ?>> aggregatesOf(Logic logic) {
     return switch (logic) {
       case Logic.Windowed<?, ?, ?> windowed -> windowed.aggregates();
       case Sessions<?, ?, ?> sessions -> sessions.aggregates();

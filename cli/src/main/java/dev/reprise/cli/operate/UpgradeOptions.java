@@ -55,7 +55,8 @@ final class UpgradeOptions {
       names = "--keep-state",
       paramLabel = "OP",
       description =
-          "Keep an operator's state, though its keys or the order of its aggregates have changed.")
+          "Keep an operator's state, though its keys or the order of its aggregates have changed,"
+              + " or can't be tried.")
   List<String> kept = new ArrayList<>();
 
   @Option(

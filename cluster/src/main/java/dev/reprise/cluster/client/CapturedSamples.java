@@ -18,7 +18,9 @@ import java.util.List;
 
 /** The first records of an operator's newest logs. */
 record CapturedSamples(Store store, History history) implements StateMeaningCheck.Samples {
+  /** Counted from the first that has records, however far back that is. */
   private static final int MOST_LOGS = 32;
+
   private static final int ENOUGH_BYTES = 256 << 10;
 
   @Override
@@ -36,17 +38,25 @@ record CapturedSamples(Store store, History history) implements StateMeaningChec
       try {
         for (TaskLog log : manifest.capture(epoch).logs()) {
           if (log.operator().equals(operator)) {
-            if (logs++ == MOST_LOGS || bytes(samples) >= ENOUGH_BYTES) {
+            if ((!samples.isEmpty() && ++logs == MOST_LOGS) || bytes(samples) >= ENOUGH_BYTES) {
               return samples;
             }
             read(plan, log, samples);
           }
         }
       } catch (NoSuchFileException e) {
-        break; // It has just expired, and so have all before it.
+        // It has just expired or been purged, but an older one may be held.
       }
     }
     return samples;
+  }
+
+  @Override
+  public boolean coverAllOf(String operator) {
+    return history.lastEpoch()
+        == history.epochs().stream()
+            .filter(it -> it.status() == Epoch.Status.LISTED && it.operators().contains(operator))
+            .count();
   }
 
   private void read(Plan plan, TaskLog log, List<DryRun.Sample> samples) throws IOException {

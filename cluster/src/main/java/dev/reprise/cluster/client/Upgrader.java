@@ -74,7 +74,14 @@ final class Upgrader {
             store, history, change.fromEpoch() > 0 ? change.fromEpoch() : history.lastEpoch() + 1);
     ClusterClient.checkJar(jar);
     Urls.refuseCredentials(change.parameters());
-    Job job = job(jar, start.version());
+    Map<String, String> parameters = new TreeMap<>(current.submission().parameters());
+    parameters.putAll(change.parameters());
+    Dataflow dataflow;
+    Job job;
+    try (PipelineCode loaded = PipelineCode.load(jar)) {
+      dataflow = Dataflow.of(loaded.get(), parameters);
+      job = job(jar, parameters, dataflow.plan(1, Map.of()), start.version());
+    }
     checkRepublishing(job, start);
     FolderCheck.checkPlaces(job, store);
     boolean sameJar = change.jar() == null && !forks;
@@ -99,7 +106,7 @@ final class Upgrader {
         throw new IllegalArgumentException(refusal);
       }
       StartingPoint earlier = rewinds ? start.readingAgain(store, history) : null;
-      checkMeanings(start, jar, submission, plan);
+      checkMeanings(start, jar, dataflow, submission, plan);
       FolderCheck.claim(job, store, url -> forks || !hasWrittenTo(url));
       Request.Origin origin = earlier == null ? null : earlier.copy(store, name, id);
       request =
@@ -116,7 +123,8 @@ final class Upgrader {
     return client.ask(request);
   }
 
-  private void checkMeanings(StartingPoint start, Path jar, Submission submission, Plan plan)
+  private void checkMeanings(
+      StartingPoint start, Path jar, Dataflow dataflow, Submission submission, Plan plan)
       throws IOException {
     Submission was = start.version().submission();
     if (start.snapshots().isEmpty()
@@ -127,13 +135,15 @@ final class Upgrader {
     Path oldJar = Files.createTempFile("reprise-", ".jar");
     try (var before = PipelineCode.confined(Files.write(oldJar, Checked.read(store, was.code())));
         var after = PipelineCode.confined(jar)) {
-      String refusal =
-          StateMeaningCheck.refusal(
+      var check =
+          new StateMeaningCheck(
               new StateMeaningCheck.Code(before, was.parameters(), start.version().plan()),
               new StateMeaningCheck.Code(after, submission.parameters(), plan),
               start.snapshots(),
               new CapturedSamples(store, history),
               change.kept());
+      String refusal =
+          JarClasses.areSame(oldJar, jar) ? check.refusal() : check.refusalUnlessTried(dataflow);
       if (refusal != null) {
         throw new IllegalArgumentException(refusal);
       }
@@ -142,14 +152,8 @@ final class Upgrader {
     }
   }
 
-  private Job job(Path jar, Version start) throws IOException {
+  private Job job(Path jar, Map<String, String> parameters, Plan shape, Version start) {
     Submission was = current.submission();
-    Map<String, String> parameters = new TreeMap<>(was.parameters());
-    parameters.putAll(change.parameters());
-    Plan shape;
-    try (PipelineCode code = PipelineCode.load(jar)) {
-      shape = Dataflow.of(code.get(), parameters).plan(1, Map.of());
-    }
     List<String> operators = shape.operators().stream().map(Plan.Operator::name).toList();
     Set<String> outputs = new TreeSet<>();
     for (Plan.Operator operator : shape.operators()) {

@@ -1,0 +1,120 @@
+package dev.reprise.cluster.node;
+
+import static dev.reprise.cluster.node.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.reprise.cluster.client.Job;
+import dev.reprise.cluster.client.Upgrade;
+import dev.reprise.cluster.pipelines.Measuring;
+import dev.reprise.fixtures.PipelineJar;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Manifest;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Changed code takes over only the state that it was tried against, or is told to keep. */
+@Timeout(120)
+class UntriedUpgradeTest {
+  @TempDir Path dir;
+  private TestCluster cluster;
+
+  @BeforeEach
+  void start() throws Exception {
+    cluster = new TestCluster(dir, 1);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void withoutCapturesOnlyTheSameClassesAreTakenOnTrust() throws Exception {
+    run(List.of());
+    Path rewritten = cluster.jar(Measuring.Rewritten.class);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> upgrade(rewritten))
+        .withMessageContaining("one (no listed capture has a record of words)")
+        .withMessageEndingWith("add --keep-state one --keep-state two");
+    var elsewhere = Upgrade.of(rewritten, Map.of(), Map.of("counts", dir + "/copy"));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> cluster.client.fork("words", "copy", elsewhere))
+        .withMessageContaining("--keep-state one");
+
+    Path notes = Files.createDirectory(dir.resolve("notes"));
+    Files.writeString(notes.resolve("build.txt"), "built again");
+    upgrade(PipelineJar.of(dir, Measuring.class, notes));
+    upgrade(rewritten, "one", "two");
+  }
+
+  @Test
+  void aWindowNeedsACaptureOfItsOwnOnlyIfItsAggregatesCouldChangePlaces() throws Exception {
+    run(List.of("words"));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> upgrade(cluster.jar(Measuring.Rewritten.class)))
+        .withMessageContaining("two (no listed capture has a record of two)")
+        .withMessageEndingWith("add --keep-state two");
+  }
+
+  @Test
+  void olderCapturesServeUnlessTheCodeFailsOnThem() throws Exception {
+    run(Job.EVERY_OPERATOR);
+    cluster.client.upgrade("words", change(null, List.of(), List.of()));
+    long captured = history().lastEpoch();
+    cluster.client.resume("words");
+    eventually(() -> history().lastEpoch() >= captured + 2);
+    cluster.client.stop("words");
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> upgrade(cluster.jar(Measuring.Capitalized.class)))
+        .withMessageContaining("now has \"W");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> upgrade(cluster.jar(Measuring.Throwing.class)))
+        .withMessageContainingAll("no captured record of words reached it", "--keep-state one");
+    upgrade(cluster.jar(Measuring.Rewritten.class));
+  }
+
+  private void run(List<String> capture) throws Exception {
+    Job job = cluster.job("words", cluster.jar(Measuring.class), 1, 100_000, 500);
+    cluster.client.submit(
+        new Job(
+            "words", job.jar(), Map.of(), job.inputs(), job.outputs(), 1, job.epoch(), capture));
+    eventually(() -> history().snapshots().stream().anyMatch(it -> !it.runs().isEmpty()));
+    cluster.client.stop("words");
+    eventually(() -> history().pending().isEmpty());
+  }
+
+  private History history() throws Exception {
+    return new Manifest(cluster.store, "words").read();
+  }
+
+  private void upgrade(Path jar, String... kept) throws Exception {
+    String before = history().version().request();
+    cluster.client.upgrade("words", change(jar, Job.EVERY_OPERATOR, List.of(kept)));
+    assertThat(history().version().request()).isNotEqualTo(before);
+  }
+
+  private static Upgrade change(Path jar, List<String> capture, List<String> kept) {
+    return new Upgrade(
+        jar,
+        Map.of(),
+        Map.of(),
+        Map.of(),
+        0,
+        null,
+        _ -> capture,
+        List.of(),
+        0,
+        false,
+        List.of(),
+        kept);
+  }
+}

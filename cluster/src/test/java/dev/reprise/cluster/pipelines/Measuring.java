@@ -1,0 +1,53 @@
+package dev.reprise.cluster.pipelines;
+
+import dev.reprise.api.Aggregate;
+import dev.reprise.api.Pipeline;
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.api.Windows;
+import dev.reprise.cluster.pipelines.Counting.Word;
+import java.time.Duration;
+
+/** Has windows with one aggregate and with two, and an operator without state. */
+public class Measuring implements PipelineDefinition {
+  /** Other code with the same meaning. */
+  public static final class Rewritten extends Measuring {}
+
+  public static final class Capitalized extends Measuring {
+    @Override
+    String key(Word word) {
+      return "W" + word.word().substring(1);
+    }
+  }
+
+  public static final class Throwing extends Measuring {
+    @Override
+    String key(Word word) {
+      throw new IllegalStateException("no key");
+    }
+  }
+
+  String key(Word word) {
+    return word.word();
+  }
+
+  @Override
+  public void define(Pipeline pipeline) {
+    var words = pipeline.read("words", Word.class).eventTime(_ -> 0, Duration.ZERO);
+    var second = Windows.tumbling(Duration.ofSeconds(1));
+    words
+        .keyBy(this::key)
+        .window(second)
+        .aggregate("one", Long.class, Aggregate.count(), (_, _, n) -> n);
+    words
+        .keyBy(this::key)
+        .window(second)
+        .aggregate(
+            "two",
+            Long.class,
+            Aggregate.count(),
+            Aggregate.<Word>sum(it -> it.word().length()),
+            (_, _, n, letters) -> n + letters)
+        .writeTo("counts");
+    words.keyBy(this::key).process("stateless", Long.class, Long.class, (_, _, _) -> {});
+  }
+}
