@@ -66,6 +66,7 @@ class BucketAccessIT {
           assertThat(refused.err()).containsPattern("(?i)access");
         }
         assertThat(owner.ok("status").out()).doesNotContain("third");
+        assertPurgeRefusesVersioning(owner, endpoint);
       } finally {
         owner.run("cluster", "down", "--dir", "cluster");
       }
@@ -92,13 +93,33 @@ class BucketAccessIT {
     };
   }
 
+  private static void assertPurgeRefusesVersioning(Shell owner, URI endpoint) throws Exception {
+    owner.ok("purge", "eta-2", "--from", "1h ago", "--to", "now");
+    try (var s3 = client(endpoint)) {
+      s3.putBucketVersioning(request ->
+          request.bucket(Minio.BUCKET).versioningConfiguration(it -> it.status("Enabled")));
+    }
+    assertThat(
+            owner
+                .run("purge", "eta", "--from", "1h ago", "--to", "now")
+                .exitedWith(Exit.USAGE)
+                .err())
+        .contains("versioning", "--leave-versions", "pipelines/eta/");
+    assertThat(owner.ok("captures", "eta").out()).contains("listed");
+    owner.ok("purge", "eta", "--from", "1h ago", "--to", "now", "--leave-versions");
+    assertThat(owner.ok("captures", "eta").out()).doesNotContain("listed");
+  }
+
+  private static S3Client client(URI endpoint) {
+    return S3Client.builder()
+        .endpointOverride(endpoint)
+        .region(Region.US_EAST_1)
+        .forcePathStyle(true)
+        .build();
+  }
+
   private static void assertEverythingIsEncrypted(URI endpoint) {
-    try (var s3 =
-        S3Client.builder()
-            .endpointOverride(endpoint)
-            .region(Region.US_EAST_1)
-            .forcePathStyle(true)
-            .build()) {
+    try (var s3 = client(endpoint)) {
       var objects = s3.listObjectsV2(list -> list.bucket(Minio.BUCKET)).contents();
       assertThat(objects)
           .anyMatch(it -> it.key().startsWith("out/") && it.size() > 1 << 20)

@@ -295,6 +295,13 @@ final class S3Store implements Deferring {
   }
 
   @Override
+  public boolean keepsVersions() throws IOException {
+    var empty = new StoredObject(".reprise-probe-" + UUID.randomUUID(), 0, 0);
+    return call(
+        empty.name(), () -> VersioningProbe.keepsVersions(client, putRequest(empty).build()));
+  }
+
+  @Override
   public void copy(Store source, StoredObject original, String name) throws IOException {
     if (source.holder(original.name()) instanceof S3Store other && sharesServerWith(other)) {
       other.check(original);

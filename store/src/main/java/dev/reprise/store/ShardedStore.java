@@ -132,6 +132,12 @@ public final class ShardedStore implements Deferring {
   }
 
   @Override
+  public boolean keepsVersions() throws IOException {
+    return Parallel.map(Thread::startVirtualThread, holders(""), i -> shard(i).keepsVersions())
+        .contains(true);
+  }
+
+  @Override
   public void copy(Store source, StoredObject original, String name) throws IOException {
     writer(name).copy(source, original, name);
   }

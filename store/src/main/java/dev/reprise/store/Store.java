@@ -85,6 +85,11 @@ public interface Store extends AutoCloseable {
   /** Removes the object if it exists. A power cut may bring it back. */
   void delete(String name) throws IOException;
 
+  /** Whether content may outlive {@link #delete} as an old version. Finding out may write. */
+  default boolean keepsVersions() throws IOException {
+    return false;
+  }
+
   /** Of a store on several servers, the one that has that name or would; otherwise itself. */
   default Store holder(String name) {
     return this;

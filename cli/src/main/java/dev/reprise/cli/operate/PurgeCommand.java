@@ -6,6 +6,7 @@ import dev.reprise.cluster.protocol.PipelineStatus;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "purge",
@@ -17,8 +18,16 @@ import picocli.CommandLine.Mixin;
 public final class PurgeCommand extends ControlCommand {
   @Mixin TimeRange range;
 
+  @Option(
+      names = "--leave-versions",
+      description =
+          "Go ahead in a bucket with versioning, whose old versions you must then delete.")
+  boolean leaveVersions;
+
   @Override
   PipelineStatus ask(ClusterClient client) throws IOException {
-    return client.purge(name, range.from, range.to);
+    return leaveVersions
+        ? client.purgeLeavingVersions(name, range.from, range.to)
+        : client.purge(name, range.from, range.to);
   }
 }

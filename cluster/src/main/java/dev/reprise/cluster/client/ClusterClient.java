@@ -240,8 +240,19 @@ public final class ClusterClient implements AutoCloseable {
     return ask(new Request.Keep(name, hold));
   }
 
-  /** Deletes the captures from {@code from} to {@code to}. */
+  /** Erases the captures from {@code from} to {@code to}, or refuses if the store would not. */
   public PipelineStatus purge(String name, Instant from, Instant to) throws IOException {
+    if (store.keepsVersions()) {
+      throw new IllegalArgumentException(
+          "the bucket of %s has or had versioning, so a purge would hide the captures and leave their data in old versions. Add --leave-versions, and then delete the old versions under %s yourself, or with a lifecycle rule"
+              .formatted(store.url(), Layout.pipeline(name)));
+    }
+    return purgeLeavingVersions(name, from, to);
+  }
+
+  /** Deletes those captures, though a bucket with versioning keeps their data. */
+  public PipelineStatus purgeLeavingVersions(String name, Instant from, Instant to)
+      throws IOException {
     checkRange(from, to);
     return ask(new Request.Purge(name, from.toEpochMilli(), to.toEpochMilli()));
   }

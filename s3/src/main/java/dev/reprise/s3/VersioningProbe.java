@@ -1,0 +1,29 @@
+package dev.reprise.s3;
+
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+
+/** Finds out whether a bucket has versioning, without the permission to read that setting. */
+final class VersioningProbe {
+  private VersioningProbe() {}
+
+  /**
+   * Writes an empty object and deletes it. The write gets a version if versioning is on. If that is
+   * suspended, earlier objects still have theirs, and only the deletion's marker shows it.
+   */
+  static boolean keepsVersions(S3Client client, PutObjectRequest probe) {
+    String version = client.putObject(probe, S3Store.body()).versionId();
+    client.deleteObject(request -> request.bucket(probe.bucket()).key(probe.key()));
+    if (version != null && !version.equals("null")) {
+      return true;
+    }
+    try {
+      client.headObject(request -> request.bucket(probe.bucket()).key(probe.key()));
+      return true; // Whatever the reason, the deletion has erased nothing.
+    } catch (NoSuchKeyException e) {
+      var reply = e.awsErrorDetails().sdkHttpResponse();
+      return reply.firstMatchingHeader("x-amz-delete-marker").orElse("").equals("true");
+    }
+  }
+}
