@@ -5,6 +5,7 @@ import dev.reprise.cluster.protocol.Member;
 import dev.reprise.cluster.protocol.PipelineStatus;
 import dev.reprise.cluster.protocol.Reply;
 import dev.reprise.cluster.protocol.Request;
+import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.runtime.Planner;
 import dev.reprise.runtime.connect.Connectors;
@@ -104,6 +105,11 @@ public final class ClusterClient implements AutoCloseable {
   private Request.Submit prepare(Job job) throws IOException {
     checkJar(job.jar());
     Urls.refuseCredentials(job.parameters());
+    try (PipelineCode code = PipelineCode.load(job.jar())) {
+      Dataflow.of(code.get(), job.parameters())
+          .parameterUse()
+          .refuseMisspelt(job.parameters().keySet());
+    }
     FolderCheck.checkPlaces(job, store);
     int parallelism = job.parallelism() > 0 ? job.parallelism() : defaultParallelism();
     Plan plan = plan(job, parallelism, () -> storeJar(job, ""), Map.of());

@@ -82,6 +82,10 @@ final class Upgrader {
       dataflow = Dataflow.of(loaded.get(), parameters);
       job = job(jar, parameters, dataflow.plan(1, Map.of()), start.version());
     }
+    // A key that the same jar already runs with must not stand in the way of other changes.
+    dataflow
+        .parameterUse()
+        .refuseMisspelt((change.jar() == null ? change.parameters() : parameters).keySet());
     checkRepublishing(job, start);
     FolderCheck.checkPlaces(job, store);
     boolean sameJar = change.jar() == null && !forks;

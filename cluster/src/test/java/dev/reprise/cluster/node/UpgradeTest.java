@@ -134,6 +134,23 @@ class UpgradeTest {
     client.upgrade("words", Upgrade.of(null, Map.of("unused", "x"), Map.of()));
   }
 
+  @Test
+  void aMisspeltParameterIsRefused() throws Exception {
+    Job job = cluster.job("words", cluster.jar(Tallying.class), 1, 100_000, 500);
+    Map<String, String> slip = Map.of("prefx", "x");
+    var misspelt =
+        new Job("words", job.jar(), slip, job.inputs(), job.outputs(), 1, job.epoch(), null);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.submit(misspelt))
+        .withMessageContainingAll("'prefx'", "--set prefix=");
+
+    client.submit(job);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.upgrade("words", Upgrade.of(null, slip, Map.of())))
+        .withMessageContainingAll("'prefx'", "--set prefix=");
+    client.upgrade("words", Upgrade.of(null, Map.of("prefx", "x", "prefix", ""), Map.of()));
+  }
+
   private Upgrade withSecondInput(Job job, long fromEpoch) {
     return new Upgrade(
         null,

@@ -15,8 +15,11 @@ public final class Dataflow {
   private final Class<?> definedBy;
   private final List<Stage> stages;
   private final boolean hasLookups;
+  private final ParameterUse parameterUse;
 
-  private Dataflow(Class<?> definedBy, List<Stage> stages, boolean hasLookups) {
+  private Dataflow(
+      Class<?> definedBy, List<Stage> stages, boolean hasLookups, ParameterUse parameterUse) {
+    this.parameterUse = parameterUse;
     this.hasLookups = hasLookups;
     this.definedBy = definedBy;
     this.stages = stages;
@@ -37,7 +40,8 @@ public final class Dataflow {
       String where = e.getStackTrace().length == 0 ? "" : " at " + e.getStackTrace()[0];
       throw new IllegalArgumentException("the pipeline's define threw " + e + where, e);
     }
-    return new Dataflow(definition.getClass(), builder.finish(), builder.hasLookups());
+    return new Dataflow(
+        definition.getClass(), builder.finish(), builder.hasLookups(), builder.parameterUse());
   }
 
   /**
@@ -76,6 +80,10 @@ public final class Dataflow {
 
   public Class<?> definedBy() {
     return definedBy;
+  }
+
+  public ParameterUse parameterUse() {
+    return parameterUse;
   }
 
   public boolean hasLookups() {

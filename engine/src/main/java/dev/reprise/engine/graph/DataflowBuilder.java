@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
@@ -34,6 +35,9 @@ final class DataflowBuilder implements Pipeline {
   private final List<Stage> stages = new ArrayList<>();
   private final Set<String> lookups = new HashSet<>();
   private final Set<String> sourcesWithoutTime = new LinkedHashSet<>();
+
+  /** The parameters that have been asked for. Null once only functions, on any thread, can ask. */
+  private @Nullable Set<String> asked = ConcurrentHashMap.newKeySet();
 
   /** Added after a stage's other ports, which then keep their numbers with or without these. */
   private final List<Runnable> lastPorts = new ArrayList<>();
@@ -94,7 +98,7 @@ final class DataflowBuilder implements Pipeline {
 
   @Override
   public String parameter(String key) {
-    String value = parameters.get(key);
+    String value = ask(key);
     if (value == null) {
       throw new IllegalArgumentException(
           "the pipeline needs the parameter '%s': add --set %s=VALUE".formatted(key, key));
@@ -104,7 +108,23 @@ final class DataflowBuilder implements Pipeline {
 
   @Override
   public String parameter(String key, String fallback) {
-    return parameters.getOrDefault(key, fallback);
+    String value = ask(key);
+    return value == null ? fallback : value;
+  }
+
+  private @Nullable String ask(String key) {
+    Set<String> keys = asked;
+    if (keys != null) {
+      keys.add(key);
+    }
+    return parameters.get(key);
+  }
+
+  /** To be called once, after {@code define}. */
+  ParameterUse parameterUse() {
+    var use = new ParameterUse(parameters.keySet(), Objects.requireNonNull(asked));
+    asked = null;
+    return use;
   }
 
   @Override
