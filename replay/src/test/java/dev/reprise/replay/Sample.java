@@ -62,8 +62,12 @@ final class Sample {
 
   /** A copy that may be changed. */
   static Store open(String name) throws IOException {
+    return open(FOLDER.resolve(name));
+  }
+
+  static Store open(Path file) throws IOException {
     var store = new MemoryStore();
-    try (var zip = new ZipInputStream(Files.newInputStream(FOLDER.resolve(name)))) {
+    try (var zip = new ZipInputStream(Files.newInputStream(file))) {
       for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
         store.put(entry.getName(), ByteBuffer.wrap(zip.readAllBytes()));
       }

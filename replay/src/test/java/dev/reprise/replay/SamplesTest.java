@@ -8,10 +8,12 @@ import dev.reprise.replay.audit.Auditor;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.fetch.BundleFetcher;
+import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.search.Finder;
 import dev.reprise.replay.verify.Replay;
 import dev.reprise.replay.verify.Verdict;
 import dev.reprise.store.Checked;
+import dev.reprise.store.Json;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
@@ -19,8 +21,10 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -98,6 +102,32 @@ class SamplesTest {
       assertThat(printed(fetch(store, selectionOf(stored))))
           .as("%s", stored)
           .isEqualTo(printed(stored));
+    }
+  }
+
+  /** Release 0.2.0 wrote this epoch of the ledger with its source held to report a backlog. */
+  @Test
+  void aLogOfManySegmentsAndNoFiltersIsSearchedAndFetchedFrom() throws Exception {
+    Store store = Sample.open(Path.of("src/test/resources/backlog/0.2.0.zip"));
+    var manifest = new Manifest(store, Recording.NAME);
+    var log = manifest.capture(manifest.read().epoch(1).orElseThrow()).logs().getFirst();
+    LogIndex index = LogIndex.decode(Checked.read(store, log.index()));
+    assertThat(index.filters()).isEmpty();
+    assertThat(index.decodeMarks()).hasSizeGreaterThan(4);
+
+    List<String> lines =
+        printed(fetch(store, new Selection.Task("ledger", 1, 1, 0))).lines().toList();
+    for (int place : List.of(0, lines.size() / 2, lines.size() - 1)) {
+      String line = lines.get(place);
+      List<Finder.Match> found = new ArrayList<>();
+      Finder.find(store, Recording.NAME, new Finder.Query(line, null, 100), found::add);
+      assertThat(found).hasSize(Collections.frequency(lines, line));
+      assertThat(printed(fetch(store, new Selection.Output(found.getFirst().id())))).contains(line);
+
+      String account = Json.parse(line.getBytes(UTF_8), Bank.Posted.class).account();
+      assertThat(printed(fetch(store, new Selection.Key("ledger", 1, 1, account))).lines())
+          .containsExactlyElementsOf(
+              lines.stream().filter(it -> it.contains('"' + account + '"')).toList());
     }
   }
 
