@@ -10,13 +10,16 @@ import com.sun.jdi.VirtualMachine;
 import com.sun.jdi.event.BreakpointEvent;
 import com.sun.jdi.event.EventSet;
 import dev.reprise.cli.terminal.Exit;
+import java.io.File;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.tools.ToolProvider;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -27,13 +30,18 @@ class OnCallIT {
   private static final Path BUGGY =
       Shell.REPOSITORY.resolve("examples/parcel-eta-bug/target/parcel-eta-bug.jar");
 
+  private static final String PACKAGE = "dev/reprise/examples/parceleta";
+  private static final String LIBRARIES =
+      Stream.of(
+              "examples/parcel-eta/target/parcel-eta.jar",
+              "examples/parcel-eta-bug/target/junit-console.jar",
+              "junit/target/reprise-junit.jar",
+              "cli/target/reprise.jar")
+          .map(it -> Shell.REPOSITORY.resolve(it).toString())
+          .collect(joining(File.pathSeparator));
+
   /** The third scan was overtaken by the second, which skews the pace for the fourth. */
-  private static final String SCANS =
-      Stream.of("1,P,1000", "2,P,9000", "3,P,5000", "4,Q,9500")
-          .map(it ->
-              "{\"scan_id\":%s,\"parcel\":\"%s\",\"ts\":%s,\"depot\":\"D\",\"dest\":\"E\",\"status\":\"ARRIVED\",\"hops_left\":1,\"weight_g\":1,\"scanner\":\"unread\"}\n"
-                  .formatted((Object[]) it.split(",", -1)))
-          .collect(joining());
+  private static final List<String> SCANS = List.of("1,P,1000", "2,P,9000", "3,P,5000", "4,Q,9500");
 
   @TempDir static Path dir;
   private static Shell shell;
@@ -41,32 +49,106 @@ class OnCallIT {
   @BeforeAll
   static void recordTraceAndFetch() throws Exception {
     shell = new Shell(dir);
-    Files.writeString(Files.createDirectory(dir.resolve("scans")).resolve("a.jsonl"), SCANS);
     try {
       shell.ok("cluster", "up", "--dir", "cluster", "--nodes", 1);
-      shell.ok(
-          "submit",
-          BUGGY,
-          "--name=eta",
-          "--parallelism=1",
-          "--wait",
-          "--in=scans=scans",
-          "--out=estimates=e",
-          "--out=stalled=s",
-          "--out=lanes=l");
+      submit("eta", SCANS.stream());
+      Stream<String> more = IntStream.rangeClosed(5, 300).mapToObj(id -> id + ",R" + id + ",9500");
+      submit("busy", Stream.concat(SCANS.stream(), more));
     } finally {
       shell.run("cluster", "down", "--dir", "cluster");
     }
-    String id =
-        shell
-            .ok("find", "eta", "--field", "scanId=4", "--at", "1m ago", "--json")
-            .json()
-            .getFirst()
-            .get("id")
-            .asText();
+    String id = idOfEstimate("eta", 4);
     List<String> trace = shell.ok("trace", "eta", id).out().lines().toList();
     assertThat(trace).anyMatch(it -> it.contains("state written") && it.contains("pace_ms"));
     shell.ok((Object[]) trace.getLast().strip().substring("reprise ".length()).split(" ", -1));
+  }
+
+  private static String scan(String fields) {
+    return "{\"scan_id\":%s,\"parcel\":\"%s\",\"ts\":%s,\"depot\":\"D\",\"dest\":\"E\",\"status\":\"ARRIVED\",\"hops_left\":1,\"weight_g\":1,\"scanner\":\"unread\"}\n"
+        .formatted((Object[]) fields.split(",", -1));
+  }
+
+  private static void submit(String name, Stream<String> scans) throws Exception {
+    Files.writeString(
+        Files.createDirectories(dir.resolve(name + "/scans")).resolve("a.jsonl"),
+        scans.map(OnCallIT::scan).collect(joining()));
+    shell.ok(
+        "submit",
+        BUGGY,
+        "--name=" + name,
+        "--parallelism=1",
+        "--wait",
+        "--in=scans=" + name + "/scans",
+        "--out=estimates=" + name + "/e",
+        "--out=stalled=" + name + "/s",
+        "--out=lanes=" + name + "/l");
+  }
+
+  private static String idOfEstimate(String pipeline, int scan) throws Exception {
+    return shell
+        .ok("find", pipeline, "--field", "scanId=" + scan, "--at", "1m ago", "--json")
+        .json()
+        .getFirst()
+        .get("id")
+        .asText();
+  }
+
+  @Test
+  void aKeptTestOfADistantLinePassesOnlyOnTheFix() throws Exception {
+    shell.ok("fetch", "busy", "--chain", idOfEstimate("busy", 300), "-o", "busy.bundle");
+    Path project = Files.createDirectory(dir.resolve("project"));
+    shell.ok("keep", "busy.bundle", "--code", Shell.PARCEL_ETA, "--project", project, "--name=far");
+    // The one leg, of 8 s, takes the pace from 300,000 ms to 281,750.
+    assertThat(project.resolve("src/test/resources/incidents/far.line.approved.jsonl"))
+        .content()
+        .contains("\"k\":300,", "\"eta\":291250");
+    compile(project.resolve("src/test/java/" + PACKAGE + "/FarTest.java"), project, "classes");
+
+    assertThat(runKeptTest(project, Shell.PARCEL_ETA)).contains("1 tests successful");
+    assertThat(runKeptTest(project, BUGGY)).contains("1 tests failed", "far.approved.jsonl");
+    assertThat(runKeptTest(project, edited(project, "out.emit(Estimate.of(step, pace));", "")))
+        .as("on code that emits nothing")
+        .contains("1 tests failed", "far.approved.jsonl: line 1 differs");
+    assertThat(
+            runKeptTest(
+                project,
+                edited(
+                    project,
+                    "Estimate.of(step, pace)",
+                    "Estimate.of(step, pace.k() < 100 ? pace : Pace.INITIAL)")))
+        .as("on code that is wrong only far from the cause")
+        .contains("1 tests failed", "far.line.approved.jsonl: line 1 differs");
+  }
+
+  /** A folder with the fixed pipeline's main class, after an edit of its source. */
+  private static Path edited(Path project, String text, String replacement) throws Exception {
+    String source =
+        Files.readString(
+            Shell.REPOSITORY.resolve(
+                "examples/parcel-eta/src/main/java/" + PACKAGE + "/ParcelEta.java"));
+    assertThat(source).contains(text);
+    Path file = project.resolve("ParcelEta.java");
+    return compile(Files.writeString(file, source.replace(text, replacement)), project, "edited");
+  }
+
+  private static Path compile(Path source, Path project, String folder) {
+    Path out = project.resolve(folder);
+    String[] arguments = {"-proc:none", "-cp", LIBRARIES, "-d", out.toString(), source.toString()};
+    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
+    return out;
+  }
+
+  /** What JUnit prints, with {@code code} ahead of the fixed jar on the class path. */
+  private static String runKeptTest(Path project, Path code) throws Exception {
+    return new Shell(project, Path.of(System.getProperty("java.home"), "bin", "java"))
+        .run(
+            "--enable-native-access=ALL-UNNAMED",
+            "-cp",
+            String.join(File.pathSeparator, code.toString(), LIBRARIES, "classes"),
+            "org.junit.platform.console.ConsoleLauncher",
+            "execute",
+            "--scan-classpath=classes")
+        .out();
   }
 
   @Test

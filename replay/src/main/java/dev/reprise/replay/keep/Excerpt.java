@@ -127,6 +127,11 @@ record Excerpt(Contents whole, Scratch scratch) {
     }
   }
 
+  /** The same, for bundles whose scope says {@code how} they were edited. */
+  Excerpt edited(String how) {
+    return new Excerpt(whole.edited(Rerecording.edits(whole, how)), scratch);
+  }
+
   /** Reads a part's wanted events, in order. States come from running production's code. */
   List<Piece> read(int index, Bundle part, Wanted wanted, Supplier<PipelineDefinition> production)
       throws IOException, CannotVerify {

@@ -149,6 +149,7 @@ public final class Keeper {
                 small.contents(),
                 shrunk.byState(),
                 shrunk.causes(),
+                shrunk.second(),
                 options.answers);
         return write(test, shrunk, bundle.contents(), small, options.disguised, project, scratch);
       }
@@ -163,11 +164,21 @@ public final class Keeper {
   private static Shrinker.Shrunk disguise(
       Shrinker shrinker, Shrinker.Shrunk plain, List<String> fields)
       throws IOException, CannotVerify {
+    Scratch scratch = shrinker.scratch();
+    SecondStep second = plain.second();
+    var pseudonymiser =
+        Pseudonymiser.of(
+            second == null ? List.of(plain.file()) : List.of(plain.file(), second.file()),
+            fields,
+            scratch);
+    SecondStep hidden =
+        second == null
+            ? null
+            : SecondStep.of(pseudonymiser.apply(second.file(), null), shrinker.fixed(), scratch);
     Shrinker.Shrunk shrunk =
-        shrinker.tells(
-            Pseudonymiser.apply(plain.file(), fields, shrinker.buggy(), shrinker.scratch()),
-            plain.approximate());
+        shrinker.tells(pseudonymiser.apply(plain.file(), shrinker.buggy()), hidden);
     if (shrunk == null
+        || (second != null && hidden != null && !second.hasTheShapeOf(hidden))
         || (shrunk.byState() && !plain.byState())
         || !shrunk.causes().containsAll(plain.causes())
         || !type(shrunk.before().thrown()).equals(type(plain.before().thrown()))) {
@@ -203,6 +214,11 @@ public final class Keeper {
     files.put(project.resolve(test.path()), test.text().getBytes(UTF_8));
     files.put(resources.resolve(test.bundle()), Files.readAllBytes(shrunk.file()));
     files.put(resources.resolve(test.approved()), Approval.file(approved));
+    SecondStep second = shrunk.second();
+    if (second != null) {
+      files.put(resources.resolve(test.secondBundle()), Files.readAllBytes(second.file()));
+      files.put(resources.resolve(test.secondApproved()), Approval.file(second.approved()));
+    }
     if (test.answersFile() != null) {
       files.put(resources.resolve(test.answers()), Files.readAllBytes(test.answersFile()));
     }
@@ -232,12 +248,12 @@ public final class Keeper {
             : Approval.difference(approved, before.lines(shrunk.byState())).orElseThrow(),
         shrunk.failsOnSilence(),
         shrunk.causes(),
-        productionData(small, approved.size(), scratch),
+        productionData(small, approved.size(), second, scratch),
         disguised,
-        todo(project, fetched, small.contents(), shrunk.approximate()));
+        todo(project, fetched, small.contents()));
   }
 
-  private static List<String> productionData(Bundle small, int approvedLines, Scratch scratch)
+  private static List<String> productionData(Bundle small, int approvedLines, @Nullable SecondStep second, Scratch scratch)
       throws IOException {
     List<String> data = new ArrayList<>();
     Set<String> parameters = new TreeSet<>();
@@ -254,6 +270,11 @@ public final class Keeper {
     data.add(
         "their outputs and lookups in production, and "
             + Plurals.of(approvedLines, "approved line"));
+    if (second != null) {
+      data.add(
+          "for a second step, the fetched event with the state that the fix has just before it, and "
+              + Plurals.of(second.approved().size(), "approved line"));
+    }
     if (!parameters.isEmpty()) {
       data.add("the values of the parameters " + String.join(", ", parameters));
     }
@@ -283,13 +304,8 @@ public final class Keeper {
   }
 
   private static List<String> todo(
-      Path project, Contents fetched, Contents kept, boolean approximate) throws IOException {
+      Path project, Contents fetched, Contents kept) throws IOException {
     List<String> todo = new ArrayList<>();
-    if (approximate) {
-      todo.add(
-          "No %s events or fewer were found that give the very corrected line. The test has the cause and that line's event without those between, so its values differ from what `reprise replay --code` shows."
-              .formatted(SubsetSearch.MOST_FOR_THE_OUTPUT));
-    }
     if (fetched.output() != null
         && kept.output() == null
         && EventId.parse(fetched.output().id()) == null) {

@@ -33,28 +33,42 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
 
 /** Rewrites a small bundle with {@link Pseudonyms} in its inputs, keys, states and outputs. */
-public record Pseudonymiser(Pseudonyms pseudonyms, Scratch scratch) {
+public record Pseudonymiser(List<String> fields, Pseudonyms pseudonyms, Scratch scratch) {
   /** Returns a new bundle, whose outputs are what production's code makes of the pseudonyms. */
   public static Path apply(
       Path file, List<String> fields, Supplier<PipelineDefinition> production, Scratch scratch)
       throws IOException, CannotVerify {
+    return of(List.of(file), fields, scratch).apply(file, production);
+  }
+
+  /** One that gives a value the same stand-in in each of these bundles. */
+  static Pseudonymiser of(List<Path> files, List<String> fields, Scratch scratch)
+      throws CannotVerify {
     var pseudonyms = new Pseudonyms(fields);
-    Listing.show(file, null, json -> note(json, pseudonyms));
+    for (Path file : files) {
+      Listing.show(file, null, json -> note(json, pseudonyms));
+    }
     pseudonyms.checkAllMet();
+    return new Pseudonymiser(fields, pseudonyms, scratch);
+  }
+
+  /** Without {@code production}, as for a crash, the new bundle has no outputs. */
+  Path apply(Path file, @Nullable Supplier<PipelineDefinition> production)
+      throws IOException, CannotVerify {
     String how = "given pseudonyms for " + String.join(", ", fields);
     try (Bundle bundle = Bundle.open(file);
         ChainParts parts = ChainParts.of(bundle, scratch)) {
+      var recorder = bundle.contents().crash() == null ? production : null;
       List<Path> files = new ArrayList<>();
       for (Bundle part : parts.all()) {
-        files.add(new Pseudonymiser(pseudonyms, scratch).rewrite(part, how));
+        files.add(rewrite(part, recorder == null ? Rerecording.edits(part.contents(), how) : part.contents().edits()));
       }
       Path joined = ChainParts.join(files, bundle.contents().output(), scratch);
       Path result =
-          bundle.contents().crash() == null
-              ? Rerecording.of(joined, production, how, scratch)
-              : joined;
+recorder == null ? joined : Rerecording.of(joined, recorder, how, scratch);
       checkNoneLeft(result, pseudonyms, new Pseudonyms(fields), scratch);
       return result;
     }
@@ -91,7 +105,7 @@ public record Pseudonymiser(Pseudonyms pseudonyms, Scratch scratch) {
     }
   }
 
-  private Path rewrite(Bundle part, String how) throws IOException {
+  private Path rewrite(Bundle part, @Nullable String edits) throws IOException {
     List<Frame> frames = new ArrayList<>();
     List<Cell> cells = new ArrayList<>();
     Contents was = part.contents();
@@ -130,7 +144,7 @@ public record Pseudonymiser(Pseudonyms pseudonyms, Scratch scratch) {
                 ? null
                 : new Contents.Thrown(crash.type(), null), // Its message may quote a value.
             null,
-            crash == null ? was.edits() : how);
+            edits);
     return Rerecording.write(frames, cells, contents, scratch);
   }
 

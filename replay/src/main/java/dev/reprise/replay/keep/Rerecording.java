@@ -38,16 +38,20 @@ final class Rerecording {
         throw new CannotVerify(
             "once the events are %s, production's code throws %s".formatted(how, failure.thrown()));
       }
-      String before = bundle.contents().edits();
       List<Path> files = new ArrayList<>();
       for (Bundle part : parts.all()) {
         List<Cell> cells = new ArrayList<>();
         part.forEachCell(cells::add);
-        Contents contents = part.contents().edited(before == null ? how : before + ", " + how);
+        Contents contents = part.contents().edited(edits(bundle.contents(), how));
         files.add(write(frames.getOrDefault(files.size(), List.of()), cells, contents, scratch));
       }
       return ChainParts.join(files, bundle.contents().output(), scratch);
     }
+  }
+
+  /** A bundle's edits, and one more. */
+  static String edits(Contents contents, String how) {
+    return contents.edits() == null ? how : contents.edits() + ", " + how;
   }
 
   static Path write(List<Frame> frames, List<Cell> cells, Contents contents, Scratch scratch)

@@ -30,8 +30,7 @@ record Shrinker(
    * @param causes the events at which a key's state first goes wrong, whose states are approved
    * @param byState whether the final states are approved too, as no output tells the versions apart
    * @param failsOnSilence whether the test fails if its last operator emits nothing
-   * @param approximate whether the fetched event's outputs have other values than in the whole
-   *     bundle
+   * @param second has the fetched event's corrected outputs, if they have other values here
    */
   record Shrunk(
       Path file,
@@ -40,13 +39,13 @@ record Shrinker(
       List<String> causes,
       boolean byState,
       boolean failsOnSilence,
-      boolean approximate) {}
+      @Nullable SecondStep second) {}
 
   Shrunk shrink(Bundle bundle) throws IOException, CannotVerify {
     if (bundle.contents().crash() != null) {
       Path file = scratch.file(".bundle");
       bundle.copyTo(file, null);
-      return confirm(file, false, bundle);
+      return confirm(file, null, bundle);
     }
     try (ChainParts parts = ChainParts.of(bundle, scratch)) {
       var suspects = new SuspectEvents(bundle.contents());
@@ -58,10 +57,9 @@ record Shrinker(
       var excerpt = new Excerpt(bundle.contents(), scratch);
       SuspectEvents.Target silent = null;
       for (SuspectEvents.Target target : suspects.targets()) {
-        SubsetSearch.Found found = search(target, suspects, excerpt, parts.all());
-        boolean fetched = target.evidence() == SuspectEvents.Evidence.FOCUS;
+        SubsetSearch.Found found = search(target, suspects, excerpt, parts);
         if (found != null) {
-          return confirm(found.file(), fetched && !found.exact(), bundle);
+          return confirm(found.file(), found.second(), bundle);
         }
         if (target.right().isEmpty()
             && suspects
@@ -69,7 +67,8 @@ record Shrinker(
                 .isEmpty()) {
           silent = target;
         }
-        if (fetched) { // A test of anything else would not be of this incident.
+        // A test of anything else would not be of this incident.
+        if (target.evidence() == SuspectEvents.Evidence.FOCUS) {
           throw silent != null
               ? emitsNothing(target, bundle)
               : new CannotVerify(
@@ -86,8 +85,9 @@ record Shrinker(
    * if possible to the same destination.
    */
   private SubsetSearch.@Nullable Found search(
-      SuspectEvents.Target target, SuspectEvents suspects, Excerpt excerpt, List<Bundle> parts)
+      SuspectEvents.Target target, SuspectEvents suspects, Excerpt excerpt, ChainParts whole)
       throws IOException, CannotVerify {
+    List<Bundle> parts = whole.all();
     List<Excerpt.Piece> upstream = new ArrayList<>();
     var wanted = suspects.leadingTo(target, parts);
     for (var part : wanted.headMap(target.part()).entrySet()) {
@@ -110,7 +110,7 @@ record Shrinker(
       for (Excerpt.Wanted choice : choices) {
         List<Excerpt.Piece> pieces = new ArrayList<>(upstream);
         pieces.addAll(excerpt.read(target.part(), own, choice, buggy));
-        SubsetSearch.Found found = new SubsetSearch(this, excerpt, target, heard).among(pieces);
+        SubsetSearch.Found found = new SubsetSearch(this, whole, excerpt, target, heard).among(pieces);
         if (found != null) {
           return found;
         }
@@ -137,9 +137,9 @@ record Shrinker(
                 target.id().task()));
   }
 
-  private Shrunk confirm(Path file, boolean approximate, Bundle whole)
+  private Shrunk confirm(Path file, @Nullable SecondStep second, Bundle whole)
       throws IOException, CannotVerify {
-    Shrunk shrunk = tells(file, approximate);
+    Shrunk shrunk = tells(file, second);
     if (shrunk == null) {
       throw changesNothing(whole);
     }
@@ -147,7 +147,7 @@ record Shrinker(
   }
 
   /** Runs both versions as the test would, and returns null unless it would tell them apart. */
-  @Nullable Shrunk tells(Path file, boolean approximate) throws IOException, CannotVerify {
+  @Nullable Shrunk tells(Path file, @Nullable SecondStep second) throws IOException, CannotVerify {
     try (Bundle bundle = Bundle.open(file)) {
       boolean crash = bundle.contents().crash() != null;
       Transcript before = Transcript.of(bundle, buggy, scratch);
@@ -170,10 +170,7 @@ record Shrinker(
       after = after.withStatesAfter(causes, bundle, fixed, scratch);
       Transcript again =
           Transcript.of(bundle, fixed, scratch).withStatesAfter(causes, bundle, fixed, scratch);
-      if (!after.lines(true).equals(again.lines(true))) {
-        throw new CannotVerify(
-            "the fixed code gave two results for the same input, so its test would fail at random");
-      }
+      checkRepeats(after, again);
       boolean byState = !byOutput || after.outputs().isEmpty();
       List<String> silence = after.silenced(bundle.contents().operator()).lines(byState);
       boolean failsOnSilence = Approval.difference(after.lines(byState), silence).isPresent();
@@ -186,8 +183,15 @@ record Shrinker(
               causes,
               byState,
               failsOnSilence,
-              approximate)
+              second)
           : null;
+    }
+  }
+
+  static void checkRepeats(Transcript first, Transcript again) throws CannotVerify {
+    if (!first.lines(true).equals(again.lines(true))) {
+      throw new CannotVerify(
+          "the fixed code gave two results for the same input, so its test would fail at random");
     }
   }
 }

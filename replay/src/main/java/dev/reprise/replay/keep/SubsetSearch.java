@@ -3,8 +3,10 @@ package dev.reprise.replay.keep;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Contents;
+import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.verify.Replay;
 import dev.reprise.replay.verify.Verdict;
 import java.io.IOException;
@@ -24,9 +26,12 @@ import org.jspecify.annotations.Nullable;
  * @param heard the fix must send the target's operator's records to one of these
  */
 record SubsetSearch(
-    Shrinker versions, Excerpt excerpt, SuspectEvents.Target target, Set<String> heard) {
+    Shrinker versions, ChainParts whole, Excerpt excerpt, SuspectEvents.Target target, Set<String> heard) {
   /** A test has up to so many events, if it then has the very output that the whole bundle gave. */
-  static final int MOST_FOR_THE_OUTPUT = 64;
+  private static final int MOST_FOR_THE_OUTPUT = 64;
+
+  /** Where no {@link SecondStep} gives that output either, up to so many events all stay. */
+  private static final int MOST_UNTHINNED = 2_000;
 
   /** Events that the test could do without stay, up to so many, if production's bytes then do. */
   private static final int MOST_FOR_PRODUCTION = 8;
@@ -41,9 +46,11 @@ record SubsetSearch(
   private static final int ENDS = 16;
 
   /**
-   * A bundle without code, and whether it has the fetched event's outputs as the whole gave them.
+   * A bundle without code.
+   *
+   * @param second gives the fetched event's corrected outputs, if that bundle does not
    */
-  record Found(Path file, boolean exact) {}
+  record Found(Path file, @Nullable SecondStep second) {}
 
   /** Null if the pieces make no sound test. */
   @Nullable Found among(List<Excerpt.Piece> all) throws IOException, CannotVerify {
@@ -55,13 +62,43 @@ record SubsetSearch(
         if ((!exact || guess.size() <= MOST_TO_SIFT) && shows(guess, exact)) {
           List<Excerpt.Piece> kept = reduce(guess, exact);
           if (kept != null) {
-            return new Found(faithful(kept, all, exact), exact);
+            Path file = faithful(kept, all, exact);
+            return exact || focus() == null || target.dropped() != null ? new Found(file, null) : withCorrectedLine(file, all);
           }
           break;
         }
       }
     }
     return null;
+  }
+
+  /** Completes a test whose fetched event may have other values than in the whole bundle. */
+  private Found withCorrectedLine(Path thinned, List<Excerpt.Piece> all)
+      throws IOException, CannotVerify {
+    try (Bundle bundle = Bundle.open(thinned)) {
+      Transcript after = Transcript.of(bundle, versions.fixed(), versions.scratch());
+      if (evidence(after).equals(target.right())) {
+        return new Found(thinned, null);
+      }
+    }
+    SecondStep second = SecondStep.cut(target, all, whole, excerpt, versions.fixed());
+    if (second != null) {
+      return new Found(thinned, second);
+    }
+    if (all.size() <= MOST_UNTHINNED && shows(all, true)) {
+      return new Found(faithful(all, all, true), null);
+    }
+    throw new CannotVerify(
+        "the fix's output for %s follows neither from its key's state nor from %s events or fewer, so no small test can approve it. Fetch a line nearer to the cause, or test the whole bundle, with Incident.file"
+            .formatted(target.id(), MOST_UNTHINNED));
+  }
+
+  /**
+   * Whether the fix upstream no longer sends the fetched record. No state can show that, so the
+   * event that used to send it must stay.
+   */
+  private boolean isUnsent() {
+    return focus() != null && target.dropped() == Event.Kind.RECORD;
   }
 
   private Contents.@Nullable Focus focus() {
@@ -172,7 +209,7 @@ record SubsetSearch(
       Transcript after = Transcript.of(bundle, versions.fixed(), versions.scratch());
       if (after.thrown() != null
           || after.outputsOf(target.id().operator()).noneMatch(it -> heard.contains(it.to()))
-          || (exact && !evidence(after).equals(target.right()))) {
+          || ((exact || isUnsent()) && !evidence(after).equals(target.right()))) {
         return false;
       }
       Transcript before = Transcript.of(bundle, versions.buggy(), versions.scratch());

@@ -45,6 +45,7 @@ final class SuspectEvents implements EventChanges.Listener {
    * The event that a test is about.
    *
    * @param index among the changed events
+   * @param dropped its kind, if the fix has no such event at all
    * @param wrong production's outputs, each as its destination and its JSON
    * @param right the fix's
    * @param changed the destinations for which those differ
@@ -56,6 +57,7 @@ final class SuspectEvents implements EventChanges.Listener {
       int part,
       EventId id,
       Bytes key,
+      Event.@Nullable Kind dropped,
       List<List<String>> wrong,
       List<List<String>> right,
       Set<String> changed,
@@ -152,6 +154,7 @@ final class SuspectEvents implements EventChanges.Listener {
               part,
               event.id(),
               Bytes.of(event.event().key().toArray()),
+              pair.is() == null ? event.event().kind() : null,
               outputs(pair.was()),
               outputs(pair.is()),
               destinations.stream()

@@ -23,6 +23,7 @@ record TestSource(
     Contents contents,
     boolean byState,
     List<String> causes,
+    @Nullable SecondStep second,
     @Nullable Path answersFile) {
   private static final Pattern WORD = Pattern.compile("(?:^|[-_]+)(.?)");
 
@@ -50,6 +51,14 @@ record TestSource(
     return "incidents/" + name + ".approved.jsonl";
   }
 
+  String secondBundle() {
+    return "incidents/" + name + ".line.bundle";
+  }
+
+  String secondApproved() {
+    return "incidents/" + name + ".line.approved.jsonl";
+  }
+
   String answers() {
     return "incidents/" + name + ".answers.jsonl";
   }
@@ -66,10 +75,7 @@ record TestSource(
       @Test
       @DisplayName(%s)
       void givesTheApprovedOutput() {
-        Incident.resource(%s)%s%s
-            .replay(new %s())
-            .%s(%s);
-      }
+    %s%s  }
     }
     """
         .formatted(
@@ -77,16 +83,31 @@ record TestSource(
             Approval.FLAG,
             className(),
             literal(contents.scope()),
-            literal(bundle()),
+            step(bundle(), causes, byState, approved()),
+            second == null
+                ? ""
+                : "\n    // The very line that was corrected, from the state that the fix had just before it.\n"
+                    + step(secondBundle(), List.of(), second.byState(), secondApproved()));
+  }
+
+  private String step(String bundle, List<String> watched, boolean withState, String approved) {
+    String inPackage = definition.getPackageName();
+    return """
+        Incident.resource(%s)%s%s
+            .replay(new %s())
+            .%s(%s);
+    """
+        .formatted(
+            literal(bundle),
             answersFile == null ? "" : "\n        .answeringFrom(" + literal(answers()) + ")",
-            causes.stream()
+            watched.stream()
                 .map(id -> "\n        .withStateAfter(" + literal(id) + ")")
                 .collect(joining()),
             definition
                 .getCanonicalName()
                 .substring(inPackage.isEmpty() ? 0 : inPackage.length() + 1),
-            byState ? "assertMatchesApprovedWithState" : "assertMatchesApproved",
-            literal(approved()));
+            withState ? "assertMatchesApprovedWithState" : "assertMatchesApproved",
+            literal(approved));
   }
 
   /**

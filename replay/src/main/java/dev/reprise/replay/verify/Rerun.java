@@ -85,6 +85,7 @@ public final class Rerun implements AutoCloseable {
   private Tap tap = (_, _) -> {};
   private Consumer<EventId> beforeEach = _ -> {};
   private StateBudget budget = StateBudget.unlimited();
+  private @Nullable EventId singledOut;
   private long unwatched;
   private long place;
   private boolean looking;
@@ -109,6 +110,12 @@ public final class Rerun implements AutoCloseable {
   /** Looks at states only as far as a budget allows. */
   public Rerun within(StateBudget newBudget) {
     budget = newBudget;
+    return this;
+  }
+
+  /** In a run with {@link #NO_STATES}, looks at the state around this one of production's events. */
+  public Rerun lookingOnlyAt(EventId event) {
+    singledOut = event;
     return this;
   }
 
@@ -190,15 +197,16 @@ public final class Rerun implements AutoCloseable {
           frame instanceof Frame.Opening opening ? opening.header().emittedWatermark() : emitted;
       accept(frame);
       tap.add(part, frame instanceof Frame.Closing ? Frame.Closing.EARLY : frame);
-    } else if (step.events() <= unwatched) {
+    } else if (step.events() <= unwatched && !spansSingledOut(step)) {
+      looking = false;
       unwatched -= step.events();
       accept(step);
       place += step.events();
     } else {
-      unwatched = ALL_STATES;
+      unwatched = singledOut == null ? ALL_STATES : unwatched;
       for (Step one : step.singly(task.routes())) {
         Player player = verifier().player();
-        looking = budget.looksAt(place);
+        looking = singledOut == null ? budget.looksAt(place) : spansSingledOut(one);
         if (!looking) {
           states.clear();
         } else if (one.events() > 0 && one.kind() != Event.Kind.LINE && !one.has(task.tables())) {
@@ -212,6 +220,14 @@ public final class Rerun implements AutoCloseable {
         place += one.events();
       }
     }
+  }
+
+  private boolean spansSingledOut(Step step) {
+    return singledOut != null
+        && step.events() > 0
+        && step.firstEvent() <= singledOut.number()
+        && singledOut.number() <= step.number(step.events() - 1)
+        && singledOut.equals(EventId.of(verifier().player().opening.header(), singledOut.number()));
   }
 
   private void accept(Frame frame) throws IOException, CannotVerify {

@@ -116,12 +116,15 @@ class KeeperTest {
             .filter(it -> lines.subList(it - 40, it + 1).stream().noneMatch(KeeperTest::isSeventh))
             .findFirst()
             .orElseThrow();
-    Keeper.Kept kept =
-        Keeper.keep(run.fetch(new Selection.Output(lines.get(far).id())), fixed, project, null);
+    Path fetched = run.fetch(new Selection.Output(lines.get(far).id()));
+    Keeper.Kept kept = Keeper.keep(fetched, fixed, project, null);
 
     assertTellsApart(kept, new Bank.Fixed(), false);
     assertThat(kept.scope()).startsWith("2 events").endsWith("(thinned)");
-    assertThat(kept.toString()).contains("No 64 events or fewer were found");
+    EventChange whole =
+        EventChanges.list(fetched, fixed, new Answers(), _ -> {}, Progress.NONE).focus();
+    assertThat(Path.of(kept.files().get(4))).content().contains(whole.items().getFirst().replay());
+    assertThat(kept.toString()).contains("for a second step");
     String last = Transcript.of(bundle(kept), Bank::new).outputs().getLast().json();
     assertThat(Trees.of(last).get("id")).isEqualTo(Trees.of(lines.get(far).line()).get("id"));
   }

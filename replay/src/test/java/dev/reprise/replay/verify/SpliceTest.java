@@ -8,6 +8,7 @@ import dev.reprise.api.PipelineDefinition;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.replay.ChainParts;
+import dev.reprise.replay.EventId;
 import dev.reprise.replay.Recording;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.Selection;
@@ -202,6 +203,25 @@ class SpliceTest {
         .isEqualTo(approved);
     assertThat(Transcript.of(small, Bank::new, kept.causes()).lines(false)).isNotEqualTo(approved);
     assertThat(Transcript.of(small, Bank::new).verdict().exitCode()).isZero();
+  }
+
+  @Test
+  void aLineWhoseRecordTheFixNoLongerSendsIsKeptAsRemoved() throws Exception {
+    Entry unsent =
+        was.stream().filter(it -> it.id() % 10 == 1 && it.entry().equals("closing")).toList().get(20);
+    String line = "{\"id\":%s,\"branch\":\"busy\",\"total\"".formatted(unsent.id());
+    Path fetched =
+        run.fetch(new Selection.Chain(run.find(line).getLast().id(), null, Selection.Chain.Width.CHEAP));
+    Keeper.Kept kept = Keeper.keep(fetched, Recording.jar(dir, Fixes.Mixed.class), project, null);
+
+    Path small = Path.of(kept.files().get(1));
+    try (Bundle bundle = Bundle.open(small)) {
+      EventId event = EventId.of(bundle.contents().output());
+      assertThat(Transcript.of(small, Bank::new).outputs()).anyMatch(it -> event.equals(it.by()));
+      assertThat(Transcript.of(small, Fixes.Mixed::new).outputs())
+          .noneMatch(it -> event.equals(it.by()));
+    }
+    assertThat(kept.bytes()).isLessThan(50_000);
   }
 
   @Test
