@@ -59,6 +59,9 @@ The first version refused a chain in one run of a test and kept it in the next, 
 send the fetched record at all, and no state can say that. The search now keeps the event that used to send it. A timer that the fix no longer sets has no corrected line
 either. A timer that the fix sets instead may have the same number, so there the search asks only that the two versions differ.
 
+The test of an unsent record found an older fault. A record that only the fix sends was taken to arrive at the start of its batch, and not at its
+place within it. So the batch's first event counted as spoilt, and the search turned down every guess that began there.
+
 ## Silence
 
 If the fix has no output for the target, the search adds a witness: the key's last earlier event with an output, another key's, or the key's

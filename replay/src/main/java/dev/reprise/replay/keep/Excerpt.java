@@ -17,6 +17,7 @@ import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.bundle.Tape;
 import dev.reprise.replay.describe.Describer;
 import dev.reprise.replay.fetch.KeySlice;
+import dev.reprise.replay.verify.HandledEvent;
 import dev.reprise.replay.verify.Pairing;
 import dev.reprise.replay.verify.Rerun;
 import dev.reprise.state.Cell;
@@ -114,12 +115,8 @@ record Excerpt(Contents whole, Scratch scratch) {
    * key's state, and with a watermark that lets a timer fire or a record be on time.
    */
   record Stop(Place before, Bytes key, boolean timer, long time) {
-    private boolean isDue(long epoch, Frame next) {
-      return before.epoch == epoch
-          && (next instanceof Frame.Closing
-              || (next instanceof Step step
-                  && step.events() > 0
-                  && step.number(step.events() - 1) >= before.number));
+    private boolean isDue(long epoch, long nextEvent) {
+      return before.epoch == epoch && before.number <= nextEvent;
     }
 
     private long watermark(long current) {
@@ -173,26 +170,32 @@ record Excerpt(Contents whole, Scratch scratch) {
 
     void add(Rerun.Round round) {
       Frame frame = round.frames().getFirst();
-      while (opening != null
-          && !stops.isEmpty()
-          && stops.element().isDue(opening.header().epoch(), frame)) {
-        add(stops.remove(), opening);
-      }
-      round.played().stream()
-          .filter(it -> it.after() != null)
-          .forEach(it -> states.put(it.event().key(), it.after()));
       if (frame instanceof Frame.Opening next) {
         opening = next;
         input = next.header().watermark();
         emitted = next.header().emittedWatermark();
       } else if (frame instanceof Step step && opening != null) {
         for (Pairing.Pair pair : Pairing.of(round.recorded(), round.played())) {
+          HandledEvent is = pair.is();
           if (pair.was() != null) {
-            add(step, pair.was().event(), pair.is() == null ? null : pair.is().before(), opening);
+            addStopsBefore(pair.was().event().number(), opening);
+            add(step, pair.was().event(), is == null ? null : is.before(), opening);
+          }
+          if (is != null && is.after() != null) {
+            states.put(is.event().key(), is.after());
           }
         }
         input = Math.max(input, step.inputWatermark());
         emitted = Math.max(emitted, step.result().watermark());
+      } else if (opening != null) {
+        addStopsBefore(Long.MAX_VALUE, opening);
+      }
+    }
+
+    /** A stop may lie between two events of one step, and spoils the state only from there. */
+    private void addStopsBefore(long event, Frame.Opening epoch) {
+      while (!stops.isEmpty() && stops.element().isDue(epoch.header().epoch(), event)) {
+        add(stops.remove(), epoch);
       }
     }
 

@@ -253,7 +253,8 @@ public final class Keeper {
         todo(project, fetched, small.contents()));
   }
 
-  private static List<String> productionData(Bundle small, int approvedLines, @Nullable SecondStep second, Scratch scratch)
+  private static List<String> productionData(
+      Bundle small, int approvedLines, @Nullable SecondStep second, Scratch scratch)
       throws IOException {
     List<String> data = new ArrayList<>();
     Set<String> parameters = new TreeSet<>();
@@ -272,7 +273,8 @@ public final class Keeper {
             + Plurals.of(approvedLines, "approved line"));
     if (second != null) {
       data.add(
-          "for a second step, the fetched event with the state that the fix has just before it, and "
+          "for a second step, the fetched event with the state that the fix has just before it, and"
+              + " "
               + Plurals.of(second.approved().size(), "approved line"));
     }
     if (!parameters.isEmpty()) {
@@ -303,8 +305,8 @@ public final class Keeper {
             Describer.shape(task.schema(task.operator().stateSchema())));
   }
 
-  private static List<String> todo(
-      Path project, Contents fetched, Contents kept) throws IOException {
+  private static List<String> todo(Path project, Contents fetched, Contents kept)
+      throws IOException {
     List<String> todo = new ArrayList<>();
     if (fetched.output() != null
         && kept.output() == null

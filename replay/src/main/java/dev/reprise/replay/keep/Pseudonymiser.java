@@ -64,11 +64,15 @@ public record Pseudonymiser(List<String> fields, Pseudonyms pseudonyms, Scratch 
       var recorder = bundle.contents().crash() == null ? production : null;
       List<Path> files = new ArrayList<>();
       for (Bundle part : parts.all()) {
-        files.add(rewrite(part, recorder == null ? Rerecording.edits(part.contents(), how) : part.contents().edits()));
+        files.add(
+            rewrite(
+                part,
+                recorder == null
+                    ? Rerecording.edits(part.contents(), how)
+                    : part.contents().edits()));
       }
       Path joined = ChainParts.join(files, bundle.contents().output(), scratch);
-      Path result =
-recorder == null ? joined : Rerecording.of(joined, recorder, how, scratch);
+      Path result = recorder == null ? joined : Rerecording.of(joined, recorder, how, scratch);
       checkNoneLeft(result, pseudonyms, new Pseudonyms(fields), scratch);
       return result;
     }

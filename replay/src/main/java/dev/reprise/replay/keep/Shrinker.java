@@ -110,7 +110,8 @@ record Shrinker(
       for (Excerpt.Wanted choice : choices) {
         List<Excerpt.Piece> pieces = new ArrayList<>(upstream);
         pieces.addAll(excerpt.read(target.part(), own, choice, buggy));
-        SubsetSearch.Found found = new SubsetSearch(this, whole, excerpt, target, heard).among(pieces);
+        SubsetSearch.Found found =
+            new SubsetSearch(this, whole, excerpt, target, heard).among(pieces);
         if (found != null) {
           return found;
         }

@@ -26,7 +26,11 @@ import org.jspecify.annotations.Nullable;
  * @param heard the fix must send the target's operator's records to one of these
  */
 record SubsetSearch(
-    Shrinker versions, ChainParts whole, Excerpt excerpt, SuspectEvents.Target target, Set<String> heard) {
+    Shrinker versions,
+    ChainParts whole,
+    Excerpt excerpt,
+    SuspectEvents.Target target,
+    Set<String> heard) {
   /** A test has up to so many events, if it then has the very output that the whole bundle gave. */
   private static final int MOST_FOR_THE_OUTPUT = 64;
 
@@ -63,7 +67,9 @@ record SubsetSearch(
           List<Excerpt.Piece> kept = reduce(guess, exact);
           if (kept != null) {
             Path file = faithful(kept, all, exact);
-            return exact || focus() == null || target.dropped() != null ? new Found(file, null) : withCorrectedLine(file, all);
+            return exact || focus() == null || target.dropped() != null
+                ? new Found(file, null)
+                : withCorrectedLine(file, all);
           }
           break;
         }

@@ -86,7 +86,9 @@ record TestSource(
             step(bundle(), causes, byState, approved()),
             second == null
                 ? ""
-                : "\n    // The very line that was corrected, from the state that the fix had just before it.\n"
+                : "\n"
+                      + "    // The very line that was corrected, from the state that the fix had"
+                      + " just before it.\n"
                     + step(secondBundle(), List.of(), second.byState(), secondApproved()));
   }
 

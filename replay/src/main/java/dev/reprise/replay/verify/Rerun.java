@@ -113,7 +113,9 @@ public final class Rerun implements AutoCloseable {
     return this;
   }
 
-  /** In a run with {@link #NO_STATES}, looks at the state around this one of production's events. */
+  /**
+   * In a run with {@link #NO_STATES}, looks at the state around this one of production's events.
+   */
   public Rerun lookingOnlyAt(EventId event) {
     singledOut = event;
     return this;

@@ -95,7 +95,8 @@ class SecondStepTest {
 
   @Test
   void itReadsTheRecordThatAFixUpstreamSends() throws Exception {
-    Path fetched = run.fetch(new Selection.Chain(line("running", 200), null, Selection.Chain.Width.CHEAP));
+    Path fetched =
+        run.fetch(new Selection.Chain(line("running", 200), null, Selection.Chain.Width.CHEAP));
     Keeper.Kept kept = Keeper.keep(fetched, charging, project, null);
 
     assertThat(assertSmallAndPassing(kept, charging)).contains(corrected(fetched, charging));
@@ -119,7 +120,8 @@ class SecondStepTest {
   @Test
   void whereTheStateIsNotEnoughAllEventsStayUpToALimit() throws Exception {
     Path fix = Recording.jar(dir, Recounts.Remembering.class);
-    Path far = run.fetch(new Selection.Chain(line("running", 2100), null, Selection.Chain.Width.CHEAP));
+    Path far =
+        run.fetch(new Selection.Chain(line("running", 2100), null, Selection.Chain.Width.CHEAP));
     assertThatExceptionOfType(CannotVerify.class)
         .isThrownBy(() -> Keeper.keep(far, fix, project, null))
         .withMessageContainingAll("2000 events or fewer", "Incident.file");

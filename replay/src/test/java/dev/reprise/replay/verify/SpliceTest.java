@@ -208,10 +208,14 @@ class SpliceTest {
   @Test
   void aLineWhoseRecordTheFixNoLongerSendsIsKeptAsRemoved() throws Exception {
     Entry unsent =
-        was.stream().filter(it -> it.id() % 10 == 1 && it.entry().equals("closing")).toList().get(20);
+        was.stream()
+            .filter(it -> it.id() % 10 == 1 && it.entry().equals("closing"))
+            .toList()
+            .get(20);
     String line = "{\"id\":%s,\"branch\":\"busy\",\"total\"".formatted(unsent.id());
     Path fetched =
-        run.fetch(new Selection.Chain(run.find(line).getLast().id(), null, Selection.Chain.Width.CHEAP));
+        run.fetch(
+            new Selection.Chain(run.find(line).getLast().id(), null, Selection.Chain.Width.CHEAP));
     Keeper.Kept kept = Keeper.keep(fetched, Recording.jar(dir, Fixes.Mixed.class), project, null);
 
     Path small = Path.of(kept.files().get(1));
