@@ -45,3 +45,10 @@ could turn a difference into a pass were in these checks, each of which now has 
 - in the audit: a sink's bytes, a second replay that matches, and an early epoch among many.
 
 The first run took 47 minutes, since one class's mutants went to one thread. They are now dealt out a dozen at a time.
+
+A second run over everything was stopped at 694 mutants (499 killed, 154 survived, 41 not reached). One survivor could hide a difference,
+and now has a test. A third run took only `Comparison`, `Step`, `Trace` and `Fingerprint`: 215 mutants, 165 killed, 47 survived, 3 not reached.
+Read one by one, they make a check stricter or slower, change a message, or are in the reading of old traces, which `SamplesTest` covers.
+One looked real: the quick comparison ignoring an exception. The test written for it, of a timer that throws after every recorded event has
+matched, passes on the mutant too, because a timer is noted before it fires and so the steps differ anyway. No run over everything has
+finished since the tests were added.

@@ -189,6 +189,14 @@ public class Bank implements PipelineDefinition {
     }
   }
 
+  /** Throws when an account's timer fires. */
+  public static final class Unclosing extends Bank {
+    @Override
+    protected void close(String account, KeyState<Balance> state, Emitter<Posted> out) {
+      throw new IllegalStateException("closed for the day");
+    }
+  }
+
   /** Can't be constructed. */
   public static final class Unborn extends Bank {
     public Unborn() {

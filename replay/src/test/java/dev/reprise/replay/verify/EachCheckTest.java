@@ -270,6 +270,16 @@ class EachCheckTest {
   }
 
   @Test
+  void anExceptionAfterEveryRecordedEventMatched() throws Exception {
+    List<Frame> frames = frames(rareKey);
+    frames.replaceAll(
+        it -> it instanceof Step s && s.kind() == Event.Kind.TIMER ? s.withoutEvents() : it);
+    Path untimed = edited(rareKey, frames, it -> it);
+
+    assertDiverges(Transcript.of(untimed, Bank.Unclosing::new).verdict(), Kind.EXCEPTION);
+  }
+
+  @Test
   void epochsThatAreNotTheOnesNamed() throws Exception {
     for (Path file : List.of(key, shrunk)) {
       List<Frame> twice = new ArrayList<>(frames(file));
