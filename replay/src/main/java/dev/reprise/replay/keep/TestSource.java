@@ -87,8 +87,8 @@ record TestSource(
             second == null
                 ? ""
                 : "\n"
-                      + "    // The very line that was corrected, from the state that the fix had"
-                      + " just before it.\n"
+                    + "    // The very line that was corrected, from the state that the fix had"
+                    + " just before it.\n"
                     + step(secondBundle(), List.of(), second.byState(), secondApproved()));
   }
 
