@@ -37,6 +37,10 @@ over 9 minutes on the saturated machine. With a machine to itself, a whole round
 The first try at `flapping` throttled during the last five of the nine refused epochs. The stalled epochs then wrote too few logs to fill the nodes' room,
 and the first spell had no gap. With the throttle after the nine, over 44 epochs, every spell has seven.
 
+A second reader then went over these changes. 44 epochs left capture two more epochs to resume in than it had before, so the run now has 42.
+`PublishingTest` had lost its check that a claim leaves only the owner's object, and has it again. Two weaknesses remain. With the drain sent from the
+harness's process, logs wait for less time before the move. And no fault makes logs wait beyond their retention on purpose, which the harness would count as a gap.
+
 ## The final campaign
 
 A start on `2e5419a9` was stopped after two minutes, with nothing broken, because compaction and the reading of files had changed since.

@@ -209,7 +209,9 @@ class PublishingTest {
         assertThat(catchIOException(() -> claimed(lenient)))
             .hasMessageContaining("brings a deleted file back");
       } else {
-        assertThat(succeeds(claimed(lenient))).isTrue();
+        var claimed = claimed(lenient);
+        assertThat(folder.list("", "")).as("the owner").hasSize(1);
+        assertThat(succeeds(claimed)).isTrue();
       }
       assertThat(folder.list(revives ? "" : "p-", "")).hasSize(revives ? 0 : 2);
     }

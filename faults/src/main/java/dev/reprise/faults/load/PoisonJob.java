@@ -51,7 +51,7 @@ public final class PoisonJob {
       findings.broke(Promise.CRASH_BUNDLE, "the pipeline was not restarted after its crash");
     }
     expect(cli.run("status", name), findings, "post", EXCEPTION, "" + Ledger.POISON);
-    Path bundle = cluster.data().resolve("crash.bundle");
+    Path bundle = cluster.data().resolve(name + ".bundle");
     expect(cli.run("fetch", name, "--crash", "-o", bundle), findings);
     expect(new Cli(Map.of(), cluster.data()).run("replay", bundle), findings, EXCEPTION);
 

@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
  * order must hold the same lines each time, and the one that does must be right each time.
  */
 final class SameOutput {
-  private static final int EPOCHS = 44;
+  private static final int EPOCHS = 42;
   private static final int CALM_EPOCHS = 4;
 
   /** Logs are refused for longer than the nodes have room for them. */
