@@ -51,7 +51,8 @@ class EffectsTest {
             new Payment(0, "slow", "b", 0, Rated.HANGS),
             new Payment(1, "refused", "b", 0, Rated.REFUSED),
             new Payment(2, "plain", "b", 0, 1)));
-    recording.feed(1000, 200).commit().feed(500, 400).commit().stop();
+    recording.feed(1000, 200).awaitLines(1003).commit();
+    recording.feed(500, 400).awaitLines(PAYMENTS).commit().stop();
   }
 
   @AfterAll

@@ -248,6 +248,15 @@ public final class Recording implements AutoCloseable {
     return this;
   }
 
+  /** Waits until the source has handled this many lines. A slow lookup can look like quiet. */
+  Recording awaitLines(long count) throws InterruptedException {
+    while (deployment.gauges().stream()
+        .noneMatch(it -> it.operator().equals("in") && it.events() >= count)) {
+      Thread.sleep(2);
+    }
+    return this;
+  }
+
   private Recording cut() throws Exception {
     read = events();
     long epoch = history.lastEpoch() + 1;
