@@ -31,6 +31,7 @@ record Shrinker(
    * @param byState whether the final states are approved too, as no output tells the versions apart
    * @param failsOnSilence whether the test fails if its last operator emits nothing
    * @param second has the fetched event's corrected outputs, if they have other values here
+   * @param approximate whether they have other values here, and there is no second step
    */
   record Shrunk(
       Path file,
@@ -39,13 +40,14 @@ record Shrinker(
       List<String> causes,
       boolean byState,
       boolean failsOnSilence,
-      @Nullable SecondStep second) {}
+      @Nullable SecondStep second,
+      boolean approximate) {}
 
   Shrunk shrink(Bundle bundle) throws IOException, CannotVerify {
     if (bundle.contents().crash() != null) {
       Path file = scratch.file(".bundle");
       bundle.copyTo(file, null);
-      return confirm(file, null, bundle);
+      return confirm(new SubsetSearch.Found(file, null), bundle);
     }
     try (ChainParts parts = ChainParts.of(bundle, scratch)) {
       var suspects = new SuspectEvents(bundle.contents());
@@ -59,7 +61,7 @@ record Shrinker(
       for (SuspectEvents.Target target : suspects.targets()) {
         SubsetSearch.Found found = search(target, suspects, excerpt, parts);
         if (found != null) {
-          return confirm(found.file(), found.second(), bundle);
+          return confirm(found, bundle);
         }
         if (target.right().isEmpty()
             && suspects
@@ -138,9 +140,8 @@ record Shrinker(
                 target.id().task()));
   }
 
-  private Shrunk confirm(Path file, @Nullable SecondStep second, Bundle whole)
-      throws IOException, CannotVerify {
-    Shrunk shrunk = tells(file, second);
+  private Shrunk confirm(SubsetSearch.Found found, Bundle whole) throws IOException, CannotVerify {
+    Shrunk shrunk = tells(found.file(), found.second(), found.approximate());
     if (shrunk == null) {
       throw changesNothing(whole);
     }
@@ -148,7 +149,8 @@ record Shrinker(
   }
 
   /** Runs both versions as the test would, and returns null unless it would tell them apart. */
-  @Nullable Shrunk tells(Path file, @Nullable SecondStep second) throws IOException, CannotVerify {
+  @Nullable Shrunk tells(Path file, @Nullable SecondStep second, boolean approximate)
+      throws IOException, CannotVerify {
     try (Bundle bundle = Bundle.open(file)) {
       boolean crash = bundle.contents().crash() != null;
       Transcript before = Transcript.of(bundle, buggy, scratch);
@@ -184,7 +186,8 @@ record Shrinker(
               causes,
               byState,
               failsOnSilence,
-              second)
+              second,
+              approximate)
           : null;
     }
   }
