@@ -71,3 +71,10 @@ no mute code has such a line, whatever it does to its state. Overlooking gained 
 from outside: it compiles parcel-eta without its `emit`, and runs a generated test on it under JUnit.
 
 A crash is exempt. Its bundle has one event, and ignoring that event is a common and right fix. Its test approves the final state instead.
+
+## A second step can't carry the fix's broadcast tables
+
+The second step starts from the fix's state for one key, but from production's tables. So `keep` refused every fix to what feeds a table, which
+`OnCallOperatorsTest` caught. The first guess was the limit of 2,000 events. It was wrong: the excerpt had under 200, and even all of them did not give the line.
+Such an operator now gets the first step alone (7.5 KB), which still fails on the bug and on silence, and `keep` asks for a review of its values.
+Giving the second step the fix's tables would close this, and has not been built.

@@ -29,6 +29,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The clock, random values and lookups, from a worker's logs to each kind of bundle. */
@@ -43,6 +44,7 @@ class EffectsTest {
   private static long started;
 
   @BeforeAll
+  @Timeout(300)
   static void record() throws Exception {
     started = System.currentTimeMillis();
     recording = new Recording(dir, 1, Rated.class).start(1, ALL);

@@ -117,7 +117,9 @@ class OnCallOperatorsTest {
             .getFirst();
     assertThat(Trees.of(line.replay()).get("all_limits").asLong())
         .isEqualTo(2 * Trees.of(line.production()).get("all_limits").asLong());
-    assertThat(Keeper.keep(chain, fixed, project, null).bytes()).isLessThan(50_000);
+    Keeper.Kept kept = Keeper.keep(chain, fixed, project, null);
+    assertThat(kept.bytes()).isLessThan(50_000);
+    assertThat(kept.toString()).contains("Review the approved line");
     assertThat(Trial.run(run.store, Recording.NAME, fixed, null, Progress.NONE).changes().rows())
         .extracting(ChangeTally.Row::operator)
         .containsOnly("limits");
