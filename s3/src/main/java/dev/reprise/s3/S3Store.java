@@ -166,10 +166,22 @@ final class S3Store implements Deferring {
         direct.put(key(object.name()), Map.of(), base64(object.crc32c()), content);
         reachedDirectly = true;
       } else {
-        send(putRequest(object), content);
+        sendAgainIfDenied(object, content);
       }
     } catch (SdkException e) {
       throw failure(object.name(), e);
+    }
+  }
+
+  /** MinIO can deny a write that races with the deletion of its folder's last object. */
+  private void sendAgainIfDenied(StoredObject object, ByteBuffer... content) throws IOException {
+    try {
+      send(putRequest(object), content);
+    } catch (SdkException e) {
+      if (status(e) != FORBIDDEN) {
+        throw e;
+      }
+      send(putRequest(object), content);
     }
   }
 
