@@ -6,6 +6,7 @@ import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.sample.Bulky;
 import dev.reprise.replay.sample.EveryOperator;
 import dev.reprise.replay.sample.Hoard;
+import dev.reprise.replay.sample.Lapsing;
 import dev.reprise.replay.sample.Mailed;
 import dev.reprise.replay.sample.Rated;
 import dev.reprise.store.MemoryStore;
@@ -19,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -97,7 +99,7 @@ final class Sample {
   static void record(String release) throws Exception {
     Path folder = Files.createDirectory(Files.createDirectories(FOLDER).resolve(release));
     record(folder.resolve("small.zip"), Bank.class, 2, 100, 100);
-    record(folder.resolve("filtered.zip"), Bank.class, 1, 100, 7000);
+    record(folder.resolve("filtered.zip"), Bank.class, 1, 100, 22_000);
     record(folder.resolve("parts.zip"), Hoard.class, 1, 1500, 100);
 
     Path features = Files.createDirectory(folder.resolve(FEATURES));
@@ -124,6 +126,21 @@ final class Sample {
     try (var run = recording(Bulky.class)) {
       run.start(1, Set.of("in", "ledger")).feed(200, 50).commit().feed(40, 50).commit();
       saveFeatures(run, "ledger", features.resolve("large-values.zip"));
+    }
+    recordLapsing(features.resolve("lapsing-upgraded.zip"));
+  }
+
+  private static void recordLapsing(Path zip) throws Exception {
+    try (var run = recording(Lapsing.class)) {
+      Set<String> all =
+          new HashSet<>(Set.of("in", "ledger", "first", "pairs", "visits", "windows"));
+      run.start(1, all).feed(200, 6).commit();
+      Path batch = Files.createDirectory(run.dir.resolve("batch"));
+      Files.copy(run.dir.resolve("in/0.jsonl"), batch.resolve("0.jsonl"));
+      all.addAll(Set.of("batch", "alarms", "lapsing"));
+      run.use(Lapsing.Upgraded.class, Map.of("batch", batch.toString())).start(1, all);
+      run.feed(200, 6).feed(List.of(new Bank.Payment(0, "a1", "b1", 250, 1))).commit();
+      saveFeatures(run, "ledger", zip);
     }
   }
 

@@ -90,11 +90,13 @@ class SamplesTest {
   @MethodSource("features")
   void eachKindOfOperatorAndInputStillReplays(String name) throws Exception {
     Store store = Sample.open(name);
-    int operators = new Manifest(store, Recording.NAME).read().version().plan().operators().size();
+    History history = new Manifest(store, Recording.NAME).read();
+    int atFirst = history.version(1).plan().operators().size();
+    int operators = history.version().plan().operators().size();
 
     Auditor.Summary audit = Auditor.audit(store, Recording.NAME, _ -> {});
     assertThat(audit.exitCode()).as("%s", audit).isZero();
-    assertThat(audit.identical()).isEqualTo(2L * operators);
+    assertThat(audit.identical()).isEqualTo((long) atFirst + operators);
 
     List<Path> bundles = Sample.bundles(store, dir);
     assertThat(bundles).hasSize(operators + 1);
