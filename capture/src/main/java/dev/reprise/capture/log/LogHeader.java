@@ -1,5 +1,6 @@
 package dev.reprise.capture.log;
 
+import dev.reprise.data.record.Rule;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Position;
 import java.util.List;
@@ -36,10 +37,14 @@ public record LogHeader(
     @Nullable Origin origin,
     int rules) {
   /** The rules of this release. */
-  public static final int RULES = 3;
+  public static final int RULES = Rule.CURRENT;
 
   /** Whether release 0.2.0 or an earlier one ran the task. */
   public boolean hasOldRules() {
-    return rules < RULES;
+    return rules < 3;
+  }
+
+  public boolean follows(Rule rule) {
+    return rule.isIn(rules);
   }
 }

@@ -20,7 +20,7 @@ package dev.reprise.cluster.net;
  * difference from the one before it in the packet. An empty packet shows that the sender is alive.
  */
 final class PacketFormat {
-  static final int VERSION = 3;
+  static final int VERSION = 4;
 
   static final int HELLO = 1;
   static final int MESSAGE = 2;

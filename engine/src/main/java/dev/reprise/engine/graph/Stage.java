@@ -1,6 +1,7 @@
 package dev.reprise.engine.graph;
 
 import dev.reprise.data.codec.Codecs;
+import dev.reprise.data.record.Rule;
 import dev.reprise.formats.Formats;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
@@ -87,6 +88,7 @@ public final class Stage {
         partitions,
         logic instanceof Logic.Source<?> source
             ? Formats.describe(source.format(), source.inputType(), name)
-            : null);
+            : null,
+        Rule.CURRENT);
   }
 }

@@ -141,7 +141,8 @@ record SecondStep(Path file, Transcript fixed) {
             is.writes().operator().stateSchema(),
             was.ports(),
             was.partitions(),
-            was.encoding());
+            was.encoding(),
+            was.rules());
     Plan plan = opening.plan();
     return new Frame.Opening(
         opening.header(),

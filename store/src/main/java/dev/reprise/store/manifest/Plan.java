@@ -33,6 +33,8 @@ public record Plan(int keyGroups, List<Operator> operators) {
    *
    * @param partitions a source's input; partition {@code p} belongs to task {@code p % parallelism}
    * @param encoding a source's, unless it reads JSON
+   * @param rules the version of the rules of the release that planned it, by which an upgrade to it
+   *     rewrites state; 0 up to release 0.3.0
    */
   public record Operator(
       String name,
@@ -43,7 +45,8 @@ public record Plan(int keyGroups, List<Operator> operators) {
       @Nullable String stateSchema,
       List<Port> ports,
       List<Partition> partitions,
-      @Nullable Encoding encoding) {
+      @Nullable Encoding encoding,
+      int rules) {
     public Operator(
         String name,
         Kind kind,
@@ -53,7 +56,8 @@ public record Plan(int keyGroups, List<Operator> operators) {
         @Nullable String stateSchema,
         List<Port> ports,
         List<Partition> partitions) {
-      this(name, kind, parallelism, inputSchema, keySchema, stateSchema, ports, partitions, null);
+      this(
+          name, kind, parallelism, inputSchema, keySchema, stateSchema, ports, partitions, null, 0);
     }
   }
 
@@ -148,7 +152,8 @@ public record Plan(int keyGroups, List<Operator> operators) {
                     it.stateSchema,
                     it.ports,
                     it.partitions,
-                    it.encoding))
+                    it.encoding,
+                    it.rules))
             .toList());
   }
 

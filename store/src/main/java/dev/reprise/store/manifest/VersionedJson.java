@@ -14,15 +14,19 @@ import java.util.zip.CRC32C;
  * How the manifest and the control plane store a value: as text that a person can read.
  *
  * <pre>
- * reprise 3 9f3c01ab\n     the format's version, and the CRC32C of that and the rest
+ * reprise 4 9f3c01ab\n     the format's version, and the CRC32C of that and the rest
  * {"number":7,...}         JSON
  * </pre>
  */
 public final class VersionedJson {
-  private static final String FORMAT = "reprise 3 ";
+  private static final String FORMAT = "reprise 4 ";
 
-  /** Earlier versions have fewer kinds of entry, and a checksum of the JSON alone. */
-  private static final List<String> READABLE = List.of("reprise 1 ", "reprise 2 ", FORMAT);
+  /** Earlier versions have fewer kinds of entry. */
+  private static final List<String> READABLE =
+      List.of("reprise 1 ", "reprise 2 ", "reprise 3 ", FORMAT);
+
+  /** These have a checksum of the JSON alone. */
+  private static final List<String> UNCHECKED = READABLE.subList(0, 2);
 
   private static final int HEADER_BYTES = FORMAT.length() + 9;
 
@@ -50,8 +54,9 @@ public final class VersionedJson {
 
   private static String checksum(String header, byte[] json) {
     var crc = new CRC32C();
-    if (header.startsWith(FORMAT)) {
-      crc.update(FORMAT.getBytes(US_ASCII));
+    String format = header.substring(0, FORMAT.length());
+    if (!UNCHECKED.contains(format)) {
+      crc.update(format.getBytes(US_ASCII));
     }
     crc.update(json);
     return HexFormat.of().toHexDigits((int) crc.getValue()) + "\n";

@@ -1,0 +1,41 @@
+package dev.reprise.data.record;
+
+/**
+ * A change in what a task does. A log says which version of the rules its task ran by, and a replay
+ * follows the same, so a capture replays as it was recorded. Ask only as a task is built, and
+ * choose the old or the new piece there.
+ */
+public enum Rule {
+  /** When timers see the end of input, and at what time clock timers fire then. */
+  END_OF_INPUT(4),
+  /** Which series of timers is stopped as endless. */
+  TIMER_LIMIT(4),
+  /** From when the lifetime of state counts. */
+  EXPIRY(4),
+  /** A plain object in state is renewed only if it is set or changed. */
+  STATE_RENEWAL(4),
+  /** Every function that may change a plain object has one of its own. */
+  COPIES(4),
+  /** All that a task writes to one output takes one route, and so stays in order. */
+  ONE_ROUTE(4),
+  /** Which values may be stored. */
+  STORED_VALUES(4),
+  /** How input is decoded. */
+  DECODING(4),
+  /** How output is encoded. */
+  ENCODING(4);
+
+  /** The version of this release's rules. It is 3 for release 0.3.0, and 0 for earlier ones. */
+  public static final int CURRENT = 4;
+
+  private final int since;
+
+  Rule(int since) {
+    this.since = since;
+  }
+
+  /** Whether that version of the rules has this one. */
+  public boolean isIn(int rules) {
+    return rules >= since;
+  }
+}
