@@ -49,9 +49,10 @@ final class SteppedKeyed extends SteppedTask {
     open(start, start.tables(), watermark);
     TableCopies.timeless(stepper.define(), stepper.plan, self).forEach(inbox::ignoreTimeOf);
     List<Plan.Channel> channels = stepper.plan.channels(self);
-    for (int channel = 0; pacer.mustHearAllChannels() && channel < channels.size(); channel++) {
+    for (int channel = 0; channel < channels.size(); channel++) {
       Plan.Task producer = channels.get(channel).producer();
-      if (producer.operator().kind() == Plan.Kind.SOURCE && producer.index() > 0) {
+      if (producer.operator().name().equals(pacer.source())
+          && producer.index() >= producer.operator().partitions().size()) {
         inbox.ignoreTimeOf(channel); // It has no partition, as production would wait to hear.
       }
     }

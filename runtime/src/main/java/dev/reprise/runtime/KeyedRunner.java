@@ -11,6 +11,7 @@ import dev.reprise.engine.task.Task;
 import dev.reprise.engine.task.TaskStart;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
+import dev.reprise.runtime.exchange.Idleness;
 import dev.reprise.runtime.exchange.Inbox;
 import dev.reprise.state.KeyedState;
 import dev.reprise.state.StateSpec;
@@ -41,6 +42,9 @@ final class KeyedRunner extends TaskRunner {
 
   /** When a step last began, or left off firing, with no timer due. */
   private long caughtUpAt = System.nanoTime();
+
+  /** What the task's own timers owe, if that has been asked since the last cause. */
+  private @Nullable Long owedAfter;
 
   private Runnable restoreCalls = () -> {};
 
@@ -83,8 +87,9 @@ final class KeyedRunner extends TaskRunner {
         });
 
     pacer = new InputPacer(dataflow, plan, self.operator());
-    if (pacer.mustHearAllChannels()) {
-      inbox.hearAllChannelsFirst();
+    String source = pacer.source();
+    if (source != null) {
+      inbox.awaitTasksOf(source);
     }
     TableCopies.timeless(dataflow, plan, self).forEach(inbox::ignoreTimeOf);
     return task;
@@ -121,11 +126,11 @@ final class KeyedRunner extends TaskRunner {
         (next = pacer.next(task, now - caughtUpAt > PATIENCE_NANOS)) != null; ) {
       restoreCalls.run();
       apply(next);
-      indexClockTimers();
+      afterCause();
       sleep = 0;
     }
     if (arrival == null) {
-      return firing ? 0 : sleep;
+      return firing ? 0 : Math.min(sleep, inbox.waitNanos());
     }
     if (pacer.hasMore()) {
       return 0;
@@ -146,11 +151,13 @@ final class KeyedRunner extends TaskRunner {
 
   private Inbox.@Nullable Arrival poll() {
     Inbox.Arrival arrival = inbox.poll();
+    if (!inbox.idle()) {
+      shipper.sayAwake();
+    }
     if (arrival != null) {
       Batch batch = arrival.batch();
-      var input =
-          new LogEntry.Input(
-              arrival.channel(), batch.watermark(), inbox.watermark(), batch.records());
+      long said = Idleness.is(batch.watermark()) ? Batch.IDLE : batch.watermark();
+      var input = new LogEntry.Input(arrival.channel(), said, inbox.watermark(), batch.records());
       keysAhead.prepare(arrival);
       taskEffects.prepare(input, inbox);
       restoreCalls = taskEffects.outside.keepCalls();
@@ -164,7 +171,7 @@ final class KeyedRunner extends TaskRunner {
     taskEffects.prepareTimers(TIMERS_A_SLICE);
     taskEffects.outside.enter();
     applied(task.fireSlice(TIMERS_A_SLICE));
-    indexClockTimers();
+    afterCause();
   }
 
   /** Visits a slice of the keys that are due, and returns the nanoseconds until more may be. */
@@ -176,11 +183,12 @@ final class KeyedRunner extends TaskRunner {
     }
     taskEffects.prepare(due);
     apply(due);
-    indexClockTimers();
+    afterCause();
     return 0;
   }
 
-  private void indexClockTimers() {
+  private void afterCause() {
+    owedAfter = null;
     if (clockTimerIndex != null) {
       clockTimerIndex.update(task);
     }
@@ -189,6 +197,16 @@ final class KeyedRunner extends TaskRunner {
   @Override
   boolean idle() {
     return inbox.idle() && current == null && !task.timersDue();
+  }
+
+  /** A clock timer's results come just after the watermark, so then consumers must wait there. */
+  @Override
+  long owedAfter() {
+    if (owedAfter == null) {
+      owedAfter =
+          clockTimerIndex != null && !clockTimerIndex.isEmpty() ? Long.MIN_VALUE : task.owedAfter();
+    }
+    return Math.min(owedAfter, inbox.owedAfter());
   }
 
   @Override

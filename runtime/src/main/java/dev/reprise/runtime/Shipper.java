@@ -9,6 +9,7 @@ import dev.reprise.runtime.connect.OutputUrl;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.EarnedCredit;
+import dev.reprise.runtime.exchange.Idleness;
 import dev.reprise.runtime.exchange.Outlet;
 import dev.reprise.runtime.exchange.Peer;
 import dev.reprise.runtime.sink.AtLeastOnceSender;
@@ -51,6 +52,7 @@ final class Shipper {
   private final long lingerNanos;
   private long flushedAt = System.nanoTime();
   private long watermarksSentAt = flushedAt;
+  private boolean allKnowAwake;
   private volatile boolean asked;
 
   private sealed interface Exit {}
@@ -146,9 +148,25 @@ final class Shipper {
     if (records.length() > 0 && runner.mustRecordOutputTo(edge.consumer)) {
       runner.record(new LogEntry.Output(edge.route, records));
     }
-    long watermark =
-        edge.outlet.toSay(task.emittedWatermark(), records.length() == 0 && runner.idle());
+    long idleness = records.length() == 0 ? idleness() : Idleness.AWAKE;
+    allKnowAwake &= idleness == Idleness.AWAKE;
+    long watermark = edge.outlet.toSay(task.emittedWatermark(), idleness);
     edge.outlet.send(Batch.copyOf(records, watermark, barrier));
+  }
+
+  private long idleness() {
+    return runner.idle() ? Idleness.upTo(runner.owedAfter()) : Idleness.AWAKE;
+  }
+
+  /**
+   * Tells every consumer that the task has input. It must come before that is handled, which may
+   * take long, or stop for the credit of a consumer that is waiting to hear from other tasks.
+   */
+  void sayAwake() {
+    if (!allKnowAwake) {
+      edges.forEach(edge -> edge.outlet.sayAwake());
+      allKnowAwake = true;
+    }
   }
 
   private void stage(Sink sink) {
@@ -211,7 +229,7 @@ final class Shipper {
   }
 
   private boolean hasNews(Edge edge) {
-    return edge.outlet.isNews(task.emittedWatermark(), runner.idle());
+    return edge.outlet.isNews(task.emittedWatermark(), idleness());
   }
 
   void flushIfOverdue(long now) {

@@ -127,6 +127,9 @@ final class SourceRunner extends TaskRunner {
   }
 
   private void take(LogEntry.Lines lines) {
+    if (lines.then() == LogEntry.Lines.Then.MORE || lines.lines().length() > 0) {
+      shipper.sayAwake();
+    }
     taskEffects.prepare(lines);
     if (lines.then() != LogEntry.Lines.Then.ENDED || !task.isAlone(lines.partition())) {
       apply(lines);
@@ -173,7 +176,8 @@ final class SourceRunner extends TaskRunner {
   long step(long now) throws IOException {
     seenFiles.write(now);
     // A commit stands in for earlier attempts' sightings, so their files must be opened first.
-    Barrier barrier = followed != null && !discovered ? null : barriers.poll();
+    // And consumers take a task's first word for whether it has a partition.
+    Barrier barrier = !bounded && !discovered ? null : barriers.poll();
     tellCommitted(barrier == null ? committedBefore : barrier.epoch());
     if (barrier != null) {
       closed.put(barrier.epoch(), intake.cursors());

@@ -100,6 +100,11 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   /** Whether all its input is idle, so that its consumers should not wait for its watermark. */
   abstract boolean idle();
 
+  /** While it is idle, the time after which it may still emit though no input comes. */
+  long owedAfter() {
+    return Long.MAX_VALUE;
+  }
+
   abstract List<Position> positions();
 
   abstract CompletableFuture<List<Run>> snapshotState(long endedEpoch);
@@ -185,7 +190,6 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       LockSupport.parkNanos(nanos);
     }
     meter.begin(TaskMeter.Activity.BUSY, System.nanoTime());
-    taskEffects.outside.waited();
     stopIfClosed();
   }
 

@@ -2,12 +2,20 @@ package dev.reprise.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.api.Aggregate;
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.api.Windows;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,7 +48,11 @@ class IdlenessTest {
   private static long watermark(LocalPipeline run) throws Exception {
     Thread.sleep(10);
     run.commit();
-    return run.snapshots.stream()
+    return watermark(run.snapshots);
+  }
+
+  private static long watermark(List<TaskSnapshot> snapshots) {
+    return snapshots.stream()
         .filter(task -> task.operator().equals("second"))
         .mapToLong(task -> task.watermark())
         .min()
@@ -81,6 +93,107 @@ class IdlenessTest {
       for (long watermark = watermark(run); lines(run) < 100; watermark = watermark(run)) {
         assertThat(watermark).isLessThanOrEqualTo(99);
       }
+    }
+  }
+
+  private static void append(Path file, long... times) throws Exception {
+    Files.write(
+        file,
+        LongStream.of(times).mapToObj("{\"ts\":%d}"::formatted).toList(),
+        StandardOpenOption.CREATE,
+        StandardOpenOption.APPEND);
+  }
+
+  private static void until(LocalPipeline run, BooleanSupplier reached) throws Exception {
+    while (!reached.getAsBoolean()) {
+      Thread.sleep(10);
+      run.commit();
+    }
+  }
+
+  private static boolean isIdle(LocalPipeline run, String operator) {
+    return run.gauges().stream()
+        .filter(it -> it.operator().equals(operator))
+        .allMatch(OperatorGauge::idle);
+  }
+
+  @Test
+  void aTimerThatIsDueFiresBeforeTheRecordsOfAFileThatWakes() throws Exception {
+    PipelineDefinition alerts =
+        pipeline ->
+            pipeline
+                .read("in", Tick.class)
+                .eventTime(Tick::ts, Duration.ZERO)
+                .keyBy(_ -> "key")
+                .process(
+                    "watch",
+                    Long.class,
+                    Long.class,
+                    (tick, state, out) -> {
+                      out.emit(tick.ts());
+                      state.wakeAt(tick.ts() + 10);
+                    },
+                    (_, state, out) -> out.emit(-state.time()))
+                .writeTo("out");
+    append(in.resolve("a"), 100);
+    try (var run = new LocalPipeline(alerts, in + "?follow=true&idle=50ms").start(2)) {
+      until(run, () -> lines(run) == 1 && isIdle(run, "watch"));
+      append(in.resolve("a"), 200, 300, 305);
+      until(run, () -> lines(run) > 1 && run.committed.get("out").contains("305"));
+      assertThat(run.committed.get("out"))
+          .containsExactly("100", "-110", "200", "-210", "300", "305");
+    }
+  }
+
+  @Test
+  void anIdleOperatorsOpenWindowIsNotPassedAndHoldsNothingEarlierBack(@TempDir Path other)
+      throws Exception {
+    Windows hundreds = Windows.tumbling(Duration.ofMillis(100));
+    PipelineDefinition counts =
+        pipeline ->
+            pipeline
+                .read("in", Tick.class)
+                .eventTime(Tick::ts, Duration.ZERO)
+                .keyBy(_ -> "key")
+                .window(hundreds)
+                .aggregate("first", Tick.class, Aggregate.count(), (_, w, _) -> new Tick(w.start()))
+                .operator("between")
+                .union(pipeline.read("other", Tick.class).eventTime(Tick::ts, Duration.ZERO))
+                .keyBy(_ -> "key")
+                .window(Windows.tumbling(Duration.ofMillis(50)))
+                .aggregate(
+                    "second", String.class, Aggregate.count(), (_, w, n) -> w.end() + ":" + n)
+                .writeTo("out");
+    append(in.resolve("a"), 1);
+    append(other.resolve("a"), 2, 60, 500);
+    try (var run = new LocalPipeline(counts, in + "?follow=true&idle=50ms")) {
+      run.otherInputs.put("other", other + "?follow=true&idle=never");
+      run.start(2);
+      until(run, () -> lines(run) > 0);
+      append(in.resolve("a"), 150);
+      until(run, () -> lines(run) > 1 && watermark(run.snapshots) >= 149);
+      assertThat(run.committed.get("out")).containsExactly("\"50:1\"", "\"100:2\"");
+      assertThat(run.late).isZero();
+    }
+  }
+
+  /** The source runs out of credit for the reader before it has anything for the table. */
+  @Test
+  void anInputThatFeedsATableAndItsReaderDoesNotWaitForItself() throws Exception {
+    PipelineDefinition screening =
+        pipeline -> {
+          var ticks = pipeline.read("in", Tick.class).eventTime(Tick::ts, Duration.ZERO);
+          var rules = ticks.filter(it -> it.ts() == 1).keyBy(_ -> "rule").broadcast("rules");
+          ticks
+              .map(String.class, it -> new BigInteger(200_000, new Random(it.ts())).toString(32))
+              .keyBy(_ -> "key")
+              .reading(rules)
+              .process("screen", Long.class, Long.class, (_, _, out) -> out.emit(1L))
+              .writeTo("out");
+        };
+    write("a", 1, 200);
+    try (var run = new LocalPipeline(screening, in.toString()).start(4).finish()) {
+      assertThat(lines(run)).isEqualTo(200);
     }
   }
 }

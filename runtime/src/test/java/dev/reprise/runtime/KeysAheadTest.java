@@ -15,6 +15,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class KeysAheadTest {
+  private static final Plan.Operator SOURCE =
+      new Plan.Operator("in", Plan.Kind.SOURCE, 3, "", null, null, List.of(), List.of());
+
   private static final int TABLE_CHANNEL = 2;
 
   private final List<Integer> prefetches = new ArrayList<>();
@@ -33,7 +36,7 @@ class KeysAheadTest {
   private final Inbox inbox =
       new Inbox(
           IntStream.range(0, 3)
-              .mapToObj(i -> new Plan.Channel(new Plan.Task(i, null, i), 0))
+              .mapToObj(i -> new Plan.Channel(new Plan.Task(i, SOURCE, i), 0))
               .toList(),
           _ -> {
             throw new AssertionError("too little is sent for a grant");

@@ -23,7 +23,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 
-/** Plays the leader to one worker, for a pipeline whose only input is called "in". */
+/** Plays the leader to one worker, for a pipeline whose first input is called "in". */
 final class LocalPipeline implements AutoCloseable {
   interface Interlude {
     void run() throws IOException;
@@ -35,6 +35,7 @@ final class LocalPipeline implements AutoCloseable {
   List<TaskSnapshot> snapshots = List.of();
   long late;
   String input;
+  final Map<String, String> otherInputs = new HashMap<>();
   Interlude oncePlanned = () -> {};
 
   private final Worker worker;
@@ -67,7 +68,8 @@ final class LocalPipeline implements AutoCloseable {
         .flatMap(operator -> operator.ports().stream())
         .filter(Plan.Port::sink)
         .forEach(port -> outputs.put(port.target(), "unused"));
-    Map<String, String> inputs = Map.of("in", input);
+    Map<String, String> inputs = new HashMap<>(otherInputs);
+    inputs.put("in", input);
     Plan plan = Planner.plan(() -> definition, Map.of(), inputs, outputs, parallelism);
     oncePlanned.run();
     var code = new StoredObject("none", 0, 0);
@@ -86,6 +88,10 @@ final class LocalPipeline implements AutoCloseable {
   /** How the source is doing. */
   OperatorGauge gauge() {
     return deployment.gauges().getFirst();
+  }
+
+  List<OperatorGauge> gauges() {
+    return deployment.gauges();
   }
 
   /** Forgets every commit, so that the next attempt runs epoch 1 again. */

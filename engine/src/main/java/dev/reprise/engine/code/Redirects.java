@@ -74,13 +74,6 @@ public final class Redirects {
     add(times, "now", "", adding("systemDefaultZone", "()" + CLOCK));
     add(times, "now", ZONE, adding("system", "(" + ZONE + ")" + CLOCK));
     add("util/Date", "<init>", "", adding("currentTimeMillis", "()J"));
-    Redirect wait =
-        (call, code) -> {
-          AS_IS.emit(call, code);
-          code.invokestatic(REDIRECTED, "waited", MethodTypeDesc.ofDescriptor("()V"));
-        };
-    add("lang/Thread util/concurrent/TimeUnit", "sleep", "J", wait);
-    add("lang/Thread", "sleep", "Ljava/time/Duration;", wait);
   }
 
   private static void randomValues() {

@@ -14,9 +14,6 @@ import java.util.function.LongSupplier;
 
 /** Production's outside, which notes all that it tells a cause's events. */
 public final class LiveOutside extends Outside implements AutoCloseable {
-  /** The real clock is read for each read that finds it has moved, and then ever more rarely. */
-  private static final int LONGEST_STRIDE = 64;
-
   /** Set when an event makes a call that was not started for it. */
   public boolean surprised;
 
@@ -32,8 +29,6 @@ public final class LiveOutside extends Outside implements AutoCloseable {
 
   private long firstClock = OutsideReadings.NO_CLOCK;
   private long clock;
-  private int stride;
-  private int readsLeft;
   private long readingEvent;
   private long reads;
 
@@ -58,9 +53,7 @@ public final class LiveOutside extends Outside implements AutoCloseable {
     long event = event();
     reads = event == readingEvent ? reads + 1 : 1;
     readingEvent = event;
-    if (--readsLeft < 0) {
-      readClock();
-    }
+    readClock();
     return clock;
   }
 
@@ -71,14 +64,7 @@ public final class LiveOutside extends Outside implements AutoCloseable {
     } else if (now != clock) {
       ticks.add(new OutsideReadings.Tick(readingEvent, reads - 1, now));
     }
-    stride = now - clock > 1 ? 0 : Math.min(2 * stride + 1, LONGEST_STRIDE);
-    readsLeft = stride;
     clock = now;
-  }
-
-  @Override
-  public void waited() {
-    readsLeft = 0;
   }
 
   /** Whether the task has ever made a lookup. */
@@ -114,7 +100,6 @@ public final class LiveOutside extends Outside implements AutoCloseable {
     CompletableFuture<Answer> call = call(lookup, question);
     if (!call.isDone()) {
       await.accept(call);
-      waited();
     }
     Answer answer = call.join();
     asked.add(new OutsideReadings.Asked(event(), question, answer));
@@ -132,7 +117,6 @@ public final class LiveOutside extends Outside implements AutoCloseable {
   /** Ends a cause. */
   public void forget() {
     firstClock = OutsideReadings.NO_CLOCK;
-    readsLeft = 0;
     reads = 0;
     ticks.clear();
     asked.clear();

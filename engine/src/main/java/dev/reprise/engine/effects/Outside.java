@@ -95,9 +95,6 @@ public abstract class Outside {
     return initializers > 0;
   }
 
-  /** Says that the code has been blocked, so that the clock has moved on. */
-  void waited() {}
-
   /** Says that all of these are about to be asked. */
   protected void expect(DeclaredLookup<?, ?> lookup, List<Question> questions) {}
 

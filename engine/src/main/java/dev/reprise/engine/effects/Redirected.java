@@ -65,13 +65,6 @@ public final class Redirected {
     return Clock.tick(system(zone), Duration.ofMinutes(1));
   }
 
-  public static void waited() {
-    Outside outside = Outside.current();
-    if (outside != null) {
-      outside.waited();
-    }
-  }
-
   public static double random() {
     return EventRandom.current().nextDouble();
   }

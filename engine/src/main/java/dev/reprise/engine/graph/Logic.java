@@ -122,6 +122,10 @@ public sealed interface Logic {
       }
     }
 
+    public boolean hasTimerFunction() {
+      return !KeyedFlow.OnTimer.none().equals(onTimer);
+    }
+
     boolean onlyPasses() {
       return onRecord instanceof PassOn;
     }

@@ -46,9 +46,6 @@ public final class EventSlot {
   /** The operator's input watermark. */
   public long watermark;
 
-  /** Whether the pipeline's code has ever asked for the watermark. */
-  public boolean watermarkRead;
-
   /** Whether the task replays a recording of release 0.2.0 or before. */
   final boolean oldRules;
 

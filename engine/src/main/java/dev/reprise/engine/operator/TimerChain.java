@@ -56,7 +56,6 @@ final class TimerChain {
 
   /** How far the watermark is beyond a timer depends on the speed of reading, so none is told. */
   long watermark() {
-    slot.watermarkRead |= !firing;
     return !firing ? slot.watermark : ended() ? Long.MAX_VALUE : time;
   }
 

@@ -70,6 +70,10 @@ public final class ClockTimerIndex implements AutoCloseable {
     return nothingBefore;
   }
 
+  public boolean isEmpty() {
+    return state.firstDue(Long.MAX_VALUE, key) == KeyedState.NO_WAKE;
+  }
+
   /** Removes some of the keys that are due, and returns their cause, until the next call. */
   public LogEntry.@Nullable DueKeys take(long now, int limit) {
     due.clear();

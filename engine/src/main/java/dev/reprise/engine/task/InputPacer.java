@@ -1,6 +1,5 @@
 package dev.reprise.engine.task;
 
-import dev.reprise.api.KeyedFlow;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.Bytes;
@@ -31,16 +30,13 @@ import org.jspecify.annotations.Nullable;
 public final class InputPacer {
   private static final long NEVER = 0;
 
-  /** So many pieces are cut at each new time, to see whether the code reads the watermark. */
-  private static final int TRIAL_PIECES = 10_000;
-
   /** How far the watermark of an ordered input is behind its records. */
   private final long delay;
 
   private final boolean hasTimers;
   private final long lifetime;
   private final long[] keysInPiece = new long[32];
-  private final boolean oneAtFirst;
+  private final @Nullable String source;
   private final Rows rows = new Rows();
   private final Records cursor = new Records();
   private LogEntry.@Nullable Input batch;
@@ -49,12 +45,11 @@ public final class InputPacer {
   private LogEntry.@Nullable Input end;
 
   /** Whether the batch is cut at each new time, since more than the key's state could show it. */
-  private boolean everyTime;
+  private final boolean everyTime;
 
   private boolean cutting;
   private boolean visited;
   private int from;
-  private long pieces;
 
   public InputPacer(Dataflow dataflow, Plan plan, Plan.Operator operator) {
     Plan.Operator feeder = onlyFeeder(plan, operator);
@@ -62,12 +57,18 @@ public final class InputPacer {
         dataflow.stage(operator.name()).logic() instanceof Logic.Processed<?, ?, ?, ?> it
             ? it
             : null;
-    this.delay = process == null || feeder == null ? NEVER : delayOf(dataflow, plan, feeder);
-    this.hasTimers = process != null && !KeyedFlow.OnTimer.none().equals(process.onTimer());
+    this.hasTimers = process != null && process.hasTimerFunction();
     this.lifetime = process == null ? 0 : process.lifetimeMillis();
-    this.everyTime = operator.parallelism() == 1 && feedsAProcess(plan, operator);
-    this.oneAtFirst =
-        feeder != null && feeder.kind() == Plan.Kind.SOURCE && feeder.partitions().size() <= 1;
+    long implied = process == null || feeder == null ? NEVER : delayOf(dataflow, plan, feeder);
+    this.everyTime =
+        implied != NEVER
+            && ((operator.parallelism() == 1 && feedsAProcess(plan, operator))
+                || WatermarkUse.possibleIn(dataflow.definedBy()));
+    this.delay = everyTime || hasTimers || lifetime > 0 ? implied : NEVER;
+    this.source =
+        delay != NEVER && feeder != null && feeder.kind() == Plan.Kind.SOURCE
+            ? feeder.name()
+            : null;
   }
 
   private static Plan.@Nullable Operator onlyFeeder(Plan plan, Plan.Operator operator) {
@@ -98,11 +99,11 @@ public final class InputPacer {
   }
 
   /**
-   * Whether the input may be a single partition. Records must then wait until the source's other
-   * tasks have said that they have none, since those hold the watermark until they do.
+   * The source whose records are paced, if any. While it may have a single partition, they must
+   * wait until its other tasks are known to have none, since those hold the watermark until then.
    */
-  public boolean mustHearAllChannels() {
-    return delay != NEVER && oneAtFirst;
+  public @Nullable String source() {
+    return source;
   }
 
   /**
@@ -111,10 +112,8 @@ public final class InputPacer {
    * @param alone whether no other channel holds the watermark back
    */
   public void take(LogEntry.Input next, KeyedTask task, BooleanSupplier alone) {
-    everyTime |= task.watermarkRead();
     cutting =
         delay != NEVER
-            && (everyTime || pieces < TRIAL_PIECES || hasTimers || lifetime > 0)
             && !task.tables().isFedBy(next.channel())
             && alone.getAsBoolean()
             && isOrdered(next);
@@ -178,7 +177,6 @@ public final class InputPacer {
       return overdue;
     }
     from = piece.to();
-    pieces++;
     long watermark = more ? Math.max(task.watermark(), cursor.time() - delay) : whole.watermark();
     if (waits && watermark > Logic.MAX_TIME && task.watermark() <= Logic.MAX_TIME) {
       end = new LogEntry.Input(whole.channel(), watermark, watermark, Bytes.EMPTY);
@@ -220,7 +218,6 @@ public final class InputPacer {
   private boolean needsItsTime(KeyedTask task, long first) {
     long watermark = cursor.time() - delay;
     return everyTime
-        || pieces < TRIAL_PIECES
         || (lifetime > 0 && watermark >= first + lifetime)
         || task.wakeOf(cursor) <= watermark + FieldsLogic.sweepMillis(lifetime);
   }

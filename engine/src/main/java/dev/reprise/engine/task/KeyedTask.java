@@ -67,6 +67,7 @@ public final class KeyedTask implements Task {
   private final ByteWriter movedClockTimers;
   private final Schema inputSchema;
   private final Schema keySchema;
+  private final boolean timersEmit;
   private long emittedWatermark;
   private boolean timersDue = true;
 
@@ -93,6 +94,7 @@ public final class KeyedTask implements Task {
       throw new IllegalArgumentException("in this code, " + start.operator() + " has no key");
     }
     this.state = state;
+    this.timersEmit = timersEmit(keyed);
     this.slot = new EventSlot(state, start.hasOldRules());
     this.outbox = chain.outbox;
     this.trace = outbox.trace();
@@ -125,6 +127,15 @@ public final class KeyedTask implements Task {
         new TableCopies(plan, plan.tasks(start.operator()).get(start.task()), chain.stage, outbox);
     this.slot.watermark = start.watermark();
     this.emittedWatermark = start.emittedWatermark();
+  }
+
+  /** Some operators' timers only remove state. */
+  private static boolean timersEmit(Logic.Keyed keyed) {
+    return switch (keyed) {
+      case Logic.Processed<?, ?, ?, ?> it -> it.hasTimerFunction() || it.outOfOrder() != null;
+      case Joined<?, ?, ?, ?> it -> it.outer();
+      default -> true;
+    };
   }
 
   private KeyedLogic link(EmitterChain chain, Logic.Keyed keyed, RowCodec<?> input) {
@@ -209,6 +220,11 @@ public final class KeyedTask implements Task {
   /** Whether {@link #fireSlice} may have a timer to fire. */
   public boolean timersDue() {
     return timersDue;
+  }
+
+  /** The time up to which its timers can emit nothing. */
+  public long owedAfter() {
+    return (timersEmit ? state.firstDue(Logic.MAX_TIME, dueKey) : NO_WAKE) - 1;
   }
 
   /** Fires about {@code limit} due timers, and returns the cause that fires the same ones. */
@@ -352,11 +368,6 @@ public final class KeyedTask implements Task {
       batch.readKeys(count, keyOffsets, keyLengths, hashes);
       state.prefetch(batch.keys(), keyOffsets, keyLengths, hashes, count);
     }
-  }
-
-  /** Whether the pipeline's code has ever asked this task for its watermark. */
-  boolean watermarkRead() {
-    return slot.watermarkRead;
   }
 
   /** Whoever starts the task must load these before its first cause. */

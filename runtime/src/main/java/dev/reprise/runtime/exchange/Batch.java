@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent") // Batches are passed on, never compared.
 public record Batch(
     byte[] array, int length, long watermark, @Nullable Barrier barrier, boolean borrowed) {
-  /** In place of a watermark: the producer has no input for now, so nobody should wait for it. */
+  /** In place of a watermark: the producer has no input for now. See {@link Idleness}. */
   public static final long IDLE = Long.MAX_VALUE - 1;
 
   public Batch(byte[] records, long watermark, @Nullable Barrier barrier) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public final class Inbox {
   private final Queue<Arrival> arrived = new ConcurrentLinkedQueue<>();
   private final List<Plan.Channel> channels;
   private final IntFunction<Peer> peers;
+  private final LongSupplier clock;
   private final Grants grants;
   private final Watermarks watermarks;
   private final boolean[] aligned;
@@ -35,35 +37,55 @@ public final class Inbox {
   private final ArrayDeque<Arrival> released = new ArrayDeque<>();
   private int alignedCount;
 
-  /** The channels that records are waiting to hear from. */
+  /** The channels whose records are paced if they come from the only partition. */
+  private final BitSet paced = new BitSet();
+
+  /** Those of them that have yet to send anything. */
   private final BitSet unheard = new BitSet();
 
-  /** Arrivals that wait for those, and their channels. */
-  private final List<Arrival> early = new ArrayList<>();
-
-  private final BitSet earlyChannels = new BitSet();
+  /** Arrivals of one channel, which wait until it is known whether that is alone. */
+  private final ArrayDeque<Arrival> early = new ArrayDeque<>();
 
   /** The merged watermark starts at {@code watermark}, and never falls. */
   public Inbox(List<Plan.Channel> channels, IntFunction<Peer> peers, long watermark) {
+    this(channels, peers, watermark, System::nanoTime);
+  }
+
+  Inbox(List<Plan.Channel> channels, IntFunction<Peer> peers, long watermark, LongSupplier nanos) {
+    this.clock = nanos;
     this.channels = channels;
     this.peers = peers;
     this.grants = new Grants(channels.size());
     this.aligned = new boolean[channels.size()];
-    this.watermarks = new Watermarks(channels.size(), watermark);
+    this.watermarks = new Watermarks(groups(channels), watermark);
+  }
+
+  /** The tasks of a keyed operator all hear the same channels, so when one has woken, all will. */
+  private static int[] groups(List<Plan.Channel> channels) {
+    int[] groups = new int[channels.size()];
+    for (int channel = 0; channel < groups.length; channel++) {
+      Plan.Task producer = channels.get(channel).producer();
+      boolean first = producer.index() == 0 || producer.operator().kind() == Plan.Kind.SOURCE;
+      groups[channel] = first ? channel : groups[channel - 1];
+    }
+    return groups;
   }
 
   /** From now on, a channel holds the watermark back no more than one that has ended. */
   public void ignoreTimeOf(int channel) {
-    watermarks.take(channel, Long.MAX_VALUE, System::nanoTime);
-    unheard.clear(channel);
+    watermarks.take(channel, Long.MAX_VALUE, 0);
   }
 
   /**
-   * Has records wait until every channel has sent something, which at the latest is a barrier. Call
-   * it before {@link #ignoreTimeOf}.
+   * Has a source's records wait while they may be those of its only partition, but its other tasks
+   * still hold the watermark back. That ends once each has spoken, which it does before it reads or
+   * as soon as it finds nothing to read, and otherwise with the grace of those that are idle.
    */
-  public void hearAllChannelsFirst() {
-    unheard.set(0, aligned.length);
+  public void awaitTasksOf(String source) {
+    for (int channel = 0; channel < channels.size(); channel++) {
+      paced.set(channel, channels.get(channel).producer().operator().name().equals(source));
+    }
+    unheard.or(paced);
   }
 
   /** Whether no other channel holds the watermark back. */
@@ -72,39 +94,49 @@ public final class Inbox {
   }
 
   public void add(int channel, Batch batch) {
-    arrived.add(new Arrival(channel, batch, System.nanoTime()));
+    arrived.add(new Arrival(channel, batch, clock.getAsLong()));
   }
 
   /** The next batch of this epoch, or null if none is here. */
   public @Nullable Arrival poll() {
     while (true) {
+      if (!early.isEmpty() && !watermarks.mayBeAlone(early.getFirst().channel, unheard)) {
+        early.reversed().forEach(released::addFirst);
+        early.clear();
+      }
+      long now = early.isEmpty() ? 0 : clock.getAsLong();
       Arrival next = released.isEmpty() ? arrived.poll() : released.poll();
       if (next == null) {
-        return null;
-      }
-      if (!unheard.isEmpty() && waitsForOthers(next)) {
+        if (early.isEmpty() || watermarks.graceLeft(now) > 0) {
+          return null;
+        }
+        watermarks.passTime(now);
         continue;
       }
-      if (!aligned[next.channel]) {
+      unheard.clear(next.channel);
+      watermarks.arrived(next.channel, next.batch.watermark(), next.nanos);
+      if (aligned[next.channel]) {
+        held.add(next);
+      } else if (isEarly(next)) {
+        early.add(next);
+      } else {
         take(next.channel, next.batch, next.nanos);
         return next;
       }
-      held.add(next);
     }
   }
 
-  private boolean waitsForOthers(Arrival next) {
-    unheard.clear(next.channel);
-    boolean waits = next.batch.length() > 0 || earlyChannels.get(next.channel);
-    if (waits) {
-      early.add(next);
-      earlyChannels.set(next.channel);
-    }
-    if (unheard.isEmpty()) {
-      released.addAll(early);
-      early.clear();
-    }
-    return waits;
+  private boolean isEarly(Arrival next) {
+    return early.isEmpty()
+        ? paced.get(next.channel)
+            && next.batch.length() > 0
+            && watermarks.mayBeAlone(next.channel, unheard)
+        : next.channel == early.getFirst().channel;
+  }
+
+  /** How long until {@link #poll} may have a batch though no more has arrived. */
+  public long waitNanos() {
+    return early.isEmpty() ? Long.MAX_VALUE : Math.max(0, watermarks.graceLeft(clock.getAsLong()));
   }
 
   /** The batches that are here, in about the order that they will be polled. */
@@ -116,7 +148,7 @@ public final class Inbox {
 
   private void take(int channel, Batch batch, long arrivedAt) {
     long before = watermarks.of(channel);
-    watermarks.take(channel, batch.watermark(), System::nanoTime);
+    watermarks.take(channel, batch.watermark(), arrivedAt);
     if (batch.barrier() != null) {
       aligned[channel] = true;
       alignedCount++;
@@ -124,7 +156,7 @@ public final class Inbox {
     if (grants.taken(channel, Credit.cost(batch)) || Credit.asksForWatermark(batch, before)) {
       Plan.Channel from = channels.get(channel);
       int producer = from.producer().id();
-      int bytes = grants.settle(channel, System.nanoTime() - arrivedAt);
+      int bytes = grants.settle(channel, clock.getAsLong() - arrivedAt);
       peers.apply(producer).grant(producer, from.route(), bytes, watermark());
     }
   }
@@ -137,6 +169,11 @@ public final class Inbox {
   /** Whether every channel that has not ended is idle. */
   public boolean idle() {
     return watermarks.idle();
+  }
+
+  /** The time after which idle channels still owe results, or {@link Long#MAX_VALUE}. */
+  public long owedAfter() {
+    return watermarks.limit();
   }
 
   /** Whether every channel's barrier has been polled. */

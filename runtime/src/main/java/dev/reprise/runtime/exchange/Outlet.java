@@ -13,7 +13,8 @@ public final class Outlet {
   private final EarnedCredit earned;
   private long sentBytes;
   private long sentWatermark = Long.MIN_VALUE;
-  private boolean sentIdle;
+  private long sentIdleness = Idleness.AWAKE;
+  private boolean spoken;
 
   /** {@code channels} is how many the consumer has in all. It takes so many windows of credit. */
   public Outlet(
@@ -35,24 +36,35 @@ public final class Outlet {
     return credit.get() + earned.bytes() > 0; // Read again, as a grant may have missed the review.
   }
 
-  /** Sends at once. Only a barrier may go without credit, since one is in flight at a time. */
+  /**
+   * Sends at once. Only a barrier or a word of waking may go without credit, since they are few.
+   */
   public void send(Batch batch) {
     int cost = Credit.cost(batch);
     sentBytes += cost;
     credit.addAndGet(-cost);
-    sentIdle = batch.watermark() == Batch.IDLE;
-    sentWatermark = sentIdle ? sentWatermark : batch.watermark();
+    boolean idle = Idleness.is(batch.watermark());
+    sentIdleness = idle ? batch.watermark() : Idleness.AWAKE;
+    sentWatermark = idle ? sentWatermark : batch.watermark();
+    spoken = true;
     peer.deliver(consumer, channel, batch);
   }
 
+  /** Says that the producer has input, unless the consumer knows. */
+  public void sayAwake() {
+    if (!spoken || sentIdleness != Idleness.AWAKE) {
+      send(new Batch(new byte[0], sentWatermark, null));
+    }
+  }
+
   /** Whether the consumer has yet to hear that the producer stands so. */
-  public boolean isNews(long watermark, boolean idle) {
-    return sentWatermark < watermark || sentIdle != idle;
+  public boolean isNews(long watermark, long idleness) {
+    return !spoken || sentWatermark < watermark || sentIdleness != idleness;
   }
 
   /** What to send with no records. A producer is idle only once its watermark has gone. */
-  public long toSay(long watermark, boolean idle) {
-    return idle && sentWatermark >= watermark ? Batch.IDLE : watermark;
+  public long toSay(long watermark, long idleness) {
+    return idleness != Idleness.AWAKE && sentWatermark >= watermark ? idleness : watermark;
   }
 
   /** Takes credit back, from any thread, and returns whether there was none before. */

@@ -2,77 +2,138 @@ package dev.reprise.runtime.exchange;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.LongSupplier;
 
 /**
  * Combines the watermarks of a task's channels into one that never falls: the lowest of those that
  * are not idle. With all idle it is the highest, so the order in which they fell quiet is of no
- * account.
+ * account. It never passes the results that an idle channel still owes.
+ *
+ * <p>Times in nanoseconds are those at which batches arrived, so a slow task ends no grace early.
  */
 final class Watermarks {
   /** Once one of many idle channels wakes, how long the rest have to show that they have too. */
   private static final long GRACE_NANOS = 5_000_000_000L;
 
   private final long[] byChannel;
+  private final int[] groups;
   private final BitSet idleChannels = new BitSet();
+  private final BitSet awakeGroups = new BitSet();
+
+  /** How far each idle channel lets the watermark go. */
+  private final long[] limits;
+
   private long merged;
+  private long limit = Long.MAX_VALUE;
   private boolean idle;
   private boolean inGrace;
   private long wokeAt;
 
-  Watermarks(int channels, long start) {
-    this.byChannel = new long[channels];
+  /** Channels that have the same number in {@code groups} count as idle only when all are. */
+  Watermarks(int[] groups, long start) {
+    this.groups = groups;
+    this.byChannel = new long[groups.length];
+    this.limits = new long[groups.length];
     this.merged = start;
     Arrays.fill(byChannel, start);
   }
 
-  /** Takes what came with a batch, which is a watermark or {@link Batch#IDLE}. */
-  void take(int channel, long said, LongSupplier nanos) {
+  /** Notes that a batch has arrived, which may have to wait before it is taken. */
+  void arrived(int channel, long said, long nanos) {
+    if (idleChannels.get(channel) && !Idleness.is(said)) {
+      idleChannels.clear(channel);
+      if (idle) {
+        inGrace = true;
+        wokeAt = nanos;
+      }
+      merge();
+    }
+    passTime(nanos);
+  }
+
+  /** Ends the grace if it is over. All that arrived before this time must have been noted. */
+  void passTime(long nanos) {
+    if (inGrace && graceLeft(nanos) <= 0) {
+      inGrace = false;
+      merge();
+    }
+  }
+
+  long graceLeft(long nanos) {
+    return inGrace ? wokeAt + GRACE_NANOS - nanos : Long.MAX_VALUE;
+  }
+
+  /** Takes what came with a batch, which is a watermark or an {@link Idleness}. */
+  void take(int channel, long said, long nanos) {
+    arrived(channel, said, nanos);
     long before = byChannel[channel];
     if (before == Long.MAX_VALUE) {
       return;
-    } else if (said == Batch.IDLE) {
+    } else if (Idleness.is(said)) {
       idleChannels.set(channel);
+      limits[channel] = Idleness.limit(said);
     } else {
       byChannel[channel] = Math.max(before, said);
-      if (idleChannels.get(channel)) {
-        idleChannels.clear(channel);
-        if (idle) {
-          inGrace = true;
-          wokeAt = nanos.getAsLong();
-        }
-      } else if (!inGrace && (said <= before || before > merged)) {
+      if (said <= before || (before > merged && said != Long.MAX_VALUE)) {
         return;
       }
     }
-    inGrace = inGrace && nanos.getAsLong() - wokeAt < GRACE_NANOS;
     merge();
   }
 
   private void merge() {
+    awakeGroups.clear();
+    for (int channel = 0; !idleChannels.isEmpty() && channel < groups.length; channel++) {
+      if (isAwake(channel)) {
+        awakeGroups.set(groups[channel]);
+      }
+    }
     long lowest = Long.MAX_VALUE;
     long lowestIdle = Long.MAX_VALUE;
     long highestIdle = Long.MIN_VALUE;
+    limit = Long.MAX_VALUE;
     for (int channel = 0; channel < byChannel.length; channel++) {
-      if (idleChannels.get(channel)) {
+      if (idleChannels.get(channel) && !awakeGroups.get(groups[channel])) {
         lowestIdle = Math.min(lowestIdle, byChannel[channel]);
         highestIdle = Math.max(highestIdle, byChannel[channel]);
+        limit = Math.min(limit, limits[channel]);
       } else {
         lowest = Math.min(lowest, byChannel[channel]);
       }
     }
     idle = lowest == Long.MAX_VALUE && !idleChannels.isEmpty();
-    merged = Math.max(merged, idle ? highestIdle : inGrace ? Math.min(lowest, lowestIdle) : lowest);
+    long allowed = idle ? highestIdle : inGrace ? Math.min(lowest, lowestIdle) : lowest;
+    merged = Math.max(merged, Math.min(allowed, limit));
+  }
+
+  private boolean isAwake(int channel) {
+    return byChannel[channel] != Long.MAX_VALUE && !idleChannels.get(channel);
   }
 
   /** Whether every other channel is idle or has ended. */
   boolean isAlone(int channel) {
     for (int other = 0; other < byChannel.length; other++) {
-      if (other != channel && byChannel[other] != Long.MAX_VALUE && !idleChannels.get(other)) {
+      if (other != channel && isAwake(other)) {
         return false;
       }
     }
     return true;
+  }
+
+  /**
+   * Whether the only other channels that hold the watermark back are those that may turn out to be
+   * idle: the {@code unheard}, and those that are having their grace.
+   */
+  boolean mayBeAlone(int channel, BitSet unheard) {
+    boolean inDoubt = false;
+    for (int other = 0; (inGrace || !unheard.isEmpty()) && other < byChannel.length; other++) {
+      if (other != channel) {
+        if (isAwake(other) && !unheard.get(other)) {
+          return false;
+        }
+        inDoubt |= isAwake(other) || (inGrace && idleChannels.get(other));
+      }
+    }
+    return inDoubt;
   }
 
   long of(int channel) {
@@ -85,5 +146,10 @@ final class Watermarks {
 
   boolean idle() {
     return idle;
+  }
+
+  /** The time after which idle channels still owe results. */
+  long limit() {
+    return limit;
   }
 }

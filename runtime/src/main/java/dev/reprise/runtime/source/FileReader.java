@@ -38,6 +38,9 @@ final class FileReader implements Source.Reader {
    */
   private static final long QUIET_NANOS = 10_000_000_000L;
 
+  /** The oldest evidence that a file is caught up. It is less than an idle partition's grace. */
+  private static final long FRESH_NANOS = 3_000_000_000L;
+
   /** Holds the reading of followed files for a second time to 10 MB a second for each task. */
   private static final long PATROL_PAUSE_NANOS = 100_000_000;
 
@@ -228,9 +231,9 @@ final class FileReader implements Source.Reader {
   private boolean seemsUnchanged(long now) {
     FolderSource.Listing listing = source.listing();
     if (listing == null || listing.nanos() - lookedAt < 0) {
-      return now - lookedAt < QUIET_NANOS;
+      return now - lookedAt < FRESH_NANOS;
     }
-    return now - listing.nanos() < QUIET_NANOS
+    return now - listing.nanos() < FRESH_NANOS
         && listing.lengths().getOrDefault(name, -1L) == lengthSeen;
   }
 

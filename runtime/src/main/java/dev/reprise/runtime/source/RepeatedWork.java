@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** Repeats blocking work on a thread of its own: once a second, or less often if it is costly. */
+/** Repeats blocking work on a thread of its own: after a second, or two if it is costly. */
 final class RepeatedWork {
   @FunctionalInterface
   interface Work {
@@ -12,6 +12,9 @@ final class RepeatedWork {
   }
 
   private static final long LEAST_PAUSE_NANOS = 1_000_000_000;
+
+  /** A file that wakes must be seen well within the grace that idle partitions have. */
+  private static final long LONGEST_PAUSE_NANOS = 2_000_000_000;
 
   private final Work work;
   private final int pauseForEachOfWork;
@@ -32,7 +35,7 @@ final class RepeatedWork {
       // One slow round, such as waits out an outage, says nothing of the work's cost.
       for (long took = 0, tookBefore = 0; ; ) {
         long pause = Math.min(took, tookBefore) * pauseForEachOfWork;
-        Thread.sleep(Duration.ofNanos(Math.max(LEAST_PAUSE_NANOS, pause)));
+        Thread.sleep(Duration.ofNanos(Math.clamp(pause, LEAST_PAUSE_NANOS, LONGEST_PAUSE_NANOS)));
         long start = System.nanoTime();
         work.run();
         tookBefore = took;

@@ -10,6 +10,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class InboxTest {
+  private static final Plan.Operator SOURCE =
+      new Plan.Operator("in", Plan.Kind.SOURCE, 3, "", null, null, List.of(), List.of());
+
   private final List<String> grants = new ArrayList<>();
   private final Peer producers =
       new Peer() {
@@ -23,13 +26,15 @@ class InboxTest {
           grants.add(task + "@" + watermark);
         }
       };
+  private long nanos;
   private final Inbox inbox =
       new Inbox(
           IntStream.range(0, 2)
-              .mapToObj(i -> new Plan.Channel(new Plan.Task(i, null, i), 0))
+              .mapToObj(i -> new Plan.Channel(new Plan.Task(i, SOURCE, i), 0))
               .toList(),
           _ -> producers,
-          10);
+          10,
+          () -> nanos);
 
   private void add(int channel, int record, long watermark, boolean barrier) {
     var end = barrier ? new Barrier(1, Set.of()) : null;
@@ -67,6 +72,69 @@ class InboxTest {
     add(1, 3, 70, false);
     drain();
     assertThat(inbox.watermark()).isEqualTo(50);
+  }
+
+  private void say(int channel, long watermark, boolean barrier) {
+    inbox.add(
+        channel, new Batch(new byte[0], watermark, barrier ? new Barrier(1, Set.of()) : null));
+  }
+
+  private void bothFallIdle() {
+    say(0, Batch.IDLE, false);
+    say(1, Batch.IDLE, false);
+    inbox.poll();
+    inbox.poll();
+  }
+
+  @Test
+  void pacedRecordsWaitOnlyUntilAnotherTaskIsKnownToHaveInput() {
+    inbox.awaitTasksOf("in");
+    add(0, 1, 50, false);
+    assertThat(drain()).isEmpty();
+
+    add(1, 2, 50, false);
+    assertThat(drain()).containsExactlyInAnyOrder(1, 2);
+  }
+
+  @Test
+  void pacedRecordsWaitOutTheGraceAndThenComeWithTheirWatermark() {
+    inbox.awaitTasksOf("in");
+    bothFallIdle();
+    add(0, 1, 50, false);
+    nanos += 4_000_000_000L;
+    assertThat(drain()).isEmpty();
+    assertThat(inbox.idle()).isFalse();
+    assertThat(inbox.waitNanos()).isEqualTo(1_000_000_000L);
+
+    nanos += inbox.waitNanos();
+    assertThat(drain()).containsExactly(1);
+    assertThat(inbox.watermark()).isEqualTo(50);
+  }
+
+  @Test
+  void aSlowTaskEndsNoGraceForWhatHasArrived() {
+    bothFallIdle();
+    add(0, 1, 20, false);
+    add(0, 2, 90, false);
+    add(1, 3, 30, false);
+    inbox.poll();
+    nanos += 7_000_000_000L;
+    assertThat(drain()).containsExactly(2, 3);
+    assertThat(inbox.watermark()).isEqualTo(30);
+  }
+
+  @Test
+  void aChannelThatWakesBehindItsBarrierHoldsTheWatermark() {
+    bothFallIdle();
+    add(0, 1, 20, false);
+    say(1, Batch.IDLE, true);
+    add(1, 2, 30, false);
+    nanos += 7_000_000_000L;
+    add(0, 3, 90, true);
+    while (!inbox.allAligned()) {
+      inbox.poll();
+    }
+    assertThat(inbox.watermark()).isEqualTo(10);
   }
 
   @Test

@@ -3,15 +3,16 @@ package dev.reprise.runtime.exchange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WatermarksTest {
   private long nanos;
 
   private Watermarks at(long... watermarks) {
-    var all = new Watermarks(watermarks.length, Long.MIN_VALUE);
+    var all = new Watermarks(IntStream.range(0, watermarks.length).toArray(), Long.MIN_VALUE);
     for (int channel = 0; channel < watermarks.length; channel++) {
-      all.take(channel, watermarks[channel], () -> nanos);
+      all.take(channel, watermarks[channel], nanos);
     }
     return all;
   }
@@ -20,7 +21,7 @@ class WatermarksTest {
   void theOrderOfFallingIdleMakesNoDifference() {
     for (var order : List.of(List.of(0, 1, 2), List.of(2, 1, 0), List.of(1, 2, 0))) {
       Watermarks all = at(10, 20, 30, Long.MAX_VALUE);
-      order.forEach(channel -> all.take(channel, Batch.IDLE, () -> nanos));
+      order.forEach(channel -> all.take(channel, Batch.IDLE, nanos));
       assertThat(all.merged()).isEqualTo(30);
       assertThat(all.idle()).isTrue();
     }
@@ -30,24 +31,48 @@ class WatermarksTest {
   void aChannelThatWakesHoldsTheWatermarkButNeverLowersIt() {
     Watermarks all = at(Batch.IDLE, 50);
     assertThat(all.merged()).isEqualTo(50);
-    all.take(0, 20, () -> nanos);
-    all.take(1, 90, () -> nanos);
+    all.take(0, 20, nanos);
+    all.take(1, 90, nanos);
     assertThat(all.merged()).isEqualTo(50);
-    all.take(0, 70, () -> nanos);
+    all.take(0, 70, nanos);
     assertThat(all.merged()).isEqualTo(70);
   }
 
   @Test
   void theFirstOfAllToWakeWaitsAWhileForTheRest() {
     Watermarks all = at(10, 10);
-    all.take(0, Batch.IDLE, () -> nanos);
-    all.take(1, Batch.IDLE, () -> nanos);
-    all.take(0, 1_000, () -> nanos);
+    all.take(0, Batch.IDLE, nanos);
+    all.take(1, Batch.IDLE, nanos);
+    all.take(0, 1_000, nanos);
     assertThat(all.merged()).isEqualTo(10);
     assertThat(all.idle()).isFalse();
 
     nanos += 6_000_000_000L;
-    all.take(0, 1_000, () -> nanos);
+    all.take(0, 1_000, nanos);
     assertThat(all.merged()).isEqualTo(1_000);
+  }
+
+  @Test
+  void anIdleChannelIsPassedOnlyUpToWhatItOwes() {
+    Watermarks all = at(10, 20);
+    all.take(0, Idleness.upTo(59), nanos);
+    all.take(1, 40, nanos);
+    assertThat(all.merged()).isEqualTo(40);
+    all.take(1, 90, nanos);
+    assertThat(all.merged()).isEqualTo(59);
+    all.take(1, Batch.IDLE, nanos);
+    assertThat(all.merged()).isEqualTo(59);
+    assertThat(all.limit()).isEqualTo(59);
+  }
+
+  @Test
+  void anOperatorsTasksAreIdleOnlyTogether() {
+    var all = new Watermarks(new int[] {0, 0}, 10);
+    all.take(0, Batch.IDLE, nanos);
+    all.take(1, Batch.IDLE, nanos);
+    all.take(0, 20, nanos);
+    nanos += 6_000_000_000L;
+    all.take(0, 90, nanos);
+    assertThat(all.merged()).isEqualTo(10);
   }
 }
