@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * {@snippet :
  * Incident.resource("incidents/skewed-eta.bundle")
- *     .replay(new ParcelEta())
+ *     .replay(ParcelEta.class)
  *     .assertMatchesApproved("incidents/skewed-eta.approved.jsonl");
  * }
  */
@@ -100,15 +101,28 @@ public final class Incident {
   }
 
   /**
-   * Runs the bundle's events through the definition's operator, on this thread. A bundle that is
-   * missing or damaged, or that the code can't read, fails the test.
+   * Runs the bundle's events through the definition's operator, on this thread. The definition is
+   * made as a node makes it, and gets production's clock, zone, locale and random values. A bundle
+   * that is missing or damaged, or that the code can't read, fails the test.
+   */
+  public Replayed replay(Class<? extends PipelineDefinition> definition) {
+    return run(Reloaded.of(definition));
+  }
+
+  /**
+   * As the other form, for a definition that the test has set up. If that holds more than simple
+   * values, the JDK gives it this machine's clock, zone, locale and random values.
    */
   public Replayed replay(PipelineDefinition definition) {
+    return Reloaded.isAsConstructed(definition)
+        ? replay(definition.getClass())
+        : run(Reloaded.of(() -> definition));
+  }
+
+  private Replayed run(Supplier<PipelineDefinition> code) {
     try {
       readDefaults();
-      return new Replayed(
-          Transcript.of(bundle, answers.givenTo(Reloaded.of(() -> definition)), watched),
-          resources);
+      return new Replayed(Transcript.of(bundle, answers.givenTo(code), watched), resources);
     } catch (CannotVerify e) {
       String why =
           String.valueOf(e.getMessage())

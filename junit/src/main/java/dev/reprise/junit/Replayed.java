@@ -65,16 +65,16 @@ public final class Replayed {
   private Replayed matches(String resource, boolean withState) {
     checkRanToTheEnd();
     Path file = resources.resolve(resource);
-    List<String> actual = transcript.lines(withState);
+
     String remedy = "If that is right, run with -D" + Approval.FLAG + "=true and review the diff.";
     try {
       if (Boolean.getBoolean(Approval.FLAG)) {
-        Files.write(file, Approval.file(actual));
+        Files.write(file, Approval.file(transcript.lines(withState)));
       } else if (!Files.exists(file)) {
         throw new AssertionError(file + " is missing, so no output is approved.\n" + remedy);
       }
-      List<String> approved = Files.readAllLines(file);
-      Approval.difference(approved, transcript.gained().overlooked(approved, actual))
+      transcript
+          .differenceFrom(Files.readAllLines(file), withState)
           .ifPresent(difference -> {
             throw new AssertionError(file + ": " + difference + "\n" + remedy);
           });

@@ -3,6 +3,7 @@ package dev.reprise.junit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.replay.show.Listing;
 import java.io.IOException;
@@ -10,12 +11,16 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TimeZone;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -284,5 +289,46 @@ class IncidentTest {
     Files.writeString(file, Files.readString(file).replace("\"pace_ms\":", "\"pace_ms\":1"));
     assertFails(
         () -> incident.replay(FIXED).assertMatchesApproved(file.toString()), "holds.state.pace_ms");
+  }
+
+  /** Its field holds more than a simple value, and its output shows the default zone's offset. */
+  public static final class Zoned implements PipelineDefinition {
+    private final Set<String> closed = Set.of("none");
+    private final Pattern anyDepot = Pattern.compile(".*");
+
+    @Override
+    public void define(Pipeline pipeline) {
+      pipeline
+          .read("legs", Leg.class)
+          .untimed()
+          .keyBy(Leg::depot)
+          .process(
+              "estimate",
+              Speed.class,
+              String.class,
+              (leg, _, out) -> {
+                if (!closed.contains(leg.depot) && anyDepot.matcher(leg.depot).matches()) {
+                  out.emit(ZoneId.systemDefault().getId());
+                }
+              })
+          .writeTo("estimates");
+    }
+  }
+
+  @Test
+  void aDefinitionWithAnyFieldsGetsProductionsZone() {
+    TimeZone own = TimeZone.getDefault();
+    TimeZone.setDefault(TimeZone.getTimeZone("Pacific/Chatham"));
+    try {
+      Incident incident = Incident.resource(BUNDLE);
+      for (Replayed replayed :
+          List.of(incident.replay(Zoned.class), incident.replay(new Zoned()))) {
+        assertThat(replayed.outputs("estimates", String.class))
+            .isNotEmpty()
+            .doesNotContain("Pacific/Chatham");
+      }
+    } finally {
+      TimeZone.setDefault(own);
+    }
   }
 }

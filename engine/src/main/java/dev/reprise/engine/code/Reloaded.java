@@ -12,9 +12,11 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.net.URL;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Enumeration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
@@ -29,9 +31,7 @@ public final class Reloaded {
       new ClassValue<>() {
         @Override
         protected Optional<Constructor<?>> computeValue(Class<?> type) {
-          return !type.isHidden() && !type.isRecord() && reachesRedirect(type)
-              ? reload(type)
-              : Optional.empty();
+          return !type.isHidden() && reachesRedirect(type) ? reload(type) : Optional.empty();
         }
       };
 
@@ -47,7 +47,7 @@ public final class Reloaded {
     return () -> {
       PipelineDefinition original = code.get();
       Constructor<?> constructor = CONSTRUCTORS.get(original.getClass()).orElse(null);
-      if (constructor == null) {
+      if (constructor == null || original instanceof Record) {
         return original;
       }
       try (var _ = new ContextLoader(constructor.getDeclaringClass().getClassLoader())) {
@@ -56,6 +56,58 @@ public final class Reloaded {
         throw new IllegalArgumentException("can't copy the pipeline's definition: " + e, e);
       }
     };
+  }
+
+  /** Makes redirected definitions with a class's plain constructor, as a node does. */
+  public static Supplier<PipelineDefinition> of(Class<? extends PipelineDefinition> type) {
+    return () -> {
+      try {
+        Constructor<?> constructor = CONSTRUCTORS.get(type).orElse(type.getDeclaredConstructor());
+        constructor.setAccessible(true);
+        try (var _ = new ContextLoader(constructor.getDeclaringClass().getClassLoader())) {
+          return (PipelineDefinition) constructor.newInstance();
+        }
+      } catch (ReflectiveOperationException e) {
+        throw new IllegalArgumentException(
+            "can't make a %s with its plain constructor: %s"
+                .formatted(type.getName(), Objects.requireNonNullElse(e.getCause(), e)),
+            e);
+      }
+    };
+  }
+
+  /**
+   * Whether nothing but its plain constructor can have given a definition its fields, so that a new
+   * one is as good. A collection that has since been filled counts against that.
+   */
+  public static boolean isAsConstructed(PipelineDefinition definition) {
+    Constructor<?>[] constructors = definition.getClass().getDeclaredConstructors();
+    if (CONSTRUCTORS.get(definition.getClass()).isEmpty() || constructors.length > 1) {
+      return false;
+    }
+    try {
+      constructors[0].setAccessible(true);
+      Object fresh = constructors[0].newInstance();
+      for (Class<?> type = fresh.getClass(); type != null; type = type.getSuperclass()) {
+        for (Field field : type.getDeclaredFields()) {
+          if (!Modifier.isStatic(field.getModifiers()) && !isAsIn(fresh, definition, field)) {
+            return false;
+          }
+        }
+      }
+      return true;
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalArgumentException("can't copy the pipeline's definition: " + e, e);
+    }
+  }
+
+  private static boolean isAsIn(Object fresh, Object definition, Field field)
+      throws IllegalAccessException {
+    field.setAccessible(true);
+    Object value = field.get(definition);
+    return Objects.deepEquals(value, field.get(fresh))
+        || (Modifier.isFinal(field.getModifiers())
+            && !(value instanceof Collection || value instanceof Map));
   }
 
   /** The class that a test's own code knows by the name of one that may have been reloaded. */

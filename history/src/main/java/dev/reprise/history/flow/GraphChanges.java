@@ -3,13 +3,10 @@ package dev.reprise.history.flow;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.upgrade.StateUpgrade;
 import dev.reprise.replay.bundle.Plurals;
-import dev.reprise.store.manifest.Encoding;
+import dev.reprise.replay.describe.OutputFormats;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -24,13 +21,7 @@ final class GraphChanges {
 
   void note(Wiring wiring, Dataflow dataflow) {
     looksUp |= dataflow.hasLookups();
-    Map<String, Optional<Encoding>> before = encodings(wiring.was);
-    encodings(wiring.is)
-        .forEach((output, encoding) -> {
-          if (!before.getOrDefault(output, encoding).equals(encoding)) {
-            reformatted.add(output);
-          }
-        });
+    reformatted.addAll(OutputFormats.changed(wiring.was, wiring.is));
     unfed.clear();
     for (Plan.Operator operator : wiring.is.operators()) {
       Plan.Operator recorded = wiring.recorded(operator);
@@ -52,15 +43,6 @@ final class GraphChanges {
     } catch (IllegalArgumentException _) {
       return false;
     }
-  }
-
-  private static Map<String, Optional<Encoding>> encodings(Plan plan) {
-    Map<String, Optional<Encoding>> encodings = new HashMap<>();
-    plan.operators().stream()
-        .flatMap(it -> it.ports().stream())
-        .filter(Plan.Port::sink)
-        .forEach(port -> encodings.put(port.target(), Optional.ofNullable(port.encoding())));
-    return encodings;
   }
 
   RunFindings findings(Drift drift, long lastEpoch, long borrowedAnswers) {

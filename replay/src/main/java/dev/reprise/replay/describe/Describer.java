@@ -37,6 +37,7 @@ public final class Describer {
   private final Map<Bytes, Plan.Operator> tables = new HashMap<>();
   private final Map<String, Schema> schemas = new HashMap<>();
 
+  private final Map<Integer, String> formats = new HashMap<>();
   private @Nullable TreeJson trees;
 
   public Describer(Plan plan, Plan.Task task) {
@@ -119,6 +120,12 @@ public final class Describer {
   public String destination(int route) {
     Plan.Route way = routes.get(route);
     return way.consumer() == null ? way.target() : way.consumer().toString();
+  }
+
+  /** The layout of a route's output in words. Records for an operator are shown as JSON. */
+  public String format(Plan.Route route) {
+    return formats.computeIfAbsent(
+        route.port(), port -> OutputFormats.inWords(operator.ports().get(port).encoding()));
   }
 
   /** A sink's line as it is. A record for another operator comes with its key and event time. */

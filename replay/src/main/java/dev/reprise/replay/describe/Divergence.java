@@ -32,6 +32,7 @@ public record Divergence(
 
   public enum Kind {
     OUTPUT("an output differs"),
+    FORMAT("an output has another format, header or schema"),
     MISSING_OUTPUT("the replay left out an output"),
     EXTRA_OUTPUT("the replay gave an extra output"),
     STATE("the key's state or timer differs"),

@@ -21,6 +21,11 @@ public final class Approval {
     return lines.stream().map(line -> line + "\n").collect(Collectors.joining()).getBytes(UTF_8);
   }
 
+  /** The lines as a test will read them from their file. */
+  static List<String> asReadBack(List<String> lines) {
+    return new String(file(lines), UTF_8).lines().toList();
+  }
+
   /** Describes the first line that differs, if any does. */
   public static Optional<String> difference(List<String> approved, List<String> actual) {
     int line = 0;

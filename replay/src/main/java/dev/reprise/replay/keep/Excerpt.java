@@ -32,6 +32,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,6 +40,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +57,7 @@ record Excerpt(Contents whole, Scratch scratch) {
    * One event, or a {@link Stop}.
    *
    * @param step without any watermark, but for the one that a source had before its line
-   * @param before its key's state
+   * @param before its key's state, or null for a line or a change to a table
    * @param clean whether the fix would have had that state too, so that a test may start from it
    * @param tables the broadcast tables before it
    * @param input the task's watermark before it
@@ -93,23 +95,14 @@ record Excerpt(Contents whole, Scratch scratch) {
     /** The events after which the two versions' states of the key differ. */
     final Set<Place> spoiling = new HashSet<>();
 
-    /** In order. */
-    final List<Stop> stops = new ArrayList<>();
-
-    /** These and one more event. */
-    Wanted with(Bytes key, Place event) {
-      var more = new Wanted();
-      more.keys.addAll(keys);
-      more.keys.add(key);
-      more.events.addAll(events);
-      more.events.add(event);
-      more.spoiling.addAll(spoiling);
-      more.stops.addAll(stops);
-      return more;
-    }
+    final Set<Stop> stops = new LinkedHashSet<>();
   }
 
-  record Place(long epoch, long number) {}
+  record Place(long epoch, long number) {
+    boolean isBefore(Place other) {
+      return epoch == other.epoch ? number < other.number : epoch < other.epoch;
+    }
+  }
 
   /**
    * Where the fix has an event that production lacks. The bundle must reach that place, with the
@@ -166,7 +159,12 @@ record Excerpt(Contents whole, Scratch scratch) {
     Reading(int part, Wanted wanted) {
       this.part = part;
       this.wanted = wanted;
-      this.stops = new ArrayDeque<>(wanted.stops);
+      this.stops =
+          wanted.stops.stream()
+              .sorted(
+                  Comparator.comparingLong((Stop it) -> it.before.epoch)
+                      .thenComparingLong(it -> it.before.number))
+              .collect(Collectors.toCollection(ArrayDeque::new));
     }
 
     void add(Rerun.Round round) {
@@ -208,12 +206,17 @@ record Excerpt(Contents whole, Scratch scratch) {
     }
 
     private void add(Stop stop, Frame.Opening epoch) {
+      Step nothing = Step.watermarks(stop.before.number, Long.MIN_VALUE, Long.MIN_VALUE);
+      if (trail.has(stop.key)) {
+        pieces.add(new Piece(part, epoch, nothing, null, true, trail.end(), input, emitted));
+        return;
+      }
       keep(
           stop.key,
           new Piece(
               part,
               epoch,
-              Step.watermarks(stop.before.number, Long.MIN_VALUE, Long.MIN_VALUE),
+              nothing,
               states.getOrDefault(stop.key, Cell.empty(stop.key.toArray())),
               !spoilt.contains(stop.key),
               trail.end(),
@@ -223,12 +226,17 @@ record Excerpt(Contents whole, Scratch scratch) {
     }
 
     private void add(Step step, Event event, @Nullable Cell before, Frame.Opening epoch) {
+      var place = new Place(epoch.header().epoch(), event.number());
       if (trail.has(event.key())) {
-        trail.changes.add(step.only(List.of(event)).stoppingAt(event));
+        Step change = step.only(List.of(event)).stoppingAt(event);
+        if (wanted.events.contains(place)) {
+          // In its own epoch, where the record that the fix sends can take its place.
+          pieces.add(new Piece(part, epoch, change, null, true, trail.end(), input, emitted));
+        }
+        trail.changes.add(change);
         return;
       }
       Bytes key = Bytes.of(event.key().toArray());
-      var place = new Place(epoch.header().epoch(), event.number());
       boolean clean = !spoilt.remove(key);
       if (wanted.spoiling.contains(place)) {
         spoilt.add(key);
@@ -349,6 +357,10 @@ record Excerpt(Contents whole, Scratch scratch) {
         }
         if (piece.step.events() > 0) {
           out.add(piece.step);
+          tables =
+              piece.step.kind() == Event.Kind.RECORD && piece.before == null
+                  ? piece.tables.next()
+                  : tables;
         }
         if (piece.before != null) {
           cells.putIfAbsent(Bytes.of(piece.before.key()), piece.before);

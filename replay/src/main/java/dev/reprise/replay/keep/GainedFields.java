@@ -1,74 +1,139 @@
 package dev.reprise.replay.keep;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Shape;
-import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.data.json.JsonLines;
 import dev.reprise.engine.graph.FusedStep;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.graph.Stage;
-import dev.reprise.store.Json;
+import dev.reprise.replay.ChainParts;
+import dev.reprise.replay.Code;
+import dev.reprise.replay.Scratch;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Event;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.bundle.Tape;
+import dev.reprise.replay.describe.Describer;
+import dev.reprise.replay.describe.Trees;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.apache.avro.Schema;
 
 /**
  * Lets an approved file outlive fields that records have gained since: it vouches for those that it
  * has. A map that has gained a key is no such case, so only an object that has exactly the fields
- * of one of the code's records may have more than was approved.
+ * of one of the code's records may have more than was approved. Nor is a field that production had
+ * there: the fix removed it, and the test must notice if it comes back.
  */
 public final class GainedFields {
-  private final Set<Shape> seen = new HashSet<>();
+  /** The place of every state. An output's is its destination, which can't have this name. */
+  private static final String STATE = "(state)";
 
   /** The JSON names of each record's fields. */
   private final Set<Set<String>> records = new HashSet<>();
 
+  /** By place, the same for the objects that production had. */
+  private final Map<String, Set<Set<String>>> production = new HashMap<>();
+
   GainedFields() {}
 
-  GainedFields(Dataflow dataflow) {
-    for (Stage stage : dataflow.stages()) {
-      add(Shape.of(stage.logic().input().schema()));
-      if (stage.logic() instanceof Logic.Keyed keyed) {
-        add(Shape.of(keyed.stateSchema()));
+  static GainedFields of(Bundle bundle, Supplier<PipelineDefinition> code, Scratch scratch)
+      throws IOException {
+    var gained = new GainedFields();
+    Frame.Opening last = null;
+    try (ChainParts parts = ChainParts.of(bundle, scratch)) {
+      for (Bundle part : parts.all()) {
+        try (Tape tape = part.tape()) {
+          while (tape.next() instanceof Frame.Opening opening) {
+            gained.addProductions(opening, tape);
+            last = opening;
+          }
+        }
       }
-      addSinks(stage.steps());
+    }
+    for (Stage stage : last == null ? List.<Stage>of() : Code.define(code, last).stages()) {
+      gained.add(stage);
+    }
+    return gained;
+  }
+
+  private void addProductions(Frame.Opening opening, Tape epoch) throws IOException {
+    var task = new Describer(opening.plan(), opening.task());
+    if (task.operator().stateSchema() != null) {
+      addRecords(task.schema(task.operator().stateSchema()), at(STATE));
+    }
+    while (epoch.next() instanceof Step step) {
+      for (Event event : step.split(task.routes())) {
+        for (LogEntry.Output output : event.outputs()) {
+          addObjects(Trees.of(task.output(output)), at(task.routes().get(output.route()).target()));
+        }
+      }
     }
   }
 
-  private void addSinks(List<FusedStep> steps) {
-    for (FusedStep step : steps) {
-      switch (step) {
-        case FusedStep.Mapped<?, ?> map -> addSinks(map.next());
-        case FusedStep.Filtered<?> filter -> addSinks(filter.next());
-        case FusedStep.FlatMapped<?, ?> flatMap -> addSinks(flatMap.next());
-        case FusedStep.ToSink<?> sink -> add(Shape.of(Codecs.of(sink.type()).schema()));
-        default -> {}
+  private Set<Set<String>> at(String place) {
+    return production.computeIfAbsent(place, _ -> new HashSet<>());
+  }
+
+  private static void addObjects(JsonNode tree, Set<Set<String>> found) {
+    if (tree.isObject()) {
+      found.add(names(tree));
+    }
+    tree.forEach(child -> addObjects(child, found));
+  }
+
+  private static Set<String> names(JsonNode object) {
+    Set<String> names = new HashSet<>();
+    object.fieldNames().forEachRemaining(names::add);
+    names.remove(JsonLines.CASE_FIELD);
+    return names;
+  }
+
+  private void add(Stage stage) {
+    addRecords(stage.logic().input().schema(), records);
+    if (stage.logic() instanceof Logic.Keyed keyed) {
+      addRecords(keyed.stateSchema(), records);
+    }
+    for (FusedStep step : FusedStep.leaves(stage.steps())) {
+      if (step instanceof FusedStep.ToSink<?> sink) {
+        addRecords(Codecs.of(sink.type()).schema(), records);
       }
     }
   }
 
-  private void add(Shape shape) {
+  private static void addRecords(Schema schema, Set<Set<String>> found) {
+    addRecords(Shape.of(schema), new HashSet<>(), found);
+  }
+
+  private static void addRecords(Shape shape, Set<Shape> seen, Set<Set<String>> found) {
     if (!seen.add(shape)) {
       return;
     }
     if (shape.kind() == Kind.RECORD) {
-      records.add(shape.members().stream().map(Shape.Member::jsonName).collect(Collectors.toSet()));
+      found.add(shape.members().stream().map(Shape.Member::jsonName).collect(Collectors.toSet()));
     }
     switch (shape.kind()) {
-      case NULLABLE, LIST, SET, MAP -> add(shape.element());
-      default -> shape.members().forEach(member -> add(member.shape()));
+      case NULLABLE, LIST, SET, MAP -> addRecords(shape.element(), seen, found);
+      default -> shape.members().forEach(member -> addRecords(member.shape(), seen, found));
     }
   }
 
   /** The actual lines, with the approved one in the place of each that has only gained fields. */
-  public List<String> overlooked(List<String> approved, List<String> actual) {
+  List<String> overlooked(List<String> approved, List<String> actual) {
     List<String> lines = new ArrayList<>(actual);
     for (int i = 0; i < Math.min(approved.size(), actual.size()); i++) {
       if (!approved.get(i).equals(actual.get(i)) && onlyGained(approved.get(i), actual.get(i))) {
@@ -79,38 +144,37 @@ public final class GainedFields {
   }
 
   private boolean onlyGained(String approved, String actual) {
-    var reader =
-        Json.MAPPER
-            .reader()
-            .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
-    try {
-      JsonNode was = reader.readTree(approved);
-      JsonNode is = reader.readTree(actual);
-      return dropGained(was, is) && was.toString().equals(is.toString());
-    } catch (JsonProcessingException e) {
-      return false;
-    }
+    JsonNode was = Trees.of(approved);
+    JsonNode is = Trees.of(actual);
+    return dropGained(was, is, at(is.path("to").asText(STATE)))
+        && was.toString().equals(is.toString());
+  }
+
+  /** Whether the fix took a field out of what it left with these, if it changed that at all. */
+  private static boolean wasRemoved(
+      String field, Set<String> approved, Set<Set<String>> production) {
+    return !production.contains(approved)
+        && production.stream()
+            .anyMatch(it ->
+                it.contains(field) && (approved.isEmpty() || !Collections.disjoint(it, approved)));
   }
 
   /** Returns whether it dropped any. */
-  private boolean dropGained(JsonNode was, JsonNode is) {
+  private boolean dropGained(JsonNode was, JsonNode is, Set<Set<String>> before) {
     boolean dropped = false;
     if (is instanceof ObjectNode object && was.isObject()) {
-      Set<String> names = new HashSet<>();
-      object.fieldNames().forEachRemaining(names::add);
-      names.remove("@type");
+      Set<String> names = names(object);
       if (records.contains(names)) {
-        names.removeIf(was::has);
+        names.removeIf(it -> was.has(it) || wasRemoved(it, names(was), before));
         dropped = !names.isEmpty();
         object.remove(names);
       }
       for (var field : object.properties()) {
-        dropped |= dropGained(was.path(field.getKey()), field.getValue());
+        dropped |= dropGained(was.path(field.getKey()), field.getValue(), before);
       }
     }
     for (int i = 0; is.isArray() && i < is.size(); i++) {
-      dropped |= dropGained(was.path(i), is.get(i));
+      dropped |= dropGained(was.path(i), is.get(i), before);
     }
     return dropped;
   }

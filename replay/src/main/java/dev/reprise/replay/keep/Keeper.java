@@ -264,7 +264,7 @@ public final class Keeper {
         small.contents().scope(),
         before.thrown() != null
             ? "it throws " + before.thrown()
-            : Approval.difference(approved, before.lines(shrunk.byState())).orElseThrow(),
+            : before.differenceFrom(approved, shrunk.byState()).orElseThrow(),
         shrunk.failsOnSilence(),
         shrunk.causes(),
         productionData(small, approved.size(), second, scratch),

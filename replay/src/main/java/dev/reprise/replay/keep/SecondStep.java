@@ -1,5 +1,7 @@
 package dev.reprise.replay.keep;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.capture.log.Fingerprint;
 import dev.reprise.replay.CannotVerify;
@@ -10,11 +12,14 @@ import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.verify.HandledEvent;
 import dev.reprise.replay.verify.Rerun;
-import dev.reprise.store.manifest.Plan;
+import dev.reprise.replay.verify.Retyped;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,7 +94,7 @@ record SecondStep(Path file, Transcript fixed) {
   }
 
   private List<List<String>> sent() {
-    return fixed.outputs().stream().map(it -> List.of(it.to(), it.json())).toList();
+    return fixed.outputs().stream().map(Transcript.Output::content).toList();
   }
 
   private static boolean isOf(SuspectEvents.Target target, Excerpt.Piece piece) {
@@ -128,26 +133,13 @@ record SecondStep(Path file, Transcript fixed) {
     return null;
   }
 
-  /** The fix may have changed the types of the state and of the record. */
+  /** The fix may have changed the types of the state, of the record and of the tables' rows. */
   private static Frame.Opening retyped(Frame.Opening opening, HandledEvent is) {
-    Plan.Operator was = opening.task().operator();
-    var operator =
-        new Plan.Operator(
-            was.name(),
-            was.kind(),
-            was.parallelism(),
-            is.reads().operator().inputSchema(),
-            was.keySchema(),
-            is.writes().operator().stateSchema(),
-            was.ports(),
-            was.partitions(),
-            was.encoding(),
-            was.rules());
-    Plan plan = opening.plan();
-    return new Frame.Opening(
-        opening.header(),
-        new Plan(
-            plan.keyGroups(),
-            plan.operators().stream().map(it -> it.equals(was) ? operator : it).toList()));
+    Map<String, String> states = new HashMap<>();
+    Stream.concat(
+            Stream.of(is.writes().operator()),
+            is.reads().tables().stream().map(key -> requireNonNull(is.reads().table(key))))
+        .forEach(it -> states.put(it.name(), requireNonNull(it.stateSchema())));
+    return Retyped.opening(opening, is.reads().operator().inputSchema(), states);
   }
 }

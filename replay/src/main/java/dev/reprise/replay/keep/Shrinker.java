@@ -10,11 +10,8 @@ import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.trial.EventChanges;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Stream;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts a bundle down to a small test that tells a bug from its fix, and both from silence. */
@@ -51,69 +48,25 @@ record Shrinker(
         throw new CannotVerify("the fixed code throws " + thrown);
       }
       var excerpt = new Excerpt(bundle.contents(), scratch);
-      SuspectEvents.Target silent = null;
       for (SuspectEvents.Target target : suspects.targets()) {
-        SubsetSearch.Found found = search(target, suspects, excerpt, parts);
+        var search = new WitnessedSearch(this, parts, suspects, excerpt, target);
+        SubsetSearch.Found found = search.run();
         if (found != null) {
           return confirm(found, bundle);
         }
-        if (target.right().isEmpty()
-            && suspects
-                .witnesses(target, parts.all().get(target.part()), target.destinations())
-                .isEmpty()) {
-          silent = target;
+        Optional<Voice> silent = search.unwitnessed();
+        if (silent.isPresent()) {
+          throw emitsNothing(silent.get(), target, bundle);
         }
         // A test of anything else would not be of this incident.
         if (target.evidence() == SuspectEvents.Evidence.FOCUS) {
-          throw silent != null
-              ? emitsNothing(target, bundle)
-              : new CannotVerify(
-                  "the fix changes %s, but no test could be cut that has both its cause and that change. Test the whole bundle, with Incident.file"
-                      .formatted(target.id()));
+          throw new CannotVerify(
+              "the fix changes %s, but no test could be cut that has both its cause and that change. Test the whole bundle, with Incident.file"
+                  .formatted(target.id()));
         }
       }
-      throw silent == null ? changesNothing(bundle) : emitsNothing(silent, bundle);
+      throw changesNothing(bundle);
     }
-  }
-
-  /**
-   * Where the fix has nothing to send for the target, another event must show that it still sends,
-   * if possible to the same destination.
-   */
-  private SubsetSearch.@Nullable Found search(
-      SuspectEvents.Target target, SuspectEvents suspects, Excerpt excerpt, ChainParts whole)
-      throws IOException, CannotVerify {
-    List<Bundle> parts = whole.all();
-    List<Excerpt.Piece> upstream = new ArrayList<>();
-    var wanted = suspects.leadingTo(target, parts);
-    for (var part : wanted.headMap(target.part()).entrySet()) {
-      upstream.addAll(
-          excerpt.read(part.getKey(), parts.get(part.getKey()), part.getValue(), buggy));
-    }
-    Bundle own = parts.get(target.part());
-    Excerpt.Wanted changed = Objects.requireNonNull(wanted.get(target.part()));
-    for (Set<String> heard :
-        Stream.of(target.changed(), target.destinations())
-            .filter(it -> !it.isEmpty())
-            .distinct()
-            .toList()) {
-      List<Excerpt.Wanted> choices = new ArrayList<>(List.of(changed));
-      if (target.right().stream().noneMatch(it -> heard.contains(it.getFirst()))) {
-        suspects
-            .witnesses(target, own, heard)
-            .forEach(it -> choices.add(changed.with(it.key(), it.place())));
-      }
-      for (Excerpt.Wanted choice : choices) {
-        List<Excerpt.Piece> pieces = new ArrayList<>(upstream);
-        pieces.addAll(excerpt.read(target.part(), own, choice, buggy));
-        SubsetSearch.Found found =
-            new SubsetSearch(this, whole, excerpt, target, heard).among(pieces);
-        if (found != null) {
-          return found;
-        }
-      }
-    }
-    return null;
   }
 
   private static CannotVerify changesNothing(Bundle bundle) {
@@ -122,16 +75,18 @@ record Shrinker(
             .formatted(bundle.contents().scope(), NoChangeHint.of(bundle.contents())));
   }
 
-  private static CannotVerify emitsNothing(SuspectEvents.Target target, Bundle bundle) {
+  private static CannotVerify emitsNothing(
+      Voice voice, SuspectEvents.Target target, Bundle bundle) {
     return new CannotVerify(
-        "with the fix, %s has no output in %s, so a test of it would pass on code that emits nothing. Fetch events that give a right output too, such as with: reprise fetch %s --operator %s --epoch %s --task %s -o FILE"
+        "with the fix, %s has no output%s in %s, so a test of it would pass on code that emits nothing there. Fetch events that give a right output too, such as with: reprise fetch %s --operator %s --epoch %s --task %s -o FILE"
             .formatted(
-                target.id().operator(),
+                voice.operator(),
+                voice.to().isEmpty() ? "" : " to " + voice.to(),
                 bundle.contents().scope(),
                 bundle.contents().pipeline(),
-                target.id().operator(),
+                voice.operator(),
                 target.id().epoch(),
-                target.id().task()));
+                voice.operator().equals(target.id().operator()) ? target.id().task() : "N"));
   }
 
   private Shrunk confirm(SubsetSearch.Found found, Bundle whole) throws IOException, CannotVerify {
@@ -160,32 +115,36 @@ record Shrinker(
                 + after.thrown()
                 + (crash ? ". " + NoChangeHint.of(bundle.contents()) : ""));
       }
-      boolean byOutput = before.thrown() != null || !before.outputs().equals(after.outputs());
-      if (!byOutput && before.states().equals(after.states())) {
-        return null;
-      }
       List<String> causes =
           before.thrown() != null
               ? List.of()
               : StateTrail.of(bundle, fixed, scratch)
                   .firstDifferences(StateTrail.of(bundle, buggy, scratch));
-      after = after.withStatesAfter(causes, bundle, fixed, scratch);
-      Transcript again =
-          Transcript.of(bundle, fixed, scratch).withStatesAfter(causes, bundle, fixed, scratch);
-      checkRepeats(after, again);
+      boolean byOutput =
+          before.thrown() != null
+              || before
+                  .asTested(List.of(), bundle, buggy, scratch)
+                  .differenceFrom(after.lines(false), false)
+                  .isPresent();
+      before = before.asTested(causes, bundle, buggy, scratch);
+      after = after.asTested(causes, bundle, fixed, scratch);
       boolean byState = !byOutput || after.outputs().isEmpty();
-      List<String> silence = after.silenced(bundle.contents().operator()).lines(byState);
-      boolean failsOnSilence = Approval.difference(after.lines(byState), silence).isPresent();
+      List<String> approved = Approval.asReadBack(after.lines(byState));
+      if (!byOutput
+          && (before.states().equals(after.states())
+              || before.differenceFrom(approved, byState).isEmpty())) {
+        return null;
+      }
+      checkRepeats(
+          after, Transcript.of(bundle, fixed, scratch).asTested(causes, bundle, fixed, scratch));
+      boolean failsOnSilence =
+          after
+              .silenced(bundle.contents().operator())
+              .differenceFrom(approved, byState)
+              .isPresent();
       // A crash's bundle has no other event, and its fix may rightly emit nothing for that one.
       return failsOnSilence || crash
-          ? new Shrunk(
-              file,
-              before.withStatesAfter(causes, bundle, buggy, scratch),
-              after,
-              causes,
-              byState,
-              failsOnSilence,
-              second)
+          ? new Shrunk(file, before, after, causes, byState, failsOnSilence, second)
           : null;
     }
   }
@@ -207,7 +166,7 @@ record Shrinker(
   }
 
   static void checkRepeats(Transcript first, Transcript again) throws CannotVerify {
-    if (!first.lines(true).equals(again.lines(true))) {
+    if (!Approval.asReadBack(first.lines(true)).equals(again.lines(true))) {
       throw new CannotVerify(
           "the fixed code gave two results for the same input, so its test would fail at random");
     }

@@ -1,8 +1,11 @@
 package dev.reprise.replay.keep;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.data.bytes.Bytes;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.Scratch;
@@ -12,6 +15,7 @@ import dev.reprise.replay.verify.HandledEvent;
 import dev.reprise.replay.verify.Pairing;
 import dev.reprise.replay.verify.Rerun;
 import dev.reprise.state.Cell;
+import dev.reprise.state.KeyedState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -57,6 +61,15 @@ record StateTrail(List<HandledEvent> events) {
       }
     }
     return first.values().stream().distinct().toList();
+  }
+
+  /** When a key's state is next due, after its last event. */
+  long lastWake(String operator, Bytes key) {
+    return events.reversed().stream()
+        .filter(it -> it.log().operator().equals(operator) && it.event().key().equals(key))
+        .mapToLong(it -> requireNonNull(it.after()).wake())
+        .findFirst()
+        .orElse(KeyedState.NO_WAKE);
   }
 
   /** The lines of an approved file for the events with these ids. */

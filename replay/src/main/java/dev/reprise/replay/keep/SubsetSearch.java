@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,14 +22,14 @@ import org.jspecify.annotations.Nullable;
  * from a state that the bug has not spoilt, so that the cause is there; the two versions give
  * different evidence; and the fix emits something.
  *
- * @param heard the fix must send the target's operator's records to one of these
+ * @param demands what the fix must send
  */
 record SubsetSearch(
     Shrinker versions,
     ChainParts whole,
     Excerpt excerpt,
     SuspectEvents.Target target,
-    Set<String> heard) {
+    List<Demand> demands) {
   /** A test has up to so many events, if it then has the very output that the whole bundle gave. */
   private static final int MOST_FOR_THE_OUTPUT = 64;
 
@@ -57,7 +56,8 @@ record SubsetSearch(
   record Found(Path file, @Nullable SecondStep second) {}
 
   /** Null if the pieces make no sound test. */
-  @Nullable Found among(List<Excerpt.Piece> all) throws IOException, CannotVerify {
+  @Nullable Found among(List<Excerpt.Piece> pieces) throws IOException, CannotVerify {
+    List<Excerpt.Piece> all = fromClean(pieces);
     List<Excerpt.Piece> recent = ofEachKey(all, SubsetSearch::sinceClean);
     List<List<Excerpt.Piece>> guesses =
         Stream.of(ends(recent), ends(all), recent, all).distinct().toList();
@@ -123,7 +123,7 @@ record SubsetSearch(
       for (int from = 0; from < kept.size(); ) {
         List<Excerpt.Piece> rest = new ArrayList<>(kept);
         rest.subList(from, Math.min(kept.size(), from + chunk)).clear();
-        rest = ofEachKey(rest, own -> own.stream().dropWhile(it -> !it.clean()).toList());
+        rest = fromClean(rest);
         if (shows(rest, exact)) {
           kept = rest;
         } else {
@@ -140,6 +140,10 @@ record SubsetSearch(
       }
     }
     return kept;
+  }
+
+  private static List<Excerpt.Piece> fromClean(List<Excerpt.Piece> pieces) {
+    return ofEachKey(pieces, own -> own.stream().dropWhile(it -> !it.clean()).toList());
   }
 
   /** One key's pieces since the two versions last agreed on its state. Lines have no state. */
@@ -214,12 +218,13 @@ record SubsetSearch(
     try (Bundle bundle = Bundle.open(excerpt.write(pieces, focus()))) {
       Transcript after = Transcript.of(bundle, versions.fixed(), versions.scratch());
       if (after.thrown() != null
-          || after.outputsOf(target.id().operator()).noneMatch(it -> heard.contains(it.to()))
+          || after.outputsOf(target.id().operator()).findAny().isEmpty()
           || ((exact || isUnsent()) && !evidence(after).equals(target.right()))) {
         return false;
       }
       Transcript before = Transcript.of(bundle, versions.buggy(), versions.scratch());
       return before.thrown() == null
+          && demands.stream().allMatch(it -> it.isMet(before, after))
           && !evidence(before).equals(evidence(after))
           && (!exact || evidence(before).equals(target.wrong()));
     }
@@ -231,7 +236,7 @@ record SubsetSearch(
       case FOCUS ->
           outputs.stream()
               .filter(it -> target.id().equals(it.by()))
-              .map(it -> List.of(it.to(), it.json()))
+              .map(Transcript.Output::content)
               .toList();
       case SINK -> outputs.stream().filter(Transcript.Output::sink).toList();
       case OUTPUT -> outputs;

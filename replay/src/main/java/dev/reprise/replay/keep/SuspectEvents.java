@@ -7,26 +7,19 @@ import dev.reprise.replay.EventId;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Event;
-import dev.reprise.replay.bundle.Frame;
-import dev.reprise.replay.bundle.Step;
-import dev.reprise.replay.bundle.Tape;
-import dev.reprise.replay.describe.Describer;
 import dev.reprise.replay.trial.EventChanges;
 import dev.reprise.replay.verify.HandledEvent;
 import dev.reprise.replay.verify.Pairing;
 import dev.reprise.store.manifest.Plan;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +41,8 @@ final class SuspectEvents implements EventChanges.Listener {
    * @param dropped its kind, if the fix has no such event at all
    * @param wrong production's outputs, each as its destination and its JSON
    * @param right the fix's
-   * @param changed the destinations for which those differ
-   * @param destinations all that its operator has
+   * @param voices those of either side on the routes for which they differ, if the fix still has
+   *     those routes
    */
   record Target(
       Evidence evidence,
@@ -60,28 +53,35 @@ final class SuspectEvents implements EventChanges.Listener {
       Event.@Nullable Kind dropped,
       List<List<String>> wrong,
       List<List<String>> right,
-      Set<String> changed,
-      Set<String> destinations) {}
+      Set<Voice> voices) {}
 
   /**
    * An event that the fix changes.
    *
    * @param stop for an event that only the fix has
    * @param spoils whether the two versions' states of the key differ after it
-   * @param sendsTo the destinations of the fix's outputs
+   * @param voices those of the fix's outputs
+   * @param silenced those that production used here, and that the fix's own operator does not
+   * @param sendsNew whether the fix sends something that production did not
    */
-  private record Suspect(
+  record Suspect(
       int part,
       Excerpt.Place place,
       Bytes key,
+      boolean changesATable,
       Excerpt.@Nullable Stop stop,
       boolean spoils,
-      Set<String> sendsTo) {}
+      Set<Voice> voices,
+      Set<Voice> silenced,
+      boolean sendsNew) {}
 
   private final @Nullable EventId focus;
   private final List<Suspect> all = new ArrayList<>();
   private final Map<Evidence, Target> targets = new EnumMap<>(Evidence.class);
-  private final Map<Set<String>, Set<String>> shared = new HashMap<>();
+  private final Map<Set<Voice>, Set<Voice>> shared = new HashMap<>();
+
+  /** By operator, where the fix can send. */
+  private final Map<String, Set<String>> routes = new HashMap<>();
 
   SuspectEvents(Contents contents) {
     this.focus = contents.output() == null ? null : EventId.of(contents.output());
@@ -90,10 +90,17 @@ final class SuspectEvents implements EventChanges.Listener {
   @Override
   public void changed(int part, Pairing.Pair pair) {
     HandledEvent event = pair.either();
-    if (event.event().kind() != Event.Kind.LINE && !event.hasState()) {
-      return; // Every change to a table is kept.
+    HandledEvent was = pair.was();
+    HandledEvent is = pair.is();
+    if (is != null) {
+      routes.computeIfAbsent(
+          event.log().operator(),
+          _ -> is.writes().routes().stream().map(Plan.Route::target).collect(toSet()));
     }
-    offer(Evidence.STATE, part, pair);
+    boolean changesATable = event.event().kind() != Event.Kind.LINE && !event.hasState();
+    if (!changesATable) {
+      offer(Evidence.STATE, part, pair);
+    }
     if (pair.outputsDiffer(_ -> true)) {
       offer(Evidence.OUTPUT, part, pair);
       if (pair.outputsDiffer(route -> route.consumer() == null)) {
@@ -105,13 +112,18 @@ final class SuspectEvents implements EventChanges.Listener {
     }
     var place = new Excerpt.Place(event.log().epoch(), event.event().number());
     Bytes key = Bytes.of(event.event().key().toArray());
-    HandledEvent was = pair.was();
-    HandledEvent is = pair.is();
+    Set<Voice> voices = Voice.allOf(is);
+    // A record that never came is the doing of an operator upstream.
+    Set<Voice> silenced =
+        new LinkedHashSet<>(
+            is == null && event.event().kind() == Event.Kind.RECORD ? Set.of() : Voice.allOf(was));
+    silenced.removeIf(it -> voices.contains(it) || !hasRoute(it));
     all.add(
         new Suspect(
             part,
             place,
             key,
+            changesATable,
             was != null
                 ? null
                 : new Excerpt.Stop(
@@ -123,13 +135,13 @@ final class SuspectEvents implements EventChanges.Listener {
                 && (was == null
                     || is == null
                     || was.event().state().differsFrom(is.event().state())),
-            shared.computeIfAbsent(sendsTo(is), it -> it)));
+            shared.computeIfAbsent(voices, it -> it),
+            shared.computeIfAbsent(silenced, it -> it),
+            !outputs(was).containsAll(outputs(is))));
   }
 
-  private static Set<String> sendsTo(@Nullable HandledEvent event) {
-    return event == null
-        ? Set.of()
-        : event.event().outputs().stream().map(it -> event.route(it).target()).collect(toSet());
+  private boolean hasRoute(Voice voice) {
+    return routes.getOrDefault(voice.operator(), Set.of(voice.to())).contains(voice.to());
   }
 
   /** Takes the first such change, unless a later one is the first to follow the fetched event. */
@@ -140,12 +152,7 @@ final class SuspectEvents implements EventChanges.Listener {
         || (focus != null
             && taken.id.epoch() < focus.epoch()
             && event.log().epoch() >= focus.epoch())) {
-      Set<String> destinations =
-          Stream.of(pair.was(), pair.is())
-              .filter(Objects::nonNull)
-              .flatMap(it -> it.writes().routes().stream())
-              .map(Plan.Route::target)
-              .collect(toSet());
+
       targets.put(
           evidence,
           new Target(
@@ -157,19 +164,18 @@ final class SuspectEvents implements EventChanges.Listener {
               pair.is() == null ? event.event().kind() : null,
               outputs(pair.was()),
               outputs(pair.is()),
-              destinations.stream()
-                  .filter(to -> pair.outputsDiffer(route -> route.target().equals(to)))
-                  .collect(toSet()),
-              destinations));
+              Stream.of(pair.was(), pair.is())
+                  .flatMap(it -> Voice.allOf(it).stream())
+                  .filter(it ->
+                      hasRoute(it) && pair.outputsDiffer(route -> route.target().equals(it.to())))
+                  .collect(Collectors.toCollection(LinkedHashSet::new))));
     }
   }
 
   private static List<List<String>> outputs(@Nullable HandledEvent event) {
     return event == null
         ? List.of()
-        : event.event().outputs().stream()
-            .map(it -> List.of(event.route(it).target(), event.writes().output(it)))
-            .toList();
+        : Transcript.outputs(event, null).stream().map(Transcript.Output::content).toList();
   }
 
   /** One for each kind of evidence that the fix gives, best first. */
@@ -177,71 +183,64 @@ final class SuspectEvents implements EventChanges.Listener {
     return targets.values();
   }
 
-  /** By part, the changed events that can have led to a target. */
-  SortedMap<Integer, Excerpt.Wanted> leadingTo(Target target, List<Bundle> parts) {
-    SortedMap<Integer, Excerpt.Wanted> wanted = new TreeMap<>();
-    for (Suspect suspect : all.subList(0, target.index + 1)) {
-      boolean upstream =
-          !parts.get(suspect.part).contents().operator().equals(target.id.operator());
-      if (upstream
-          ? suspect.place.epoch() <= target.id.epoch()
-          : suspect.part == target.part && suspect.key.equals(target.key)) {
-        Excerpt.Wanted here = wanted.computeIfAbsent(suspect.part, _ -> new Excerpt.Wanted());
-        here.keys.add(suspect.key);
-        if (suspect.stop == null) {
-          here.events.add(suspect.place);
-        } else {
-          here.stops.add(suspect.stop);
-        }
-      }
-    }
-    for (Suspect suspect : all) {
-      Excerpt.Wanted here = wanted.get(suspect.part);
-      if (here != null && suspect.spoils && suspect.stop == null) {
-        here.spoiling.add(suspect.place);
-      }
-    }
-    return wanted;
+  Suspect at(Target target) {
+    return all.get(target.index);
   }
 
-  /** An event for which the fix emits something, and so can show that code is not merely silent. */
-  record Witness(Excerpt.Place place, Bytes key) {}
+  /** The changed events of other operators that can have led to a target. */
+  List<Suspect> upstreamOf(Target target, List<Bundle> parts) {
+    return all.subList(0, target.index).stream()
+        .filter(it -> !parts.get(it.part).contents().operator().equals(target.id.operator()))
+        .filter(it -> it.place.epoch() <= target.id.epoch())
+        .toList();
+  }
 
-  /**
-   * Events of the target's part that the fix has send to one of some destinations: the key's last
-   * before the target, another key's first, and the key's first after it.
-   */
-  List<Witness> witnesses(Target target, Bundle part, Set<String> destinations) throws IOException {
-    Map<Excerpt.Place, Set<String>> changed = new HashMap<>();
+  /** All the changed events that can have led to a target, and the target. */
+  List<Suspect> leadingTo(Target target, List<Bundle> parts) {
+    return Stream.concat(upstreamOf(target, parts).stream(), upTo(at(target)).stream()).toList();
+  }
+
+  /** An event, and the earlier ones of its key and of the tables that it may read. */
+  List<Suspect> upTo(Suspect last) {
+    return all.subList(0, all.indexOf(last) + 1).stream()
+        .filter(it -> it.part == last.part && (it.changesATable || it.key.equals(last.key)))
+        .toList();
+  }
+
+  /** The later changed events of the same key. */
+  List<Suspect> after(Suspect first) {
+    return all.subList(all.indexOf(first) + 1, all.size()).stream()
+        .filter(it -> it.part == first.part && it.key.equals(first.key))
+        .toList();
+  }
+
+  /** What the fix sends for each of production's events in a part that it changes. */
+  Map<Excerpt.Place, Set<Voice>> voicesIn(int part) {
+    Map<Excerpt.Place, Set<Voice>> voices = new HashMap<>();
     all.stream()
-        .filter(it -> it.part == target.part && it.stop == null)
-        .forEach(it -> changed.put(it.place, it.sendsTo));
-    Witness before = null;
-    Witness other = null;
-    Witness after = null;
-    try (Tape tape = part.tape()) {
-      while (tape.next() instanceof Frame.Opening opening) {
-        var task = new Describer(opening.plan(), opening.task());
-        while (tape.next() instanceof Step step) {
-          for (HandledEvent event : HandledEvent.recorded(opening.header(), task, step, false)) {
-            var place = new Excerpt.Place(event.log().epoch(), event.event().number());
-            if (Collections.disjoint(changed.getOrDefault(place, sendsTo(event)), destinations)) {
-              continue;
-            }
-            var found = new Witness(place, Bytes.of(event.event().key().toArray()));
-            if (!found.key.equals(target.key)) {
-              other = other == null ? found : other;
-            } else if (place.epoch() == target.id.epoch()
-                ? place.number() < target.id.number()
-                : place.epoch() < target.id.epoch()) {
-              before = found;
-            } else {
-              after = after == null ? found : after;
-            }
-          }
-        }
-      }
+        .filter(it -> it.part == part && it.stop == null)
+        .forEach(it -> voices.put(it.place, it.voices));
+    return voices;
+  }
+
+  /** Adds changed events to what is wanted of each part. */
+  void want(List<Suspect> events, Map<Integer, Excerpt.Wanted> wanted) {
+    for (Suspect suspect : events) {
+      Excerpt.Wanted here = wantedOf(suspect.part, wanted);
+      here.keys.add(suspect.key);
+      var _ = suspect.stop == null ? here.events.add(suspect.place) : here.stops.add(suspect.stop);
     }
-    return Stream.of(before, other, after).filter(Objects::nonNull).toList();
+  }
+
+  Excerpt.Wanted wantedOf(int part, Map<Integer, Excerpt.Wanted> wanted) {
+    return wanted.computeIfAbsent(
+        part,
+        _ -> {
+          var fresh = new Excerpt.Wanted();
+          all.stream()
+              .filter(it -> it.part == part && it.spoils && it.stop == null)
+              .forEach(it -> fresh.spoiling.add(it.place));
+          return fresh;
+        });
   }
 }

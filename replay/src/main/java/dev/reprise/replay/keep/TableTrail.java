@@ -40,6 +40,10 @@ final class TableTrail {
       return TableCopies.cell(Bytes.of(table.key()), List.copyOf(latest.values()));
     }
 
+    Place next() {
+      return new Place(trail, changes + 1);
+    }
+
     List<Step> since(Place earlier) {
       return trail.changes.subList(earlier.changes, Math.max(earlier.changes, changes));
     }

@@ -27,6 +27,7 @@ record TestSource(
     @Nullable SecondStep second,
     @Nullable Path answersFile,
     Map<String, String> parameters) {
+  private static final List<String> IMPORTED = List.of("Incident", "DisplayName", "Test");
   private static final Pattern WORD = Pattern.compile("(?:^|[-_]+)(.?)");
 
   TestSource {
@@ -96,10 +97,9 @@ record TestSource(
   }
 
   private String step(String bundle, List<String> watched, boolean withState, String approved) {
-    String inPackage = definition.getPackageName();
     return """
         Incident.resource(%s)%s%s%s
-            .replay(new %s())
+            .replay(%s.class)
             .%s(%s);
     """
         .formatted(
@@ -113,11 +113,22 @@ record TestSource(
             watched.stream()
                 .map(id -> "\n        .withStateAfter(" + literal(id) + ")")
                 .collect(joining()),
-            definition
-                .getCanonicalName()
-                .substring(inPackage.isEmpty() ? 0 : inPackage.length() + 1),
+            definitionName(),
             withState ? "assertMatchesApprovedWithState" : "assertMatchesApproved",
             literal(approved));
+  }
+
+  /** In full if a class that the test imports would hide the short name. */
+  private String definitionName() {
+    String inPackage = definition.getPackageName();
+    String name =
+        definition.getCanonicalName().substring(inPackage.isEmpty() ? 0 : inPackage.length() + 1);
+    String outermost = name.replaceFirst("\\..*", "");
+    if (outermost.equals(className()) || (inPackage.isEmpty() && IMPORTED.contains(outermost))) {
+      throw new IllegalArgumentException(
+          "the test can't name the class " + name + ", since it has one of that name itself");
+    }
+    return IMPORTED.contains(outermost) ? definition.getCanonicalName() : name;
   }
 
   /**

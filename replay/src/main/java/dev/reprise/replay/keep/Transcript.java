@@ -1,5 +1,6 @@
 package dev.reprise.replay.keep;
 
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.bytes.Bytes;
@@ -11,9 +12,9 @@ import dev.reprise.replay.EventId;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Event;
-import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.describe.Describer;
+import dev.reprise.replay.describe.OutputFormats;
 import dev.reprise.replay.describe.Trees;
 import dev.reprise.replay.verify.HandledEvent;
 import dev.reprise.replay.verify.Player;
@@ -30,6 +31,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -51,6 +53,7 @@ public record Transcript(
     List<String> states,
     @Nullable Throwable thrown,
     GainedFields gained) {
+  private static final String FORMAT = "{\"format\":";
 
   /**
    * One output.
@@ -59,6 +62,7 @@ public record Transcript(
    * @param json a sink's line, or else an object with the record's key, time and value
    * @param by production's event, unless a fix upstream added the record that gave this
    * @param from the operator, in a chain
+   * @param format the layout of a sink's records, in words
    */
   public record Output(
       long epoch,
@@ -67,7 +71,14 @@ public record Transcript(
       boolean sink,
       String json,
       @Nullable EventId by,
-      @Nullable String from) {
+      @Nullable String from,
+      String format,
+      Voice voice) {
+    /** All but its place among the events. */
+    List<String> content() {
+      return List.of(to, json, format);
+    }
+
     @Override
     public String toString() {
       // An output's name has only letters, digits, '-' and '_'.
@@ -90,7 +101,7 @@ public record Transcript(
       throws CannotVerify {
     try (Bundle bundle = Bundle.open(file);
         var scratch = new Scratch()) {
-      return of(bundle, code, scratch).withStatesAfter(events, bundle, code, scratch);
+      return of(bundle, code, scratch).asTested(events, bundle, code, scratch);
     } catch (IOException | RuntimeException e) {
       throw new CannotVerify(e);
     }
@@ -117,12 +128,7 @@ public record Transcript(
                 .formatted(player.replay.key(key), player.replay.cell(player.cell(key.array()))));
       }
       return new Transcript(
-          verdict,
-          outputs,
-          List.of(),
-          states,
-          thrown(verifier.failure()),
-          gained(code, player.opening));
+          verdict, outputs, List.of(), states, thrown(verifier.failure()), new GainedFields());
     }
   }
 
@@ -131,16 +137,14 @@ public record Transcript(
       throws IOException, CannotVerify {
     List<Output> outputs = new ArrayList<>();
     Map<List<Object>, HandledEvent> last = new LinkedHashMap<>();
-    Frame.Opening opening = null;
+
     try (Code production = Code.ifAny(bundle, scratch);
         ChainParts parts = ChainParts.of(bundle, scratch);
         var rerun = new Rerun(parts, code, scratch, Rerun.ALL_STATES)) {
       for (Rerun.Round round; (round = rerun.next()) != null; ) {
-        if (round.frames().getFirst() instanceof Frame.Opening next) {
-          opening = next;
-        }
+
         for (HandledEvent event : round.played()) {
-          add(event, event.log().operator(), outputs);
+          outputs.addAll(outputs(event, event.log().operator()));
           if (event.after() != null) {
             last.put(List.of(round.part(), event.event().key()), event);
           }
@@ -161,32 +165,32 @@ public record Transcript(
           List.of(),
           states,
           thrown(rerun.failure()),
-          gained(code, opening));
+          new GainedFields());
     }
-  }
-
-  private static GainedFields gained(
-      Supplier<PipelineDefinition> code, Frame.@Nullable Opening opening) {
-    return opening == null ? new GainedFields() : new GainedFields(Code.define(code, opening));
   }
 
   private static @Nullable Throwable thrown(@Nullable EventFailed failure) {
     return failure == null ? null : failure.thrown();
   }
 
-  private static void add(HandledEvent event, @Nullable String from, List<Output> outputs) {
+  static List<Output> outputs(HandledEvent event, @Nullable String from) {
+    List<Output> outputs = new ArrayList<>();
     for (LogEntry.Output output : event.event().outputs()) {
       Plan.Route route = event.route(output);
+      String json = event.writes().output(output);
       outputs.add(
           new Output(
               event.log().epoch(),
               event.event().number(),
               route.target(),
               route.consumer() == null,
-              event.writes().output(output),
+              json,
               event.added() ? null : event.id(),
-              from));
+              from,
+              event.writes().format(route),
+              Voice.of(event, route, json)));
     }
+    return outputs;
   }
 
   private static void note(Player player, Step step, List<Output> outputs, Set<Bytes> keys) {
@@ -196,22 +200,21 @@ public record Transcript(
       if (event.kind() != Event.Kind.LINE && !player.production.tables().contains(event.key())) {
         keys.add(Bytes.of(event.key().toArray()));
       }
-      add(HandledEvent.played(player, event, false), null, outputs);
+      outputs.addAll(outputs(HandledEvent.played(player, event, false), null));
     }
   }
 
-  Transcript withStatesAfter(
+  /** With the states after some events, and ready for {@link #differenceFrom}. */
+  Transcript asTested(
       List<String> events, Bundle bundle, Supplier<PipelineDefinition> code, Scratch scratch)
       throws IOException, CannotVerify {
-    return events.isEmpty()
-        ? this
-        : new Transcript(
-            verdict,
-            outputs,
-            StateTrail.of(bundle, code, scratch).lines(events),
-            states,
-            thrown,
-            gained);
+    return new Transcript(
+        verdict,
+        outputs,
+        events.isEmpty() ? List.of() : StateTrail.of(bundle, code, scratch).lines(events),
+        states,
+        thrown,
+        GainedFields.of(bundle, code, scratch));
   }
 
   /** The outputs of the bundle's only operator, or of the one with this name. */
@@ -228,12 +231,28 @@ public record Transcript(
 
   /**
    * The lines of an approved file: the outputs in order, the states after the chosen events, and
-   * then the final states if asked for.
+   * then the final states if asked for, and the layout of each output that is not JSON.
    */
   public List<String> lines(boolean withStates) {
     List<String> lines = new ArrayList<>(outputs.stream().map(Output::toString).toList());
     lines.addAll(statesAfter);
     lines.addAll(withStates ? states : List.of());
+    outputs.stream()
+        .filter(it -> !it.format.equals(OutputFormats.JSON))
+        .map(it -> FORMAT + TextNode.valueOf(it.format) + ",\"to\":\"" + it.to + "\"}")
+        .distinct()
+        .forEach(lines::add);
     return lines;
+  }
+
+  /**
+   * How a test with this approved file fails, if it does. Both {@code keep} and the test ask this.
+   */
+  public Optional<String> differenceFrom(List<String> approved, boolean withStates) {
+    List<String> actual = lines(withStates);
+    if (approved.stream().noneMatch(it -> it.startsWith(FORMAT))) {
+      actual.removeIf(it -> it.startsWith(FORMAT)); // Release 0.3.0 approved no layouts.
+    }
+    return Approval.difference(approved, gained.overlooked(approved, actual));
   }
 }

@@ -126,6 +126,13 @@ public record EventChange(
                   before.getOrDefault(to, List.of()),
                   after.getOrDefault(to, List.of()),
                   items));
+      Map<String, String> formats = formats(is);
+      formats(was)
+          .forEach((to, format) -> {
+            if (items.stream().noneMatch(it -> it.of.equals(to))) {
+              addIfDifferent(to, format, formats.getOrDefault(to, format), items);
+            }
+          });
     }
     if (was != null && is != null && was.after() != null && is.after() != null) {
       if (!was.after().equals(is.after())) {
@@ -159,6 +166,16 @@ public record EventChange(
                   .add(event.writes().output(it)));
     }
     return outputs;
+  }
+
+  private static Map<String, String> formats(@Nullable HandledEvent event) {
+    Map<String, String> formats = new LinkedHashMap<>();
+    if (event != null) {
+      event.event().outputs().stream()
+          .map(event::route)
+          .forEach(route -> formats.put(route.target(), event.writes().format(route)));
+    }
+    return formats;
   }
 
   /** Pairs records from the start, after setting aside those that both sides end with. */

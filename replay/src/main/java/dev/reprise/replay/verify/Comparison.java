@@ -70,7 +70,11 @@ public final class Comparison {
   /** Compares events: their timers, outputs and state. */
   public @Nullable Divergence step(Step recorded, Player.Played played) {
     Step replayed = played.step();
-    if (played.failure() == null && sameRoutes && sameTypes && recorded.sameAs(replayed)) {
+    if (played.failure() == null
+        && sameRoutes
+        && sameTypes
+        && player.reformatted.isEmpty()
+        && recorded.sameAs(replayed)) {
       events = recorded.events();
       return null;
     }
@@ -105,6 +109,10 @@ public final class Comparison {
     for (int i = 0; i < Math.max(was.outputs().size(), is.outputs().size()); i++) {
       LogEntry.Output expected = i < was.outputs().size() ? was.outputs().get(i) : null;
       LogEntry.Output actual = i < is.outputs().size() ? is.outputs().get(i) : null;
+      if (expected != null && actual != null && isReformatted(expected, actual)) {
+        return at(
+            was, Kind.FORMAT, format(player.production, expected), format(player.replay, actual));
+      }
       if (expected == null || actual == null || !same(expected, actual)) {
         int surplus = is.outputs().size() - was.outputs().size();
         return at(
@@ -117,6 +125,17 @@ public final class Comparison {
     return comparesState && was.state().differsFrom(is.state())
         ? at(was, Kind.STATE, side(was.state()), side(is.state().asShortAs(was.state())))
         : null;
+  }
+
+  private boolean isReformatted(LogEntry.Output was, LogEntry.Output is) {
+    String output = player.production.destination(was.route());
+    return player.reformatted.contains(output)
+        && output.equals(player.replay.destination(is.route()));
+  }
+
+  private static Side format(Describer side, LogEntry.Output output) {
+    Plan.Route route = side.routes().get(output.route());
+    return new Side(route.target(), side.format(route), null);
   }
 
   private boolean same(LogEntry.Output was, LogEntry.Output is) {

@@ -46,6 +46,7 @@ public final class Pairing {
         if (routes.test(route)) {
           sent.add(route.target());
           sent.add(output.records());
+          sent.add(event.writes().format(route));
         }
       }
       return sent;

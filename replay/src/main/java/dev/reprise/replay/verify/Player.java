@@ -25,12 +25,14 @@ import dev.reprise.replay.Code;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.describe.Describer;
+import dev.reprise.replay.describe.OutputFormats;
 import dev.reprise.state.Cell;
 import dev.reprise.state.KeyedState;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -48,6 +50,10 @@ public final class Player {
   public final Frame.Opening opening;
   public final Describer production;
   public final Describer replay;
+
+  /** The outputs that the code lays out in another way than production did. */
+  final Set<String> reformatted;
+
   private final Dataflow dataflow;
   private final KeyedState state;
   private final Task task;
@@ -86,6 +92,7 @@ public final class Player {
       this.replay =
           new Describer(
               plan, plan.tasks(header.operator()).get(header.task()), header.hasOldRules());
+      this.reformatted = OutputFormats.changed(opening.plan(), plan);
       this.upgrade = StateUpgrade.between(recorded, replay.operator(), header.watermark());
       this.task =
           recorded.kind() == Plan.Kind.SOURCE
@@ -101,7 +108,9 @@ public final class Player {
     }
     this.loader = dataflow.definedBy().getClassLoader();
     if (before != null && before.task instanceof KeyedTask keyed) {
-      keyed.tables().cells().forEach(this::load);
+      keyed.tables().cells().stream()
+          .map(Retyped.tables(before.opening, opening))
+          .forEach(this::load);
     }
   }
 

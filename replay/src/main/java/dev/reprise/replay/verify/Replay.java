@@ -12,6 +12,7 @@ import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.Code;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.describe.Describer;
 import dev.reprise.store.manifest.Plan;
@@ -51,7 +52,9 @@ public final class Replay {
       scope = bundle.contents().scope();
       try (Code loaded = Code.of(jar, bundle, scratch);
           Code production =
-              jar == null && answers.parameters().isEmpty() ? null : Code.ifAny(bundle, scratch)) {
+              jar == null && answers.parameters().isEmpty() && checksAllStates(bundle.contents())
+                  ? null
+                  : Code.ifAny(bundle, scratch)) {
         Supplier<PipelineDefinition> code = answers.givenTo(loaded);
         return bundle.contents().chain() == null
             ? StateDiff.explain(
@@ -63,6 +66,11 @@ public final class Replay {
     } catch (IOException | RuntimeException e) {
       return Verdict.cannotVerify(scope, new CannotVerify(e));
     }
+  }
+
+  /** Only a whole task has the digest of all its states. A crash has no state to compare. */
+  private static boolean checksAllStates(Contents contents) {
+    return contents.wholeTask() || contents.crash() != null;
   }
 
   /** Replays with code that is production's, or a bundle that has whole hashes. */

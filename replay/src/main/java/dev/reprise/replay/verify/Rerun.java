@@ -160,6 +160,10 @@ public final class Rerun implements AutoCloseable {
         splice == null
             ? List.of(new Splice.Fed(frames.getFirst(), false))
             : splice.feed(part, frames)) {
+      if (fed.frame() instanceof Frame.Opening is
+          && frames.getFirst() instanceof Frame.Opening was) {
+        verifier().retyping(Retyped.tables(was, is));
+      }
       added = fed.added();
       long watermark = Math.max(emitted, fed.watermark());
       int from = played.size();

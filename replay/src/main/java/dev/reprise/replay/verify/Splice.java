@@ -68,9 +68,16 @@ final class Splice {
    *
    * @param order sorts those of one channel and epoch
    * @param behind the watermark that the sender had sent before it
+   * @param byTimer whether a timer that only the changed code has sent it
    */
   record Edit(
-      long epoch, long order, int channel, @Nullable Bytes was, @Nullable Bytes is, long behind) {
+      long epoch,
+      long order,
+      int channel,
+      @Nullable Bytes was,
+      @Nullable Bytes is,
+      long behind,
+      boolean byTimer) {
     long time() {
       return Event.first(Objects.requireNonNull(is)).time();
     }
@@ -79,7 +86,8 @@ final class Splice {
     Edit rescaled(Plan sentUnder, Plan.Task receiver) {
       int width = sentUnder.operators().getFirst().parallelism();
       int now = receiver.operator().parallelism();
-      return new Edit(epoch, order, channel / width * now + channel % width % now, was, is, behind);
+      return new Edit(
+          epoch, order, channel / width * now + channel % width % now, was, is, behind, byTimer);
     }
 
     boolean isAddedLate() {
@@ -101,6 +109,9 @@ final class Splice {
 
   /** By operator and epoch, the type of its input in the code that is running. */
   private final Map<List<Object>, String> schemas = new HashMap<>();
+
+  /** By table, the type of its rows in the code that is running, if production's was another. */
+  private final Map<String, String> rowSchemas = new HashMap<>();
 
   /** By attempt, each operator's tasks and edges, from which channels are numbered. */
   private final Map<Long, List<List<Object>>> wirings = new HashMap<>();
@@ -148,6 +159,10 @@ final class Splice {
     HandledEvent is = pair.is();
     long epoch = pair.either().log().epoch();
     long order = pair.order();
+    boolean byTimer =
+        was == null
+            && pair.either().event().kind() == Event.Kind.TIMER
+            && !pair.either().log().hasOldRules();
     Map<Lane, Queue<Bytes>> old = new LinkedHashMap<>();
     if (was != null) {
       forEachSent(
@@ -157,6 +172,11 @@ final class Splice {
       is.writes()
           .consumers()
           .forEach(it -> schemas.put(List.of(it.name(), epoch), it.inputSchema()));
+      Plan.Operator sender = is.writes().operator();
+      if (sender.kind() == Plan.Kind.BROADCAST
+          && !Objects.equals(sender.stateSchema(), is.reads().operator().stateSchema())) {
+        rowSchemas.put(sender.name(), Objects.requireNonNull(sender.stateSchema()));
+      }
       forEachSent(
           is,
           (lane, record) -> {
@@ -164,11 +184,18 @@ final class Splice {
             add(
                 lane,
                 new Edit(
-                    epoch, order, lane.channel, left == null ? null : left.poll(), record, behind));
+                    epoch,
+                    order,
+                    lane.channel,
+                    left == null ? null : left.poll(),
+                    record,
+                    behind,
+                    byTimer));
           });
     }
     old.forEach((lane, left) ->
-        left.forEach(it -> add(lane, new Edit(epoch, order, lane.channel, it, null, behind))));
+        left.forEach(
+            it -> add(lane, new Edit(epoch, order, lane.channel, it, null, behind, false))));
   }
 
   private void forEachSent(HandledEvent event, BiConsumer<Lane, Bytes> action) {
@@ -225,11 +252,12 @@ final class Splice {
         opening.task().operator().kind() == Plan.Kind.SOURCE
             && !parts.get(part).contents().wholeTask();
     List<Step> steps =
-        singly(frames, routes, slicedSource, due.stream().anyMatch(Edit::isAddedLate));
+        singly(frames, routes, slicedSource, due.stream().anyMatch(it -> it.was == null));
     @Nullable Edit[] replacing = match(steps, due);
     Map<Integer, List<Edit>> added = place(steps, due, replacing);
     long sentIn = due.isEmpty() ? opening.header().epoch() : due.getLast().epoch;
-    var input = new Retyped(opening, schemas.get(List.of(opening.header().operator(), sentIn)));
+    var input =
+        new Retyped(opening, schemas.get(List.of(opening.header().operator(), sentIn)), rowSchemas);
 
     List<Fed> fed = new ArrayList<>(List.of(new Fed(input.opening(), false)));
     long next = 0;
@@ -344,7 +372,7 @@ final class Splice {
   /** The added records, by the index of the step that they come before. */
   static Map<Integer, List<Edit>> place(
       List<Step> steps, List<Edit> due, @Nullable Edit[] replacing) {
-    Collection<Queue<Waiting>> channels = waiting(due, replacing);
+    Collection<Queue<Waiting>> channels = waiting(steps, due, replacing);
     Map<Integer, List<Edit>> added = new HashMap<>();
     for (int at = 0; at <= steps.size() && !channels.isEmpty(); ) {
       int next = at;
@@ -367,29 +395,42 @@ final class Splice {
   }
 
   /** Each channel's added records, in order. */
-  private static Collection<Queue<Waiting>> waiting(List<Edit> due, @Nullable Edit[] replacing) {
+  private static Collection<Queue<Waiting>> waiting(
+      List<Step> steps, List<Edit> due, @Nullable Edit[] replacing) {
     var places = new IdentityHashMap<@Nullable Edit, Integer>();
+    var rises = new TreeMap<Long, Integer>(Map.of(Long.MIN_VALUE, 0));
     for (int i = 0; i < replacing.length; i++) {
       places.put(replacing[i], i);
-    }
-    Map<Integer, Integer> limit = new HashMap<>();
-    int[] latest = new int[due.size()];
-    for (int i = due.size() - 1; i >= 0; i--) {
-      latest[i] =
-          limit.merge(
-              due.get(i).channel, places.getOrDefault(due.get(i), replacing.length), Math::min);
-    }
-    limit.clear();
-    Map<Integer, Queue<Waiting>> channels = new TreeMap<>();
-    for (int i = 0; i < due.size(); i++) {
-      Edit edit = due.get(i);
-      int earliest = limit.merge(edit.channel, places.getOrDefault(edit, -1) + 1, Math::max);
-      if (edit.was == null) {
-        channels
-            .computeIfAbsent(edit.channel, _ -> new ArrayDeque<>())
-            .add(new Waiting(edit, edit.time(), earliest, latest[i]));
+      if (steps.get(i).inputWatermark() > rises.lastKey()) {
+        rises.put(steps.get(i).inputWatermark(), i);
       }
     }
+    Map<Integer, Integer> limit = new HashMap<>();
+    int[] earliest = new int[due.size()];
+    for (int i = 0; i < due.size(); i++) {
+      earliest[i] =
+          limit.merge(due.get(i).channel, places.getOrDefault(due.get(i), -1) + 1, Math::max);
+    }
+    limit.clear();
+    List<Waiting> all = new ArrayList<>();
+    for (int i = due.size() - 1; i >= 0; i--) {
+      Edit edit = due.get(i);
+      var rise = edit.was == null && !edit.isAddedLate() ? rises.ceilingEntry(edit.time()) : null;
+      boolean inTime = rise != null && rise.getValue() >= earliest[i];
+      int last =
+          places.getOrDefault(edit, rise != null && inTime ? rise.getValue() : replacing.length);
+      int latest = limit.merge(edit.channel, last, Math::min);
+      if (edit.byTimer && rise != null && !inTime) {
+        // A slice fires such a timer only before the key's next event, long after it was due.
+        all.add(new Waiting(edit, edit.time(), rise.getValue(), rise.getValue()));
+      } else if (edit.was == null) {
+        all.add(new Waiting(edit, edit.time(), earliest[i], latest));
+      }
+    }
+    Map<Integer, Queue<Waiting>> channels = new TreeMap<>();
+    all.reversed().stream()
+        .sorted(Comparator.comparingInt(Waiting::latest))
+        .forEach(it -> channels.computeIfAbsent(it.edit.channel, _ -> new ArrayDeque<>()).add(it));
     return channels.values();
   }
 

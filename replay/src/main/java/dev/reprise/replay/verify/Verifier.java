@@ -52,6 +52,8 @@ public final class Verifier implements AutoCloseable {
   }
 
   private static final int CELLS_AHEAD = 256;
+  private static final String STATES_AS_RERUN =
+      "each state change is the one that production's jar makes when it is run again";
 
   private final Cells cells;
   private final Contents contents;
@@ -60,6 +62,7 @@ public final class Verifier implements AutoCloseable {
   private @Nullable Listener listener;
 
   private UnaryOperator<List<LogEntry.Output>> notOnTape = _ -> List.of();
+  private UnaryOperator<Cell> retyping = UnaryOperator.identity();
   private @Nullable KeyedState state;
   private @Nullable Player player;
 
@@ -120,6 +123,11 @@ public final class Verifier implements AutoCloseable {
     return this;
   }
 
+  /** For a first opening that gives the bundle's tables other types than production's did. */
+  void retyping(UnaryOperator<Cell> tables) {
+    retyping = tables;
+  }
+
   /**
    * For a tape that lacks some routes' bytes. Of a step's outputs, {@code checkedElsewhere} returns
    * those that the caller will compare with production's itself.
@@ -132,7 +140,7 @@ public final class Verifier implements AutoCloseable {
   /**
    * Plays a whole bundle, which must be the one that this started from.
    *
-   * @param production if the code under test is other code, production's, to get {@link
+   * @param production production's code, which runs beside the code under test to give {@link
    *     WholeHashes}
    */
   public Verdict run(Bundle bundle, @Nullable Supplier<PipelineDefinition> production)
@@ -145,7 +153,7 @@ public final class Verifier implements AutoCloseable {
     if (verdict.verdict() == Verdict.Outcome.IDENTICAL
         && production != null
         && byFingerprint
-        && contents.cut() == Contents.Cut.SOME_EVENTS) {
+        && !contents.wholeTask()) {
       var unchecked =
           new CannotVerify(
               "every output matched, but states can't be compared, since production's own code does"
@@ -222,7 +230,7 @@ public final class Verifier implements AutoCloseable {
   }
 
   private void load(Cell cell, boolean table) {
-    player().load(cell);
+    player().load(table ? retyping.apply(cell) : cell);
     onlyKey = contents.key() == null || table ? onlyKey : Bytes.of(cell.key());
   }
 
@@ -366,13 +374,13 @@ public final class Verifier implements AutoCloseable {
           + " digest of every state change";
     }
     if (contents.cut() == Contents.Cut.WHOLE_EPOCHS) {
-      return "the key's outputs%s matched, and its final state and timer are those of the closing snapshot; other keys are not in this bundle"
-          .formatted(byFingerprint ? "" : " and state changes");
+      return "the key's outputs matched, and its final state and timer are those of the closing snapshot%s; other keys are not in this bundle"
+          .formatted(byFingerprint ? "" : "; " + STATES_AS_RERUN);
     }
     return byFingerprint
         ? "their outputs matched; production kept only fingerprints of their states, which agree;"
             + " other events are not in this bundle"
-        : "their outputs and state changes matched; other events are not in this bundle";
+        : "their outputs matched; " + STATES_AS_RERUN + "; other events are not in this bundle";
   }
 
   /** The settings that differ from production's, which may explain a divergence. */

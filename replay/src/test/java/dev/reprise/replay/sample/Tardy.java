@@ -1,6 +1,10 @@
 package dev.reprise.replay.sample;
 
+import dev.reprise.api.Aggregate;
 import dev.reprise.api.Pipeline;
+import dev.reprise.api.Windows;
+import dev.reprise.replay.sample.Bank.Payment;
+import dev.reprise.replay.sample.Bank.Running;
 import java.time.Duration;
 import java.util.List;
 
@@ -10,6 +14,28 @@ public class Tardy extends Bank {
     @Override
     protected boolean accepts(Payment payment) {
       return true;
+    }
+  }
+
+  /** Sums each account's payments by window. It drops fees too, unless {@code fees} is set. */
+  public static final class Windowed extends Bank {
+    @Override
+    public void define(Pipeline pipeline) {
+      boolean fees = Boolean.parseBoolean(pipeline.parameter("fees", "false"));
+      var payments =
+          pipeline.read("in", Payment.class).eventTime(Payment::ts, Duration.ofMillis(500));
+      List.of("running", "turnover").forEach(payments.filter(_ -> false)::writeTo);
+      payments
+          .filter(it -> fees || it.amount() != Fixes.FEE)
+          .keyBy(Payment::account)
+          .window(Windows.tumbling(Duration.ofSeconds(10)))
+          .lateTo("large")
+          .aggregate(
+              "ledger",
+              Turnover.class,
+              Aggregate.sum(Payment::amount),
+              (account, window, total) -> new Turnover(account, window.end(), total))
+          .writeTo("posted");
     }
   }
 

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.replay.Answers;
 import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.EventId;
 import dev.reprise.replay.Recording;
@@ -162,7 +163,7 @@ class SpliceTest {
             step(1, 30),
             step(0, 5),
             step(1, 40));
-    var next = new Splice.Edit(1, 9, 0, record(5), record(5), Long.MIN_VALUE);
+    var next = new Splice.Edit(1, 9, 0, record(5), record(5), Long.MIN_VALUE, false);
     Splice.Edit[] replacing = {null, null, null, null, next, null};
 
     Map.of(15L, 1, 20L, 2, 25L, 2, 26L, 3, 99L, 4)
@@ -186,7 +187,7 @@ class SpliceTest {
   }
 
   private static Splice.Edit added(int channel, long time) {
-    return new Splice.Edit(1, 0, channel, null, record(time), Long.MIN_VALUE);
+    return new Splice.Edit(1, 0, channel, null, record(time), Long.MIN_VALUE, false);
   }
 
   @Test
@@ -252,5 +253,39 @@ class SpliceTest {
             .contains(late);
       }
     }
+  }
+
+  @Test
+  void anAddedRecordComesBeforeTheWatermarkOfTheBatchThatItWasIn(@TempDir Path own)
+      throws Exception {
+    try (var tardy = new Recording(own, 1, Tardy.Windowed.class)) {
+      List<Bank.Payment> backlog = new ArrayList<>();
+      for (int i = 0; i < 600; i++) {
+        backlog.add(
+            new Bank.Payment(
+                i, i < 3 || i / 3 == 7 ? "ann" : "bob", "b", 100L * i, i / 3 == 7 ? Fixes.FEE : 1));
+      }
+      tardy.feed(backlog).start(1, Set.of("in", "ledger")).awaitLines(600).commit().stop();
+      String id = tardy.find("\"ann\",\"end\":10000").getFirst().id();
+      Path fetched = tardy.fetch(new Selection.Chain(id, null, Selection.Chain.Width.CHEAP));
+
+      var fixed = new Answers().set(Map.of("fees", "true")).givenTo(Tardy.Windowed::new);
+      assertThat(Transcript.of(fetched, fixed).outputs())
+          .filteredOn(Transcript.Output::sink)
+          .extracting(Transcript.Output::json)
+          .containsExactly("{\"branch\":\"ann\",\"end\":10000,\"total\":2334}");
+    }
+  }
+
+  @Test
+  void noAddedRecordIsHeldUpOnItsChannelUntilItIsLate() {
+    List<Step> steps = List.of(step(1, 10), Step.watermarks(0, 25, 25), step(0, 30), step(1, 40));
+    var sent = new Splice.Edit(1, 0, 0, record(30), record(30), 25, false);
+    var byTimer = new Splice.Edit(1, 9, 0, null, record(20), Long.MIN_VALUE, true);
+    Splice.Edit[] replacing = {null, null, sent, null};
+
+    assertThat(Splice.place(steps, List.of(added(0, 99), added(0, 20), sent), replacing))
+        .isEqualTo(Map.of(1, List.of(added(0, 99), added(0, 20))));
+    assertThat(Splice.place(steps, List.of(sent, byTimer), replacing)).containsOnlyKeys(1);
   }
 }

@@ -12,7 +12,7 @@ class SkewedEtaTest {
   @DisplayName("7 events of key \"D0007\" of estimate in eta, epoch 2")
   void givesTheApprovedOutput() {
     Incident.resource("incidents/skewed-eta.bundle")
-        .replay(new ParcelEta())
+        .replay(ParcelEta.class)
         .assertMatchesApproved("incidents/skewed-eta.approved.jsonl");
   }
 }

@@ -1,0 +1,9 @@
+# A replay passed code that wrote another header or format
+
+- **Found by** the independent check of the on-call tools, a model, with `replay-passes-changed-header.sh`.
+- **How it showed.** New code swapped the names of two CSV columns, or wrote Avro in place of JSON. `replay --code` said "identical".
+- **Cause.** A replay compared each record's bytes and its destination. A header or a schema is in no record, and only `try` compared the plans' encodings.
+- **Fix.** Both now ask `OutputFormats`. A replay diverges at the first record for an output whose encoding differs, and the list of changes names it. An approved file ends with the header or fields of each output that is
+  not JSON. One that has no such line, as those of 0.3.0 don't, is compared without them.
+- **Test.** `SoundnessTest.anotherHeaderOrFormatDivergesAndIsKept`.
+- **Cost.** Code that only renames the class of an Avro output now diverges, since the schema in its files does change.
