@@ -72,7 +72,7 @@ final class StartupTraining {
   /** Uses the S3 client on a server of our own, which gives one answer to everything. */
   private static void readFromS3() throws IOException {
     String listing =
-        "<ListBucketResult><Contents><Key>a</Key><Size>1</Size></Contents></ListBucketResult>";
+        "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>a</Key><Size>1</Size></Contents></ListBucketResult>";
     var server =
         HttpServer.create(new InetSocketAddress(InetAddress.getAllByName("127.0.0.1")[0], 0), 0);
     server.createContext("/", HttpHandlers.of(200, new Headers(), listing));

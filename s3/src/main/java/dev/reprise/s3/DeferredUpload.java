@@ -2,6 +2,7 @@ package dev.reprise.s3;
 
 import dev.reprise.store.Checked;
 import dev.reprise.store.Content;
+import dev.reprise.store.Deferring;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import java.io.IOException;
@@ -11,6 +12,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.SdkPlugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
@@ -29,6 +32,11 @@ final class DeferredUpload implements Content.Target {
   private static final int MAX_BYTES_IN_MEMORY = 32 << 20;
 
   private static final Semaphore IN_MEMORY = new Semaphore(MAX_BYTES_IN_MEMORY, true);
+
+  /** A second try would hide that the first had no answer, and may have been half done. */
+  private static final SdkPlugin NO_RETRIES =
+      settings ->
+          settings.overrideConfiguration(sdk -> sdk.retryStrategy(AwsRetryStrategy.doNotRetry()));
 
   private final S3Store store;
   private final S3Writer writer;
@@ -116,7 +124,7 @@ final class DeferredUpload implements Content.Target {
   }
 
   /** Returns false if the upload is gone. */
-  boolean complete(String given) {
+  boolean complete(String given) throws Deferring.Spoilt {
     String[] words = given.split(" ", 3);
     var part =
         CompletedPart.builder()
@@ -132,12 +140,16 @@ final class DeferredUpload implements Content.Target {
                       .bucket(url.bucket())
                       .key(key)
                       .uploadId(words[0])
-                      .multipartUpload(parts -> parts.parts(part))));
+                      .multipartUpload(parts -> parts.parts(part))
+                      .overrideConfiguration(sdk -> sdk.addPlugin(NO_RETRIES))));
       S3Errors.confirmed(reply.eTag());
       return true;
     } catch (S3Exception e) {
       if (isGone(e)) {
         return false;
+      }
+      if (S3Errors.errorCode(e).equals("InvalidPart")) {
+        throw new Deferring.Spoilt("the upload of " + key + " has lost its part", e);
       }
       throw e;
     }

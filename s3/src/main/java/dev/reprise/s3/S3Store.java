@@ -27,12 +27,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.RetryableException;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
@@ -43,6 +45,7 @@ import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** A store under a prefix of an S3 bucket. The server checks every write against its CRC32C. */
@@ -233,7 +236,7 @@ final class S3Store implements Deferring {
     List<S3Object> objects =
         call(
             prefix,
-            () -> client.listObjectsV2Paginator(request.build()).contents().stream().toList());
+            () -> pages(request.build()).flatMap(page -> page.contents().stream()).toList());
     List<Listed> found = new ArrayList<>();
     for (S3Object object : objects) {
       String name = object.key().substring(url.prefix().length());
@@ -253,10 +256,24 @@ final class S3Store implements Deferring {
     return call(
         folder,
         () ->
-            client.listObjectsV2Paginator(request).commonPrefixes().stream()
+            pages(request)
+                .flatMap(page -> page.commonPrefixes().stream())
                 .map(common -> common.prefix().substring(start, common.prefix().length() - 1))
                 .sorted()
                 .toList());
+  }
+
+  /** The SDK takes a reply with no body, or one that breaks off early, for the last page. */
+  private Stream<ListObjectsV2Response> pages(ListObjectsV2Request request) {
+    return client.listObjectsV2Paginator(request).stream().map(S3Store::whole);
+  }
+
+  private static ListObjectsV2Response whole(ListObjectsV2Response page) {
+    if (confirmed(page.isTruncated())
+        && Objects.toString(page.nextContinuationToken(), "").isEmpty()) {
+      throw SdkClientException.create("the server's listing has more pages, but names no next one");
+    }
+    return page;
   }
 
   @Override
@@ -305,7 +322,11 @@ final class S3Store implements Deferring {
 
   @Override
   public boolean redeem(String name, String ticket) throws IOException {
-    return call(name, () -> upload(name).complete(ticket));
+    try {
+      return upload(name).complete(ticket);
+    } catch (SdkException e) {
+      throw failure(name, e);
+    }
   }
 
   @Override

@@ -27,10 +27,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -52,6 +52,9 @@ class PublishingTest {
 
   private final Store store = new MemoryStore();
   private final List<String> taken = new ArrayList<>();
+
+  /** If set, every try is this one's, and none is a new node's. */
+  private OutputFolder sameNode;
 
   @BeforeAll
   static void start(@TempDir Path dir) throws Exception {
@@ -190,6 +193,98 @@ class PublishingTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
+  void anUploadThatGoesWithoutItsFileStopsEveryLeaderUntilSomeoneSays(boolean answered)
+      throws IOException {
+    try (var folder = claimed((Deferring) newFolder())) {
+      sameNode = OutputFolder.join(store, "p", "out", losing(folder, "p-1-put", answered));
+      if (!answered) {
+        assertThatIOException().isThrownBy(() -> publish(folder, 1)).withMessage("crashed");
+      }
+      for (int leader = 0; leader < 2; leader++) {
+        takeFiles(folder);
+        assertThatIOException()
+            .isThrownBy(() -> publish(folder, 1))
+            .withMessageContaining("can't tell whether p-1-put in");
+        sameNode = null;
+      }
+      folder.delete(".reprise/p/out/.0000000001");
+      publish(folder, 1);
+      takeFiles(folder);
+      assertThat(taken).containsExactly("p-1-copy", "p-1-put");
+    }
+  }
+
+  @Test
+  void aLeaderThatDiesWithTheServerLosesNoFileWhereNoReaderMovesAny() throws IOException {
+    try (var folder = claimed((Deferring) newFolder())) {
+      publish(folder, 1);
+      assertThatIOException().isThrownBy(() -> publish(losing(folder, "p-2-put", false), 2));
+      assertThatIOException()
+          .isThrownBy(() -> publish(folder, 2))
+          .withMessageContaining("can't tell whether p-2-put in");
+    }
+  }
+
+  /** Before each call of a leader that finds an upload spoilt, another takes over. */
+  @Test
+  void anUploadThatHasLostItsPartIsWrittenAgainOnce() throws IOException {
+    for (int call = 0; ; call++) {
+      taken.clear();
+      try (var folder = claimed((Deferring) newFolder())) {
+        Interruption death =
+            method -> {
+              if (method.getName().equals("redeem")) {
+                throw new IOException("died");
+              }
+            };
+        assertThat(succeeds(interrupted(folder, death))).isFalse();
+        // The server refuses a part with another tag just as it does one that is missing.
+        String mark = ".reprise/p/out/.0000000001";
+        String marked = new String(folder.read(mark), UTF_8);
+        folder.put(mark, bytes(marked.replaceFirst("(\"p-1-put\":\"\\S+ \\W*)", "$1ff")));
+        var callsLeft = new AtomicInteger(call);
+        succeeds(
+            interrupted(
+                folder,
+                _ -> {
+                  if (callsLeft.getAndDecrement() == 0) {
+                    succeeds(folder);
+                    publish(folder, 1);
+                    takeFiles(folder);
+                  }
+                }));
+        publish(folder, 1);
+        takeFiles(folder);
+        assertThat(taken).as("stalled at call %d", call).containsExactly("p-1-copy", "p-1-put");
+        if (callsLeft.get() >= 0) {
+          return;
+        }
+      }
+    }
+  }
+
+  /** Drops the file's upload as it is first to be completed, and may then fail to answer. */
+  private static Store losing(Deferring folder, String file, boolean answers) {
+    var struck = new AtomicBoolean();
+    return (Store)
+        Proxy.newProxyInstance(
+            Store.class.getClassLoader(),
+            new Class<?>[] {Deferring.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("redeem")
+                  && arguments[0].equals(file)
+                  && !struck.getAndSet(true)) {
+                folder.discard(file);
+                if (!answers) {
+                  throw new IOException("crashed");
+                }
+              }
+              return method.invoke(folder, arguments);
+            });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
   void aServerMayAcceptASecondCompletionOnlyIfThatDoesNothing(boolean revives) throws IOException {
     try (var folder = (Deferring) newFolder()) {
       var lenient =
@@ -248,7 +343,7 @@ class PublishingTest {
         Map.of(
             copied, target -> target.copy(staging, Checked.describe(staged, bytes(copied))),
             put, target -> target.put(bytes(put)));
-    OutputFolder.join(store, "p", "out", folder)
+    (sameNode != null ? sameNode : OutputFolder.join(store, "p", "out", folder))
         .publish(
             epoch,
             Instant.ofEpochMilli(epoch),
@@ -258,25 +353,13 @@ class PublishingTest {
             Runnable::run);
   }
 
-  /** Another node hides and shows the first file, and leaves the rest to the leader. */
+  /** Another node hides the first file, and leaves the rest to the leader. */
   private OutputFolder.Helpers helper(Store folder, int epoch, Map<String, Content> files) {
     String first = Collections.min(files.keySet());
-    return new OutputFolder.Helpers() {
-      @Override
-      public Map<String, String> hide() throws IOException {
-        return Map.of(first, joined().hide(epoch, first, files.get(first)));
-      }
-
-      @Override
-      public Set<String> show(long madeMillis, Map<String, String> tickets) throws IOException {
-        joined().show(epoch, madeMillis, Map.of(first, tickets.get(first)), Runnable::run);
-        return Set.of(first);
-      }
-
-      private OutputFolder joined() throws IOException {
-        return OutputFolder.join(store, "p", "out", folder);
-      }
-    };
+    return () ->
+        Map.of(
+            first,
+            OutputFolder.join(store, "p", "out", folder).hide(epoch, first, files.get(first)));
   }
 
   private void takeFiles(Store folder) throws IOException {

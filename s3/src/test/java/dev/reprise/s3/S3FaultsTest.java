@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,28 @@ class S3FaultsTest {
     assertThatThrownBy(() -> ((S3Store) store).redeem("file", "upload tag"))
         .isInstanceOf(IOException.class);
     assertThat(((S3Store) store).redeem("file", "upload tag")).isTrue();
+  }
+
+  @Test
+  void aCompletionThatHadNoAnswerIsNotQuietlySentAgain() {
+    replies(HANG_UP, error(404, "NoSuchUpload"));
+    assertThatThrownBy(() -> ((S3Store) store).redeem("file", "upload tag"))
+        .isInstanceOf(IOException.class);
+    assertThat(script).hasSize(1);
+  }
+
+  @Test
+  void aListingEndsOnlyWhereTheServerSaysSo() {
+    String more = "<ListBucketResult><IsTruncated>true</IsTruncated>%s</ListBucketResult>";
+    for (ThrowingCallable listing :
+        List.<ThrowingCallable>of(() -> store.list("", ""), () -> store.folders(""))) {
+      replies(
+          reply(200, more.formatted("<NextContinuationToken>t</NextContinuationToken>")),
+          reply(200, ""),
+          reply(200, more.formatted("")));
+      assertThatThrownBy(listing).isInstanceOf(IOException.class);
+      assertThatThrownBy(listing).hasMessageContaining("names no next one");
+    }
   }
 
   @Test

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * A store in a directory of a POSIX file system, one file an object.
  *
  * <pre>
- * 1. write a hidden draft in the root, fsync it
+ * 1. write a hidden draft, and fsync it       beside the anchor if there is one, or in the root
  * 2. link the object's name to the draft      visible, two links
  * 3. fsync the directories above the name     durable
  * 4. unlink the draft                         settled, one link
@@ -72,10 +72,10 @@ public final class DirectoryStore implements RenamingStore {
   }
 
   private final Path root;
+  private final DirectoryBounds bounds;
   private final DirectorySync sync;
   private final DurablePaths durablePaths = new DurablePaths();
   private volatile boolean rootIsDurable;
-  private volatile @Nullable String device;
   private volatile Instant nextSweep = Instant.MIN;
 
   public DirectoryStore(Path root) {
@@ -83,8 +83,24 @@ public final class DirectoryStore implements RenamingStore {
   }
 
   DirectoryStore(Path root, DirectorySync sync) {
-    this.root = root.toAbsolutePath().normalize();
+    this(new DirectoryBounds(root.toAbsolutePath().normalize(), null, true), sync);
+  }
+
+  private DirectoryStore(DirectoryBounds bounds, DirectorySync sync) {
+    this.root = bounds.root();
+    this.bounds = bounds;
     this.sync = sync;
+  }
+
+  @Override
+  public DirectoryStore anchoredAt(String anchor) {
+    Path file = root.resolve(ObjectNames.check(anchor));
+    return new DirectoryStore(new DirectoryBounds(root, file, bounds.followsLinks()), sync);
+  }
+
+  @Override
+  public DirectoryStore withoutLinks() {
+    return new DirectoryStore(new DirectoryBounds(root, bounds.anchor(), false), sync);
   }
 
   @Override
@@ -106,8 +122,7 @@ public final class DirectoryStore implements RenamingStore {
       Files.deleteIfExists(draft);
       throw e;
     }
-    makeNameDurable(file);
-    Files.deleteIfExists(draft);
+    settle(file, draft);
   }
 
   @Override
@@ -123,14 +138,16 @@ public final class DirectoryStore implements RenamingStore {
       Files.deleteIfExists(draft);
       throw e;
     }
-    makeNameDurable(file);
-    Files.deleteIfExists(draft);
+    settle(file, draft);
     return true;
   }
 
   @Override
   public byte[] read(String name) throws IOException {
-    Path file = path(name);
+    return ask(name, this::readWhole);
+  }
+
+  private byte[] readWhole(Path file) throws IOException {
     byte[] bytes;
     try (var channel = FileChannel.open(file)) {
       long length = channel.size();
@@ -150,25 +167,47 @@ public final class DirectoryStore implements RenamingStore {
 
   @Override
   public int read(String name, long offset, ByteBuffer into) throws IOException {
-    try (var channel = FileChannel.open(path(name))) {
+    try (var channel = ask(name, FileChannel::open)) {
       return FileContent.read(channel, offset, into);
     }
   }
 
   @Override
+  public boolean has(String name) throws IOException {
+    Path file = path(name);
+    Stat stat = statIfPresent(file);
+    if (stat != null && !stat.directory() && !stat.settled()) {
+      makeDurable(folderOf(file));
+    }
+    bounds.checkThere();
+    return stat != null && !stat.directory();
+  }
+
+  @Override
   public String version(String name) throws IOException {
-    return new TreeMap<>(Files.readAttributes(path(name), "unix:ctime,size")).toString();
+    return ask(name, file -> new TreeMap<>(Files.readAttributes(file, "unix:ctime,size")))
+        .toString();
   }
 
   @Override
   public long modifiedMillis(String name) throws IOException {
-    return Files.getLastModifiedTime(path(name)).toMillis();
+    return ask(name, file -> Files.getLastModifiedTime(file)).toMillis();
+  }
+
+  private <T> T ask(String name, Parallel.Call<Path, T> question) throws IOException {
+    try {
+      return question.apply(path(name));
+    } catch (NoSuchFileException e) {
+      bounds.checkThere();
+      throw e;
+    }
   }
 
   @Override
   public List<Listed> list(String prefix, String startAfter) throws IOException {
     List<Listed> found = new ArrayList<>();
     collect(ObjectNames.folderOf(prefix), prefix, startAfter, found);
+    bounds.checkThere();
     found.sort(Comparator.comparing(Listed::name));
     return found;
   }
@@ -176,11 +215,12 @@ public final class DirectoryStore implements RenamingStore {
   @Override
   public List<String> folders(String folder) throws IOException {
     List<String> found = new ArrayList<>();
-    for (Path child : children(root.resolve(ObjectNames.inside(folder)))) {
+    for (Path child : children(bounds.inside(root.resolve(ObjectNames.inside(folder))))) {
       if (Files.isDirectory(child) && holdsAFile(child)) {
         found.add(child.getFileName().toString());
       }
     }
+    bounds.checkThere();
     found.sort(null);
     return found;
   }
@@ -188,7 +228,9 @@ public final class DirectoryStore implements RenamingStore {
   @Override
   public void delete(String name) throws IOException {
     Path file = path(name);
-    Files.deleteIfExists(file);
+    if (!Files.deleteIfExists(file)) {
+      bounds.checkThere();
+    }
     Path folder = file.getParent();
     // This is rmdir, which refuses a directory that holds anything.
     while (folder != null && !folder.equals(root) && Files.isDirectory(folder, NOFOLLOW_LINKS)) {
@@ -201,24 +243,17 @@ public final class DirectoryStore implements RenamingStore {
 
   @Override
   public void copy(Store source, StoredObject original, String name) throws IOException {
-    if (!(source instanceof DirectoryStore other && link(other, original, path(name)))) {
+    // A link to another directory would let whoever edits a file there change this store's object.
+    boolean same = source instanceof DirectoryStore other && other.root.equals(root);
+    if (!(same && link(original, path(name)))) {
       Checked.copy(source, original, this, name);
     }
   }
 
   @Override
-  public @Nullable String server() {
-    try {
-      device = device != null ? device : "device " + Files.getAttribute(root, "unix:dev");
-    } catch (IOException _) {
-      // It has yet to be made.
-    }
-    return device;
-  }
-
-  @Override
-  public void rename(Map<String, String> names) throws IOException {
+  public Set<String> rename(Map<String, String> names) throws IOException {
     Set<Path> folders = new LinkedHashSet<>();
+    Set<String> absent = new HashSet<>();
     for (var name : names.entrySet()) {
       Path from = path(name.getKey());
       Path to = path(name.getValue());
@@ -227,6 +262,9 @@ public final class DirectoryStore implements RenamingStore {
           () -> {
             if (statIfPresent(from) != null) {
               Files.move(from, to, ATOMIC_MOVE);
+            } else {
+              bounds.checkThere();
+              absent.add(name.getKey());
             }
           });
       folders.addAll(List.of(folderOf(to), folderOf(from)));
@@ -234,15 +272,17 @@ public final class DirectoryStore implements RenamingStore {
     for (Path folder : folders) {
       makeDurable(folder);
     }
+    bounds.checkThere();
+    return absent;
   }
 
   @Override
   public void close() {}
 
-  /** Gives the original a second name, unless it is on another file system or the name is taken. */
-  private boolean link(DirectoryStore source, StoredObject original, Path file) throws IOException {
-    Path existing = source.path(original.name());
-    Checked.checkLength(original, Files.size(existing));
+  /** Gives the original a second name, unless the name is taken or the link is refused. */
+  private boolean link(StoredObject original, Path file) throws IOException {
+    Path existing = path(original.name());
+    Checked.checkLength(original, ask(original.name(), Files::size));
     try {
       // An edit under either name would change both.
       Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(existing);
@@ -255,22 +295,30 @@ public final class DirectoryStore implements RenamingStore {
       }
     }
     makeNameDurable(file);
+    bounds.checkThere();
     return true;
   }
 
-  Path path(String name) {
+  private void settle(Path file, Path draft) throws IOException {
+    makeNameDurable(file);
+    if (!Files.deleteIfExists(draft)) {
+      bounds.checkThere();
+    }
+  }
+
+  Path path(String name) throws IOException {
     if (name.startsWith(DRAFT)) {
       throw new IllegalArgumentException("names that start with " + DRAFT + " are reserved");
     }
-    return root.resolve(ObjectNames.check(name));
+    return bounds.inside(root.resolve(ObjectNames.check(name)));
   }
 
   private static Path folderOf(Path file) {
     return requireNonNull(file.getParent());
   }
 
-  private Path newDraftName() {
-    return root.resolve(DRAFT + UUID.randomUUID());
+  private Path newDraftName() throws IOException {
+    return bounds.drafts().resolve(DRAFT + UUID.randomUUID());
   }
 
   private Path draft(String name, ByteBuffer... content) throws IOException {
@@ -293,12 +341,17 @@ public final class DirectoryStore implements RenamingStore {
     }
     nextSweep = now.plus(SWEEP_PERIOD);
     long oldest = now.minus(DRAFT_LIFE).toEpochMilli();
-    for (Path child : children(root)) {
-      if (child.getFileName().toString().startsWith(DRAFT)
-          && child.toFile().lastModified() < oldest) {
-        Files.deleteIfExists(child);
+    for (Path folder : Set.copyOf(List.of(root, bounds.drafts()))) {
+      for (Path child : children(folder)) {
+        if (isADraft(child) && child.toFile().lastModified() < oldest) {
+          Files.deleteIfExists(child);
+        }
       }
     }
+  }
+
+  private static boolean isADraft(Path file) {
+    return file.getFileName().toString().startsWith(DRAFT);
   }
 
   /** Runs an action that needs the file's folder, which a delete may prune at any moment. */
@@ -311,6 +364,7 @@ public final class DirectoryStore implements RenamingStore {
         action.run();
         return;
       } catch (NoSuchFileException e) {
+        bounds.checkThere();
         if (tries == 100) {
           throw e;
         }
@@ -331,7 +385,10 @@ public final class DirectoryStore implements RenamingStore {
         || (Files.isWritable(root) && root.toFile().getUsableSpace() < FULL_BELOW_BYTES);
   }
 
-  private static void makeFolder(Path folder) throws IOException {
+  private void makeFolder(Path folder) throws IOException {
+    if (bounds.anchor() != null && folder.equals(bounds.drafts())) {
+      return;
+    }
     try {
       Files.createDirectories(folder);
     } catch (FileAlreadyExistsException e) {
@@ -340,7 +397,7 @@ public final class DirectoryStore implements RenamingStore {
     }
   }
 
-  /** Output's files keep a second link, so among them no settled file would spare the path. */
+  /** Copies keep a second link, so among them no settled file would spare the path. */
   private void makeNameDurable(Path file) throws IOException {
     Path folder = folderOf(file);
     if (durablePaths.has(folder)) {
@@ -395,7 +452,7 @@ public final class DirectoryStore implements RenamingStore {
 
   private void collect(String folder, String prefix, String startAfter, List<Listed> found)
       throws IOException {
-    Path directory = root.resolve(folder);
+    Path directory = bounds.inside(root.resolve(folder));
     Set<String> seen = new HashSet<>();
     boolean settled = true;
     // A file that vanishes under the scan may have a successor that the scan came too early for.
@@ -404,7 +461,10 @@ public final class DirectoryStore implements RenamingStore {
       for (Path child : children(directory)) {
         String name = folder + child.getFileName();
         boolean allBefore = (name + "0").compareTo(startAfter) <= 0; // '0' follows '/'.
-        if (allBefore || !name.startsWith(prefix) || name.startsWith(DRAFT) || !seen.add(name)) {
+        if (allBefore || !name.startsWith(prefix) || isADraft(child) || !seen.add(name)) {
+          continue;
+        }
+        if (!bounds.followsLinks() && Files.isSymbolicLink(child)) {
           continue;
         }
         Stat stat = statIfPresent(child);

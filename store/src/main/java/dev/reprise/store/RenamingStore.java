@@ -2,12 +2,27 @@ package dev.reprise.store;
 
 import java.io.IOException;
 import java.util.Map;
+import java.util.Set;
 
-/** A store in which an object can lose one name and gain another in a single step. */
+/** A directory, in which an object can lose one name and gain another in a single step. */
 public interface RenamingStore extends Store {
   /**
    * Moves each key's object, if it exists, to the value's name. On return the moves are durable,
    * and so are those that another caller made of the same names.
+   *
+   * @return the keys that did not exist
    */
-  void rename(Map<String, String> names) throws IOException;
+  Set<String> rename(Map<String, String> names) throws IOException;
+
+  /**
+   * A view that writes nothing, and calls nothing absent, unless its path leads to a directory that
+   * has this {@link Anchors anchor}. Closing either closes both.
+   */
+  RenamingStore anchoredAt(String anchor);
+
+  /**
+   * A view for a directory that others write to. It lists no symbolic link below the root, and
+   * refuses a name that leads through one.
+   */
+  RenamingStore withoutLinks();
 }

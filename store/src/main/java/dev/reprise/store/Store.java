@@ -96,8 +96,8 @@ public interface Store extends AutoCloseable {
   }
 
   /**
-   * Names the server or file system, if it has one. Between two stores on the same, {@link #copy}
-   * passes no bytes through this process.
+   * Names the server, if it has one. Between two stores on the same, {@link #copy} passes no bytes
+   * through this process.
    */
   default @Nullable String server() {
     return null;

@@ -7,14 +7,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the directory store does beyond the contract that all stores share. */
 class DirectoryStoreTest {
@@ -108,14 +112,64 @@ class DirectoryStoreTest {
   }
 
   @Test
-  void aCopyIsADurableReadOnlyLink() throws IOException {
+  void aCopyWithinTheStoreIsADurableReadOnlyLink() throws IOException {
     store.put("part", ByteBuffer.wrap(TEXT));
+    store.copy(store, Checked.describe("part", ByteBuffer.wrap(TEXT)), "fork/part");
+    assertThat(Files.isSameFile(root.resolve("fork/part"), root.resolve("part"))).isTrue();
+    assertThat(mode(root.resolve("fork/part"))).doesNotContain("w");
+    assertSynced(root.resolve("fork"), root);
+  }
+
+  @Test
+  void aCopyInAnotherDirectoryIsCheckedAndSharesNothing() throws IOException {
+    store.put("part", ByteBuffer.wrap(TEXT));
+    StoredObject part = Checked.describe("part", ByteBuffer.wrap(TEXT));
     Path out = dir.resolve("out");
-    new DirectoryStore(out, synced::add)
-        .copy(store, Checked.describe("part", ByteBuffer.wrap(TEXT)), "part.jsonl");
-    assertThat(Files.isSameFile(out.resolve("part.jsonl"), root.resolve("part"))).isTrue();
-    assertThat(mode(out.resolve("part.jsonl"))).doesNotContain("w");
+    Store folder = new DirectoryStore(out, synced::add);
+    folder.copy(store, part, "part.jsonl");
     assertSynced(out, dir);
+    Files.writeString(out.resolve("part.jsonl"), "edit");
+    assertThat(store.read("part")).isEqualTo(TEXT);
+
+    store.put("part", ByteBuffer.wrap("rust".getBytes(UTF_8)));
+    assertThatThrownBy(() -> folder.copy(store, part, "again.jsonl")).isInstanceOf(Damaged.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBareMountPointTakesNoWriteAndCallsNothingAbsent(boolean usedByAnotherNode)
+      throws IOException {
+    Store tied = Anchors.tie(store);
+    Store command = Anchors.tieIfUsed(store);
+    tied.put("a/1", ByteBuffer.wrap(TEXT));
+    Files.move(root, dir.resolve("away"));
+    Files.createDirectory(root);
+    if (usedByAnotherNode) {
+      Anchors.tie(store);
+    }
+    for (ThrowingCallable call :
+        List.<ThrowingCallable>of(
+            () -> tied.put("a/2", ByteBuffer.wrap(TEXT)),
+            () -> command.put("a/2", ByteBuffer.wrap(TEXT)),
+            () -> tied.create("a/1", TEXT),
+            () -> tied.copy(tied, Checked.describe("a/1", ByteBuffer.wrap(TEXT)), "a/2"),
+            () -> tied.delete("a/1"),
+            () -> tied.read("a/1"),
+            () -> tied.read("a/1", 0, ByteBuffer.allocate(1)),
+            () -> tied.has("a/1"),
+            () -> tied.version("a/1"),
+            () -> tied.list("a/", ""),
+            () -> tied.folders(""))) {
+      assertThatThrownBy(call)
+          .isNotInstanceOf(NoSuchFileException.class)
+          .hasMessageContaining("mount drops");
+    }
+    assertThat(root.resolve("a")).doesNotExist();
+
+    Files.move(root, dir.resolve("covered"));
+    Files.move(dir.resolve("away"), root);
+    assertThat(tied.create("a/2", TEXT)).isTrue();
+    assertThat(tied.list("a/", "")).hasSize(2);
   }
 
   @Test

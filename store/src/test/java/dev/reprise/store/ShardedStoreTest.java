@@ -6,14 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class ShardedStoreTest {
   private final List<MemoryStore> servers = Stream.generate(MemoryStore::new).limit(5).toList();
@@ -87,9 +87,17 @@ class ShardedStoreTest {
   }
 
   @Test
-  void aNameCanBeChosenOnAGivenServer(@TempDir Path dir) {
+  void aNameCanBeChosenOnAGivenServer() {
     var names = new AtomicInteger();
-    Store disk = new DirectoryStore(dir);
+    var disk =
+        (Store)
+            Proxy.newProxyInstance(
+                Store.class.getClassLoader(),
+                new Class<?>[] {Store.class},
+                (self, method, arguments) ->
+                    method.getName().equals("server")
+                        ? "a server"
+                        : InvocationHandler.invokeDefault(self, method, arguments));
     var mixed = new ShardedStore("four", 4, i -> i == 2 ? disk : servers.get(i));
     for (int i = 0; i < 20; i++) {
       assertThat(mixed.holder(mixed.nameOn(disk, () -> "data/" + names.incrementAndGet())))

@@ -9,6 +9,7 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.runtime.Planner;
 import dev.reprise.runtime.connect.Connectors;
+import dev.reprise.store.Anchors;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
@@ -68,7 +69,8 @@ public final class ClusterClient implements AutoCloseable {
   /** The store stays the caller's to close. */
   public static ClusterClient connect(Store store) throws IOException {
     try {
-      return new ClusterClient(store, Secret.read(store));
+      Store tied = Anchors.tieIfUsed(store);
+      return new ClusterClient(tied, Secret.read(tied));
     } catch (NoSuchFileException e) {
       throw NoCluster.neverStarted(store);
     } catch (AccessDeniedException e) {

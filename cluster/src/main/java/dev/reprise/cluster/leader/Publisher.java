@@ -50,6 +50,8 @@ final class Publisher {
   /** A full backlog that does not move for this long stops the tasks, which go on staging. */
   private static final long STALL_MILLIS = 30_000;
 
+  private static final long PREPARE_AGAIN_MILLIS = 30_000;
+
   /** A sink may come from the pipeline's jar, so an upgrade opens it again. */
   private record Target(String output, String url, StoredObject code) {}
 
@@ -62,6 +64,10 @@ final class Publisher {
 
   private @Nullable String identity;
 
+  /** The version whose folders have been claimed, or tried. */
+  private @Nullable Version prepared;
+
+  private long prepareAgainAt = Long.MAX_VALUE;
   private boolean opened;
   private long published;
   private long movedAt;
@@ -99,12 +105,14 @@ final class Publisher {
       movedAt = context.now();
       if (history.ended()) {
         close();
-      } else if (!opened
-          && job.idle()
+      } else if (job.idle()
           && history.state() == History.State.ACTIVE
-          && !history.stopped()) {
+          && (!history.version().equals(prepared) || context.now() >= prepareAgainAt)) {
         opened = true;
-        job.run(() -> prepareFolders(history.version().submission()), _ -> {});
+        prepared = history.version();
+        job.run(
+            () -> prepareFolders(history),
+            all -> prepareAgainAt = all ? Long.MAX_VALUE : context.now() + PREPARE_AGAIN_MILLIS);
       }
     } else if (job.idle()) {
       Epoch epoch = history.epoch(published + 1).orElseThrow();
@@ -140,21 +148,25 @@ final class Publisher {
     }
   }
 
-  /** Claims them while the first epoch runs, so that nodes can write there from its start. */
-  private boolean prepareFolders(Submission submission) {
+  /**
+   * Claims them at once, so that the store knows each folder long before its first file, and nodes
+   * can write there from the first epoch's start. Returns whether it has them all.
+   */
+  private boolean prepareFolders(History history) {
+    Submission submission = history.version().submission();
+    boolean all = true;
     for (var output : new TreeMap<>(submission.outputs()).entrySet()) {
       var target = new Target(output.getKey(), output.getValue(), submission.code());
       try {
         if (Connectors.isFolder(target.url)) {
-          PartSink sink = open(submission, target);
-          sinks.put(target, sink);
-          sink.prepare();
+          use(history, submission, target, PartSink::prepare);
         }
       } catch (IOException | IllegalArgumentException _) {
-        // It is tried again, and reported, if it ever has output.
+        // It is reported if it ever has output.
+        all = false;
       }
     }
-    return true;
+    return all;
   }
 
   private long publish(History history, Epoch epoch) throws IOException {
@@ -191,12 +203,14 @@ final class Publisher {
         targets,
         target -> {
           var to = new Destination(submission.name(), target.output, target.url);
-          publish(
+          var output =
+              CommittedParts.of(
+                  to, publisher, history, epoch.number(), requireNonNull(parts.get(target.output)));
+          use(
+              history,
               history.destination(epoch, target.output).submission(),
               target,
-              CommittedParts.of(
-                  to, publisher, history, epoch.number(), requireNonNull(parts.get(target.output))),
-              publishers);
+              sink -> sink.publish(output, publishers));
         });
     return epoch.number();
   }
@@ -217,13 +231,13 @@ final class Publisher {
   }
 
   /** A sink that fails is opened again, with its secrets as they then are. */
-  private void publish(
-      Submission submission, Target target, CommittedParts output, PublishingNodes publishers)
+  private void use(
+      History history, Submission submission, Target target, Parallel.Action<PartSink> call)
       throws IOException {
     PartSink kept = sinks.remove(target);
-    PartSink sink = kept != null ? kept : open(submission, target);
+    PartSink sink = kept != null ? kept : open(history, submission, target);
     try {
-      sink.publish(output, publishers);
+      call.apply(sink);
     } catch (IOException | RuntimeException e) {
       try (sink) {
         throw e;
@@ -232,12 +246,24 @@ final class Publisher {
     sinks.put(target, sink);
   }
 
-  private PartSink open(Submission submission, Target target) throws IOException {
+  private PartSink open(History history, Submission submission, Target target) throws IOException {
     Environment env = context.env;
     var to = new Destination(submission.name(), target.output, target.url);
     return Connectors.isFolder(target.url)
         ? new FolderSink(
-            env.store(), env.open(OutputUrl.parse(target.url).url()), to, env.threads())
+            env.outputs(),
+            env.open(OutputUrl.parse(target.url).url()),
+            to,
+            inherited(history, target),
+            env.threads())
         : new ConnectorSink(env.outputs(), env::sink, submission, to, env.threads());
+  }
+
+  /** Whether an earlier release may have published to the place. */
+  private static boolean inherited(History history, Target target) {
+    return history.versions().stream()
+        .anyMatch(version ->
+            version.plan().operators().stream().allMatch(operator -> operator.rules() == 0)
+                && version.submission().outputs().containsValue(target.url));
   }
 }

@@ -5,7 +5,9 @@ import dev.reprise.store.Deferring;
 import dev.reprise.store.RenamingStore;
 import dev.reprise.store.Store;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 
 /** The ways to an output folder, which is a directory in some worlds and S3 in the others. */
@@ -34,10 +36,24 @@ final class RemoteFolder {
     }
 
     @Override
-    public void rename(Map<String, String> names) throws IOException {
+    public Set<String> rename(Map<String, String> names) throws IOException {
+      Set<String> absent = new HashSet<>();
       for (var name : names.entrySet()) {
-        call(name.getValue(), () -> move(bucket, name.getKey(), name.getValue()));
+        if (!call(name.getValue(), () -> move(bucket, name.getKey(), name.getValue()))) {
+          absent.add(name.getKey());
+        }
       }
+      return absent;
+    }
+
+    @Override
+    public RenamingStore anchoredAt(String anchor) {
+      return this;
+    }
+
+    @Override
+    public RenamingStore withoutLinks() {
+      return this;
     }
   }
 

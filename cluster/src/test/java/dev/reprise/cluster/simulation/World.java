@@ -4,6 +4,7 @@ import dev.reprise.cluster.protocol.Member;
 import dev.reprise.cluster.protocol.Reply;
 import dev.reprise.cluster.protocol.Request;
 import dev.reprise.cluster.protocol.Term;
+import dev.reprise.data.record.Rule;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Layout;
@@ -114,9 +115,27 @@ final class World {
             8,
             List.of(
                 new Plan.Operator(
-                    "read", Plan.Kind.SOURCE, parallelism, "", null, null, ports, List.of()),
+                    "read",
+                    Plan.Kind.SOURCE,
+                    parallelism,
+                    "",
+                    null,
+                    null,
+                    ports,
+                    List.of(),
+                    null,
+                    Rule.CURRENT),
                 new Plan.Operator(
-                    "count", Plan.Kind.PROCESS, parallelism, "", "", "", List.of(), List.of())));
+                    "count",
+                    Plan.Kind.PROCESS,
+                    parallelism,
+                    "",
+                    "",
+                    "",
+                    List.of(),
+                    List.of(),
+                    null,
+                    Rule.CURRENT)));
     var submission =
         new Submission(
             name,

@@ -7,23 +7,28 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Makes each part a file of a folder, by way of the node that made it. */
 public final class FolderSink implements PartSink {
-  private final Store store;
+  private final NodeOutputs here;
   private final Store folder;
   private final Destination to;
+  private final boolean inherited;
   private final Executor threads;
   private @Nullable OutputFolder claimed;
 
-  /** {@code store} holds the parts. The sink closes the folder. */
-  public FolderSink(Store store, Store folder, Destination to, Executor threads) {
-    this.store = store;
+  /**
+   * The sink closes the folder.
+   *
+   * @param inherited whether an earlier release has run the pipeline with this folder
+   */
+  public FolderSink(
+      NodeOutputs here, Store folder, Destination to, boolean inherited, Executor threads) {
+    this.here = here;
+    this.inherited = inherited;
     this.folder = folder;
     this.to = to;
     this.threads = threads;
@@ -36,7 +41,9 @@ public final class FolderSink implements PartSink {
 
   private OutputFolder claimed() throws IOException {
     if (claimed == null) {
-      claimed = OutputFolder.claim(store, to.pipeline(), to.output(), folder);
+      claimed =
+          OutputFolder.lead(
+              here.store, to.pipeline(), to.output(), folder, inherited, here.unusedTickets);
     }
     return claimed;
   }
@@ -46,14 +53,14 @@ public final class FolderSink implements PartSink {
     Map<String, Content> files = new TreeMap<>();
     var makers = new Makers(output.epoch(), publishers);
     for (OutgoingPart part : output.parts()) {
-      PartFile file = PartFile.of(store, part, to);
+      PartFile file = PartFile.of(here.store, part, to);
       files.put(file.name(), file);
       makers.files.computeIfAbsent(publishers.placeOf(part), _ -> new ArrayList<>()).add(file);
     }
     claimed().publish(output.epoch(), output.committed(), files, output::checkOwn, makers, threads);
   }
 
-  /** Each node hides and shows the files of its own tasks. */
+  /** Each node hides the files of its own tasks. */
   private final class Makers implements OutputFolder.Helpers {
     final Map<Integer, List<PartFile>> files = new TreeMap<>();
     private final long epoch;
@@ -73,25 +80,7 @@ public final class FolderSink implements PartSink {
               new PublishingErrand.Hide(to, epoch, own.stream().map(PartFile::part).toList())));
       Map<String, String> tickets = new TreeMap<>();
       publishers.run(errands).values().forEach(tickets::putAll);
-      // A node that could not hide its files would only hold up their showing.
-      files.values().removeIf(own -> !tickets.containsKey(own.getFirst().name()));
       return tickets;
-    }
-
-    @Override
-    public Set<String> show(long madeMillis, Map<String, String> tickets) throws IOException {
-      Map<Integer, PublishingErrand.Show> errands = new TreeMap<>();
-      files.forEach((place, own) -> {
-        Map<String, String> some = new TreeMap<>();
-        for (PartFile file : own) {
-          some.compute(file.name(), (name, _) -> tickets.get(name));
-        }
-        errands.put(place, new PublishingErrand.Show(to, epoch, madeMillis, some));
-      });
-      errands.keySet().retainAll(publishers.run(new TreeMap<>(errands)).keySet());
-      return errands.values().stream()
-          .flatMap(done -> done.tickets().keySet().stream())
-          .collect(Collectors.toSet());
     }
   }
 

@@ -6,6 +6,7 @@ import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.OutputFolder;
+import dev.reprise.store.manifest.UnusedTickets;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -35,6 +36,7 @@ public final class NodeOutputs implements AutoCloseable {
   public final KeptParts kept;
   final Store store;
   final OpenFolders folders;
+  final UnusedTickets unusedTickets = new UnusedTickets();
   private final OpenSinks sinks;
   private final LongSupplier millis;
   private final Map<Key, EarlyCopy> copies = new LinkedHashMap<>();
@@ -82,13 +84,6 @@ public final class NodeOutputs implements AutoCloseable {
     return switch (errand) {
       case PublishingErrand.Hide hide ->
           folders.use(hide.to(), (folder, _) -> hide(folder, hide, threads, progress));
-      case PublishingErrand.Show show ->
-          folders.use(
-              show.to(),
-              (folder, _) -> {
-                folder.show(show.epoch(), show.madeMillis(), show.tickets(), threads);
-                return Map.of();
-              });
       case PublishingErrand.Send send -> {
         sinks.send(send, opener, progress);
         yield Map.of();

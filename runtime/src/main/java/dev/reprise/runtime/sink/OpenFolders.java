@@ -6,10 +6,12 @@ import dev.reprise.runtime.connect.OutputUrl;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.OutputFolder;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The output folders that a node helps with, which its threads share while they are in use. */
@@ -36,6 +38,7 @@ final class OpenFolders {
   private final NodeOutputs.Opener opener;
   private final LongSupplier millis;
   private final Map<Destination, Open> open = new HashMap<>();
+  private final List<Open> retired = new ArrayList<>();
 
   OpenFolders(Store store, NodeOutputs.Opener opener, LongSupplier millis) {
     this.store = store;
@@ -58,8 +61,18 @@ final class OpenFolders {
     }
     try {
       return use.with(taken.folder, taken.place);
+    } catch (IOException e) {
+      retire(to, taken);
+      throw e;
     } finally {
       giveBack(taken);
+    }
+  }
+
+  /** The next use joins the folder afresh, since a leader may have claimed another at its URL. */
+  private synchronized void retire(Destination to, Open failed) {
+    if (open.remove(to, failed)) {
+      retired.add(failed);
     }
   }
 
@@ -87,9 +100,12 @@ final class OpenFolders {
   synchronized List<Store> takeIdle(boolean all) {
     long now = millis.getAsLong();
     List<Open> idle =
-        open.values().stream()
-            .filter(each -> all || (each.users == 0 && now - each.usedAt > IDLE_MILLIS))
+        Stream.concat(
+                open.values().stream().filter(each -> all || now - each.usedAt > IDLE_MILLIS),
+                retired.stream())
+            .filter(each -> all || each.users == 0)
             .toList();
+    retired.removeAll(idle);
     open.values().removeAll(idle);
     return idle.stream().map(each -> each.place).toList();
   }

@@ -3,7 +3,6 @@ package dev.reprise.runtime.sink;
 import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.store.manifest.Submission;
 import java.util.List;
-import java.util.Map;
 
 /**
  * A piece of publishing a committed epoch, which a leader gives to a node. Any node can do any, and
@@ -14,10 +13,6 @@ public sealed interface PublishingErrand {
 
   /** Have a hidden copy of each part in the folder, and give their tickets. */
   record Hide(Destination to, long epoch, List<OutgoingPart> parts) implements PublishingErrand {}
-
-  /** Bring these copies, which the epoch's mark names, into view. */
-  record Show(Destination to, long epoch, long madeMillis, Map<String, String> tickets)
-      implements PublishingErrand {}
 
   /**
    * Give these parts, which make up whole shares, to a {@link ParallelSink}.

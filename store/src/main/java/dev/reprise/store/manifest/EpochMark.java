@@ -20,8 +20,11 @@ import org.jspecify.annotations.Nullable;
  * @param committedMillis when the epoch committed, or 0 if that is not known
  * @param madeMillis when the oldest copy was begun
  * @param tickets by each file's name, what brings its copy into view
+ * @param sample one of the epoch's files, which tells whether a reader moves them away. Release
+ *     0.3.0 left it out
  */
-record EpochMark(long committedMillis, long madeMillis, Map<String, String> tickets) {
+record EpochMark(
+    long committedMillis, long madeMillis, Map<String, String> tickets, @Nullable String sample) {
   /** {@code files} are the epoch's, if its tickets are wanted. */
   static EpochMark parse(String name, byte[] bytes, Collection<String> files) throws Damaged {
     String text = new String(bytes, UTF_8).strip();
@@ -32,7 +35,7 @@ record EpochMark(long committedMillis, long madeMillis, Map<String, String> tick
     for (String file : text.isEmpty() ? Set.<String>of() : new TreeSet<>(files)) {
       tickets.put(file, name + "-" + text + "-" + Layout.number(tickets.size()));
     }
-    return new EpochMark(0, 0, tickets);
+    return new EpochMark(0, 0, tickets, null);
   }
 
   @Nullable Instant committed() {
@@ -41,6 +44,6 @@ record EpochMark(long committedMillis, long madeMillis, Map<String, String> tick
 
   /** The same, once every file has been shown. */
   EpochMark spent() {
-    return new EpochMark(committedMillis, madeMillis, Map.of());
+    return new EpochMark(committedMillis, madeMillis, Map.of(), sample);
   }
 }

@@ -1,11 +1,14 @@
 package dev.reprise.store.manifest;
 
 import dev.reprise.store.Content;
+import dev.reprise.store.Damaged;
 import dev.reprise.store.RenamingStore;
+import dev.reprise.store.manifest.OutputFolder.Outcome;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Executor;
@@ -40,9 +43,32 @@ record HiddenCopies(RenamingStore folder) implements OutputFolder.Hiding {
   }
 
   @Override
-  public void show(String mark, EpochMark marked, Executor threads) throws IOException {
+  public Map<String, Outcome> show(
+      String mark, Map<String, String> tickets, Set<String> unused, Executor threads)
+      throws IOException {
     Map<String, String> moves = new LinkedHashMap<>();
-    new TreeMap<>(marked.tickets()).forEach((file, hidden) -> moves.put(hidden, file));
-    folder.rename(moves);
+    for (var ticket : new TreeMap<>(tickets).entrySet()) {
+      if (!OutputFolder.isNoteOf(mark, ticket.getValue()) || !ticket.getKey().matches("\\w[^/]*")) {
+        throw new Damaged(mark + " in " + folder.url() + " names a file that is not its own");
+      }
+      moves.put(ticket.getValue(), ticket.getKey());
+    }
+    // A rename is one step, so one that fails leaves no doubt.
+    Set<String> own = Set.copyOf(unused);
+    unused.clear();
+    Set<String> absent = folder.rename(moves);
+    Map<String, Outcome> outcomes = new TreeMap<>();
+    for (var move : moves.entrySet()) {
+      String hidden = move.getKey();
+      if (!absent.contains(hidden)) {
+        outcomes.put(move.getValue(), Outcome.SHOWN);
+      } else if (own.contains(hidden) && !folder.has(move.getValue())) {
+        unused.add(hidden);
+        outcomes.put(move.getValue(), Outcome.LOST);
+      } else {
+        outcomes.put(move.getValue(), Outcome.GONE);
+      }
+    }
+    return outcomes;
   }
 }

@@ -34,7 +34,7 @@ public final class Layout {
     return pipeline(pipeline) + "code/" + sha256 + ".jar";
   }
 
-  /** Holds an object for each output folder that the pipeline has published to. */
+  /** Holds an object for each output folder that a leader of the pipeline has claimed. */
   public static String folders(String pipeline) {
     return pipeline(pipeline) + "folders/";
   }

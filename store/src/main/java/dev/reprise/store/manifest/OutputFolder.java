@@ -1,27 +1,23 @@
 package dev.reprise.store.manifest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.reprise.store.Content;
 import dev.reprise.store.Deferring;
 import dev.reprise.store.Json;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.RenamingStore;
 import dev.reprise.store.Store;
-import dev.reprise.store.StoreFull;
-import dev.reprise.store.StoreIdentity;
-import dev.reprise.store.Stores;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * .owner             which pipeline of that name may publish here
+ * .anchor-ID/        in a directory, what tells it from any other: see {@link FolderClaim}
  * OUTPUT/.EPOCH      the mark: earlier epochs are out, and these copies of this one's files count
  * OUTPUT/.EPOCH-ID   in a directory, a copy that waits to be renamed into view
  * </pre>
@@ -37,28 +34,27 @@ import org.jspecify.annotations.Nullable;
  * <p>Any node may write a hidden copy of a file at any time, even before its epoch commits, and
  * gets a ticket that no other copy has. The mark, which only one leader can create, names a ticket
  * for each file. Showing a copy uses its ticket up, so each file appears once however many try.
- *
- * <p>A path can come to lead elsewhere, as when a mount drops. So the store notes each folder that
- * has been published to, and from then on only one that has the owner's object will do.
+ * Only leaders show copies, so that each knows what it has asked for: see {@link Showing}.
  */
 public final class OutputFolder {
-  private final Store store;
-  private final String pipeline;
+  /** What follows {@link #marks} in the name of a mark, or of what belongs to one. */
+  private static final Pattern NOTE = Pattern.compile("\\d{" + Layout.DIGITS + "}(-[^/]+)?");
+
+  private final FolderClaim claim;
   private final Store folder;
   private final Hiding hiding;
   private final String marks;
+  private final UnusedTickets unusedTickets;
 
   /** Whether this instance's own mark counted last time, so that no other try is likely. */
   private boolean alone;
 
-  private boolean noted;
-
-  private OutputFolder(Store store, String pipeline, String output, Store folder)
+  private OutputFolder(FolderClaim claim, String pipeline, String output, UnusedTickets unused)
       throws IOException {
-    this.store = store;
-    this.pipeline = pipeline;
-    this.folder = folder;
-    marks = hidden(pipeline) + output + "/.";
+    this.claim = claim;
+    folder = claim.folder();
+    unusedTickets = unused;
+    marks = FolderClaim.hidden(pipeline) + output + "/.";
     hiding =
         switch (folder) {
           case RenamingStore renaming -> new HiddenCopies(renaming);
@@ -67,11 +63,19 @@ public final class OutputFolder {
         };
   }
 
+  /** What came of trying to show a copy. */
+  enum Outcome {
+    SHOWN,
+    /** It was not there, and another leader may have shown it. */
+    GONE,
+    /** Neither it nor its file was there, though this node answers for it. */
+    LOST,
+    /** It has not been shown, and can't be. */
+    SPOILT
+  }
+
   /** A way to write files unseen, so that each copy can then come into view only once. */
   interface Hiding {
-    /** Throws if the server would show a copy twice. No other object has that hidden name. */
-    default void probe(String name) throws IOException {}
-
     /** Writes a new copy, and returns its ticket. */
     String hide(String mark, String file, Content content) throws IOException;
 
@@ -80,17 +84,20 @@ public final class OutputFolder {
 
     /**
      * A path may lead to another directory on each node, where a copy that is absent would pass for
-     * one that was shown. So the leader looks for each copy, and renames them all itself.
+     * one that was shown. So the leader looks for each copy.
      */
     boolean isAPath();
 
     void discard(String file, String ticket) throws IOException;
 
-    /** Shows whichever of these copies, all or some of the mark's, are still hidden. */
-    void show(String mark, EpochMark marked, Executor threads) throws IOException;
-
-    /** Follows once all of the mark's copies have been shown. */
-    default void shown(String mark, EpochMark marked) throws IOException {}
+    /**
+     * Shows whichever of a mark's copies are still hidden, and says how it went for each file.
+     *
+     * @param unused see {@link UnusedTickets}. This keeps it up to date, even if it throws
+     */
+    Map<String, Outcome> show(
+        String mark, Map<String, String> tickets, Set<String> unused, Executor threads)
+        throws IOException;
 
     /** Once the files are out, clears away other copies that are not among the marks. */
     default void discardOthers(Collection<String> files, Executor threads) {}
@@ -106,9 +113,6 @@ public final class OutputFolder {
   public interface Helpers {
     /** Returns the tickets of hidden copies of any of the files, by name. */
     Map<String, String> hide() throws IOException;
-
-    /** Has copies {@link OutputFolder#show shown}, and returns the names of the files that were. */
-    Set<String> show(long madeMillis, Map<String, String> tickets) throws IOException;
   }
 
   /** The folder belongs to a pipeline of the same name on another store. */
@@ -118,37 +122,46 @@ public final class OutputFolder {
     public Taken(Store folder, String pipeline) {
       super(
           "%s is in use by another pipeline called %s; choose another folder or another name, or delete its files and %s there if it is gone for good"
-              .formatted(folder.url(), pipeline, hidden(pipeline)));
+              .formatted(folder.url(), pipeline, FolderClaim.hidden(pipeline)));
     }
   }
 
   /** Takes the folder for the pipeline of that name in {@code store}. It may be repeated. */
   public static OutputFolder claim(Store store, String pipeline, String output, Store folder)
       throws IOException {
-    var claimed = new OutputFolder(store, pipeline, output, folder);
-    boolean known = store.has(claimed.note());
-    if (known) {
-      claimed.checkThere();
+    var claim = new FolderClaim(store, pipeline, folder);
+    claim.take();
+    return new OutputFolder(claim, pipeline, output, new UnusedTickets());
+  }
+
+  /**
+   * The same for a leader. From then on, no other folder at that URL will do.
+   *
+   * @param inherited whether an earlier release has run the pipeline with this folder
+   */
+  public static OutputFolder lead(
+      Store store,
+      String pipeline,
+      String output,
+      Store folder,
+      boolean inherited,
+      UnusedTickets unused)
+      throws IOException {
+    var claim = new FolderClaim(store, pipeline, folder);
+    if (inherited) {
+      claim.inherit();
     }
-    String probe = hidden(pipeline) + ".probe-" + UUID.randomUUID();
-    Stores.probeCreate(folder, probe, "publish an epoch");
-    claimed.hiding.probe(probe);
-    if (known) {
-      return join(store, pipeline, output, folder);
-    }
-    if (!folder.create(owner(pipeline), StoreIdentity.of(store).getBytes(UTF_8))) {
-      throw new Taken(folder, pipeline);
-    }
-    return claimed;
+    claim.take();
+    claim.note();
+    return new OutputFolder(claim, pipeline, output, unused);
   }
 
   /** Opens, for a helper, a folder that has been claimed. */
   public static OutputFolder join(Store store, String pipeline, String output, Store folder)
       throws IOException {
-    if (!new String(folder.read(owner(pipeline)), UTF_8).equals(StoreIdentity.of(store))) {
-      throw new Taken(folder, pipeline);
-    }
-    return new OutputFolder(store, pipeline, output, folder);
+    var claim = new FolderClaim(store, pipeline, folder);
+    claim.join();
+    return new OutputFolder(claim, pipeline, output, new UnusedTickets());
   }
 
   /** Whether anything has been published here, even if it has been moved away. */
@@ -161,7 +174,7 @@ public final class OutputFolder {
     return hiding.hide(mark(epoch), file, content);
   }
 
-  /** Whether a copy is still there. A mark would take one that is not for one that was shown. */
+  /** Whether a copy is still there. */
   public boolean holds(String file, String ticket) throws IOException {
     return hiding.holds(file, ticket);
   }
@@ -169,12 +182,6 @@ public final class OutputFolder {
   /** Deletes a copy whose ticket no leader has been given. */
   public void discard(String file, String ticket) throws IOException {
     hiding.discard(file, ticket);
-  }
-
-  /** Shows some of the copies that an epoch's mark names, unless they have been shown. */
-  public void show(long epoch, long madeMillis, Map<String, String> tickets, Executor threads)
-      throws IOException {
-    hiding.show(mark(epoch), new EpochMark(0, madeMillis, tickets), threads);
   }
 
   /**
@@ -190,10 +197,7 @@ public final class OutputFolder {
       Helpers helpers,
       Executor threads)
       throws IOException {
-    noteUse();
-    if (hiding.isAPath()) {
-      checkThere();
-    }
+    claim.note();
     String mark = mark(epoch);
     List<String> notes = notes();
     String newest = newestMark(notes);
@@ -203,70 +207,69 @@ public final class OutputFolder {
     }
     boolean wasAlone = alone;
     alone = false;
+    if (newest.compareTo(mark) > 0 && !notes.contains(mark)) {
+      return;
+    }
+    Set<String> unused = unusedTickets.of(folder.url() + marks, mark);
+    var showing = new Showing(folder, hiding, mark, notes, unused);
     boolean allHelped = false;
     EpochMark own = null;
     if (newest.compareTo(mark) < 0) {
+      Map<String, Content> due = new TreeMap<>(files);
+      Set<String> inDoubt = Showing.inDoubt(mark, notes);
+      due.keySet().removeIf(file -> !inDoubt.isEmpty() && !inDoubt.contains(file));
       var made =
           new EpochMark(
-              committed.toEpochMilli(), System.currentTimeMillis(), new ConcurrentHashMap<>());
-      allHelped = gather(made.tickets(), epoch, files, helpers, threads);
+              committed.toEpochMilli(),
+              System.currentTimeMillis(),
+              new ConcurrentHashMap<>(),
+              due.keySet().stream().findFirst().orElse(null));
+      allHelped = gather(made.tickets(), epoch, due, helpers, threads) && inDoubt.isEmpty();
+      unused.addAll(made.tickets().values());
       own = folder.create(mark, Json.bytes(made)) ? made : null;
-    } else if (!notes.contains(mark)) {
-      return;
     }
     EpochMark named = own != null ? own : read(mark, files.keySet());
     commits.check(epoch, named.committed());
     // A slow leader may have re-created a deleted mark, so look for a later one after reading.
-    notes = notes();
+    notes = notesWith(mark);
     newest = newestMark(notes);
-    if (newest.compareTo(mark) < 0) {
-      throw new IOException(
-          "a listing of " + folder.url() + " lacks " + mark + " and any later mark");
-    }
-    boolean counts = newest.equals(mark);
-    if (counts && !named.tickets().isEmpty()) {
-      Map<String, String> left = new TreeMap<>(named.tickets());
-      if (!hiding.isAPath()) {
-        left.keySet().removeAll(helpers.show(named.madeMillis(), named.tickets()));
+    if (newest.equals(mark) && !named.tickets().isEmpty()) {
+      show(showing, mark, named, files, threads);
+      // It tells a leader that made the mark, and then stalled, where its copies went.
+      if (own == null || !hiding.isAPath()) {
+        folder.put(mark, ByteBuffer.wrap(Json.bytes(named.spent())));
       }
-      show(epoch, named.madeMillis(), left, threads);
-      hiding.shown(mark, named);
     }
-    if (hiding.isAPath()) {
-      checkThere();
-    }
-    alone = own != null && counts;
+    alone = own != null && newest.equals(mark);
     if (!(wasAlone && alone && allHelped)) {
       hiding.discardOthers(files.keySet(), threads);
     }
-    Set<String> used = counts ? Set.copyOf(named.tickets().values()) : Set.of();
+    Set<String> used = newest.equals(mark) ? Set.copyOf(named.tickets().values()) : Set.of();
     for (String name : notes) {
-      if (name.compareTo(newest) < 0 || (name.startsWith(mark + "-") && !used.contains(name))) {
+      if (name.compareTo(newest) < 0 || (isNoteOf(mark, name) && !used.contains(name))) {
         folder.delete(name);
       }
     }
   }
 
-  private String note() {
-    return Layout.folders(pipeline) + UUID.nameUUIDFromBytes(folder.url().getBytes(UTF_8));
-  }
-
-  private void noteUse() throws IOException {
-    try {
-      if (!noted) {
-        store.put(note(), ByteBuffer.wrap(folder.url().getBytes(UTF_8)));
-        noted = true;
-      }
-    } catch (StoreFull _) {
-      // Publishing is what frees staged output, so the note waits for a later epoch.
+  private void show(
+      Showing showing, String mark, EpochMark named, Map<String, Content> files, Executor threads)
+      throws IOException {
+    Map<String, Outcome> outcomes = showing.show(named, files, threads);
+    if (outcomes.values().stream().allMatch(Outcome.SHOWN::equals)) {
+      return;
     }
-  }
-
-  private void checkThere() throws IOException {
-    if (!folder.has(owner(pipeline))) {
-      throw new IOException(
-          "%s lacks %s, so it is not the folder that this pipeline has published to, as when a mount drops or the nodes do not share it. Put it back. If it was emptied on purpose, delete %s in the store"
-              .formatted(folder.url(), owner(pipeline), note()));
+    // One listing must have the mark and none of its copies, as the folder may have been away.
+    List<String> notes = notesWith(mark);
+    if (!newestMark(notes).equals(mark)) {
+      return;
+    }
+    if (!Collections.disjoint(Set.copyOf(notes), named.tickets().values())) {
+      throw new IOException(folder.url() + " was away while its files were being shown");
+    }
+    Set<String> doubtful = showing.doubtful(named, outcomes, notes);
+    if (!doubtful.isEmpty() && !read(mark, files.keySet()).tickets().isEmpty()) {
+      throw showing.ask(doubtful, notes);
     }
   }
 
@@ -299,6 +302,11 @@ public final class OutputFolder {
     return marks + Layout.number(epoch);
   }
 
+  /** Whether the name is that of a copy or a note which belongs to the mark. */
+  static boolean isNoteOf(String mark, String name) {
+    return name.startsWith(mark + "-") && name.indexOf('/', mark.length()) < 0;
+  }
+
   private EpochMark read(String mark, Set<String> files) throws IOException {
     return EpochMark.parse(mark, folder.read(mark), files);
   }
@@ -309,17 +317,23 @@ public final class OutputFolder {
         .reduce("", (_, later) -> later);
   }
 
+  private List<String> notesWith(String mark) throws IOException {
+    List<String> notes = notes();
+    if (newestMark(notes).compareTo(mark) < 0) {
+      throw new IOException(
+          "a listing of " + folder.url() + " lacks " + mark + " and any later mark");
+    }
+    return notes;
+  }
+
+  /** The marks and what belongs to them. Whatever else is there is somebody else's. */
   private List<String> notes() throws IOException {
     // MinIO refuses a prefix whose last part is a dot.
     String inside = marks.substring(0, marks.length() - 1);
-    return folder.list(inside, "").stream().map(Store.Listed::name).toList();
-  }
-
-  private static String owner(String pipeline) {
-    return hidden(pipeline) + ".owner";
-  }
-
-  private static String hidden(String pipeline) {
-    return ".reprise/" + pipeline + "/";
+    return folder.list(inside, "").stream()
+        .map(Store.Listed::name)
+        .filter(name -> name.startsWith(marks))
+        .filter(name -> NOTE.matcher(name.substring(marks.length())).matches())
+        .toList();
   }
 }

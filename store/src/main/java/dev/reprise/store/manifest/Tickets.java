@@ -2,15 +2,15 @@ package dev.reprise.store.manifest;
 
 import dev.reprise.store.Content;
 import dev.reprise.store.Deferring;
-import dev.reprise.store.Json;
 import dev.reprise.store.Parallel;
+import dev.reprise.store.manifest.OutputFolder.Outcome;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,13 +20,10 @@ record Tickets(Deferring folder) implements OutputFolder.Hiding {
   private static final Logger LOG = LoggerFactory.getLogger(Tickets.class);
 
   /**
-   * A server may discard tickets by itself after a day, and those look like ones that were used.
+   * Throws if the server would show a copy twice. Amazon answers a second completion with success,
+   * which must not bring the file back. No other object has that hidden name.
    */
-  private static final long TRUSTED_MILLIS = Duration.ofHours(20).toMillis();
-
-  /** Amazon answers a second completion with success, which must not bring the file back. */
-  @Override
-  public void probe(String name) throws IOException {
+  void probe(String name) throws IOException {
     String ticket = folder.defer(name, target -> target.put(ByteBuffer.allocate(1)));
     folder.redeem(name, ticket);
     folder.delete(name);
@@ -45,35 +42,35 @@ record Tickets(Deferring folder) implements OutputFolder.Hiding {
   }
 
   @Override
-  public void show(String mark, EpochMark marked, Executor threads) throws IOException {
-    Set<String> doubtful = new ConcurrentSkipListSet<>();
+  public Map<String, Outcome> show(
+      String mark, Map<String, String> tickets, Set<String> unused, Executor threads)
+      throws IOException {
+    Map<String, Outcome> outcomes = new ConcurrentSkipListMap<>();
     Parallel.forEach(
         threads,
-        List.copyOf(marked.tickets().entrySet()),
-        ticket -> {
-          if (!folder.redeem(ticket.getKey(), ticket.getValue())
-              && System.currentTimeMillis() - marked.madeMillis() > TRUSTED_MILLIS
-              && !folder.has(ticket.getKey())) {
-            doubtful.add(ticket.getKey());
-          }
-        });
-    if (!doubtful.isEmpty()) {
-      throw new IOException(
-          ("can't tell whether %s in %s appeared and moved away, or expired unseen. If a reader has"
-                  + " had each, replace %s there with an empty object. If not, delete that, and"
-                  + " all the files of its epoch are written again")
-              .formatted(String.join(", ", doubtful), folder.url(), mark));
+        List.copyOf(tickets.entrySet()),
+        each -> outcomes.put(each.getKey(), show(each.getKey(), each.getValue(), unused)));
+    return outcomes;
+  }
+
+  private Outcome show(String file, String ticket, Set<String> unused) throws IOException {
+    // It stays there if the request has no answer.
+    boolean anothers = unused.add(ticket);
+    try {
+      boolean shown = folder.redeem(file, ticket);
+      if (shown || anothers || folder.has(file)) {
+        unused.remove(ticket);
+        return shown || !anothers ? Outcome.SHOWN : Outcome.GONE;
+      }
+      return Outcome.LOST;
+    } catch (Deferring.Spoilt _) {
+      return folder.has(file) ? Outcome.SHOWN : Outcome.SPOILT;
     }
   }
 
   @Override
   public boolean isAPath() {
     return false;
-  }
-
-  @Override
-  public void shown(String mark, EpochMark marked) throws IOException {
-    folder.put(mark, ByteBuffer.wrap(Json.bytes(marked.spent())));
   }
 
   @Override

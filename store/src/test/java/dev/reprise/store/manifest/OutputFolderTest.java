@@ -8,9 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Content;
 import dev.reprise.store.DirectoryStore;
+import dev.reprise.store.Json;
 import dev.reprise.store.MemoryStore;
+import dev.reprise.store.Parallel;
 import dev.reprise.store.RenamingStore;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoreIdentity;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -24,8 +27,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,7 +87,10 @@ class OutputFolderTest {
       }
       takeFiles(folder);
       assertThat(taken).as("stalled at call %d", call).hasSize(2 * epochs).doesNotHaveDuplicates();
-      assertThat(folder.list("", "")).as("the owner and one mark").hasSize(2);
+      assertThat(folder.list("", ""))
+          .filteredOn(object -> !object.name().endsWith("/.anchor"))
+          .as("the owner and one mark")
+          .hasSize(2);
     }
   }
 
@@ -122,7 +128,7 @@ class OutputFolderTest {
 
   @Test
   void aFolderThatGoesAwayAtAnyMomentLosesNoFile(@TempDir Path dir) throws IOException {
-    for (int call = 0; call < 60; call++) {
+    for (int call = 0; call < 90; call++) {
       Path path = dir.resolve("out" + call);
       Path away = dir.resolve("away" + call);
       Store folder = new DirectoryStore(path);
@@ -133,6 +139,7 @@ class OutputFolderTest {
         assertThatIOException()
             .isThrownBy(() -> publish(folder, "out", 2))
             .withMessageContaining("not the folder that this pipeline has published to");
+        assertThat(filesUnder(path)).as("beneath the mount").noneMatch(it -> it.startsWith("p-"));
         putBack(away, path);
         publish(folder, "out", 2);
       }
@@ -142,6 +149,147 @@ class OutputFolderTest {
       taken.clear();
       takeFiles(folder);
       assertThat(taken).containsExactly("p-out-1-0", "p-out-1-1", "p-out-2-0", "p-out-2-1");
+    }
+  }
+
+  @Test
+  void aFolderThatIsAwayOnlyWhileItsFilesAreShownLosesNone(@TempDir Path dir) throws IOException {
+    Path path = dir.resolve("out");
+    Path away = dir.resolve("away");
+    Store folder = new DirectoryStore(path);
+    Store flapping =
+        watched(
+            folder,
+            call -> {
+              if (call.equals("rename")) {
+                Files.move(path, away);
+              } else if (Files.exists(away)) {
+                putBack(away, path);
+              }
+            });
+    assertThatIOException().isThrownBy(() -> publish(flapping, "out", 1));
+    putBack(away, path);
+    publish(folder, "out", 1);
+    takeFiles(folder);
+    assertThat(taken).containsExactly("p-out-1-0", "p-out-1-1");
+  }
+
+  @Test
+  void aFolderThatHasHadNoFileYetIsNotTakenForItsMountPoint(@TempDir Path dir) throws IOException {
+    Path path = dir.resolve("out");
+    Store folder = new DirectoryStore(path);
+    OutputFolder.claim(store, "p", "out", folder);
+    Files.move(path, dir.resolve("claimed by mistake"));
+    lead(folder, "out", false);
+    Files.move(path, dir.resolve("away"));
+
+    assertThatIOException()
+        .isThrownBy(() -> publish(folder, "out", 1))
+        .withMessageContaining("mount");
+    Files.move(dir.resolve("claimed by mistake"), path);
+    assertThatIOException()
+        .isThrownBy(() -> publish(folder, "out", 1))
+        .withMessageContaining("mount");
+    assertThat(folder.list("p-", "")).isEmpty();
+  }
+
+  @Test
+  void aFolderThatAnEarlierReleaseUsedIsNotTakenForItsMountPoint(@TempDir Path dir)
+      throws IOException {
+    Store folder = new DirectoryStore(dir);
+    for (int leader = 0; leader < 2; leader++) {
+      assertThatIOException()
+          .isThrownBy(() -> lead(folder, "out", true))
+          .withMessageContaining("mount");
+    }
+    assertThat(dir).isEmptyDirectory();
+
+    store.delete(store.list(Layout.folders("p"), "").getFirst().name());
+    lead(folder, "out", true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".owner", "file"})
+  void aFolderThatAnEarlierReleaseUsedIsKnownByWhatThatLeft(String left, @TempDir Path dir)
+      throws IOException {
+    Store folder = new DirectoryStore(dir);
+    folder.create(
+        left.equals("file") ? "p-e0000000001-a1-x-t0-p000000.jsonl" : ".reprise/p/.owner",
+        StoreIdentity.of(store).getBytes(UTF_8));
+    lead(folder, "out", true);
+    publish(folder, "out", 2);
+    assertThat(folder.list("p-out-2", "")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCopyThatIsDeletedOnceItIsMarkedStopsTheOutputUntilSomeoneSays(
+      boolean seen, @TempDir Path dir) throws IOException {
+    Store folder = new DirectoryStore(dir);
+    String mark = ".reprise/p/out/.0000000001";
+    Store cleaned =
+        watched(
+            folder,
+            call -> {
+              if (call.equals("rename")) {
+                var marked = EpochMark.parse(mark, folder.read(mark), List.of());
+                folder.delete(marked.tickets().get("p-out-1-1"));
+              }
+            });
+    for (Store leaders : List.of(cleaned, folder)) {
+      assertThatIOException()
+          .isThrownBy(() -> publish(leaders, "out", 1))
+          .withMessageContainingAll("can't tell whether p-out-1-1 in", mark);
+      takeFiles(folder);
+    }
+    if (seen) {
+      folder.put(mark);
+    } else {
+      folder.delete(mark);
+    }
+    publish(folder, "out", 1);
+    takeFiles(folder);
+    assertThat(taken).isEqualTo(seen ? List.of("p-out-1-0") : List.of("p-out-1-0", "p-out-1-1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".reprise", ".reprise/p", ".reprise/p/out", ".reprise/p/out/.0"})
+  void nothingBehindALinkIsTouched(String link, @TempDir Path dir) throws IOException {
+    Path path = dir.resolve("out");
+    Path elsewhere = dir.resolve("elsewhere");
+    Store folder = new DirectoryStore(path);
+    publish(folder, "out", 1);
+    Files.createDirectories(path.resolve(link));
+    Files.createSymbolicLink(path.resolve(link), Files.move(path.resolve(link), elsewhere));
+    Files.writeString(elsewhere.resolve(".0000000000"), "another's");
+    List<String> before = filesUnder(elsewhere);
+
+    if (link.endsWith("0")) {
+      publish(folder, "out", 2);
+    } else {
+      assertThatIOException()
+          .isThrownBy(() -> publish(folder, "out", 2))
+          .withMessageContaining(link + " is a symbolic link");
+    }
+    assertThat(filesUnder(elsewhere)).isEqualTo(before);
+  }
+
+  @Test
+  void aMarkThatNamesOtherFilesMovesNone(@TempDir Path dir) throws IOException {
+    Store folder = new DirectoryStore(dir);
+    folder.put("another/file");
+    var forged = new EpochMark(1, 1, Map.of("p-out-1-0", "another/file"), null);
+    folder.create(".reprise/p/out/.0000000001", Json.bytes(forged));
+    assertThatIOException().isThrownBy(() -> publish(folder, "out", 1));
+    assertThat(folder.has("another/file")).isTrue();
+  }
+
+  private static List<String> filesUnder(Path folder) throws IOException {
+    try (Stream<Path> all = Files.exists(folder) ? Files.walk(folder) : Stream.of()) {
+      return all.filter(Files::isRegularFile)
+          .map(it -> folder.relativize(it) + "")
+          .sorted()
+          .toList();
     }
   }
 
@@ -177,8 +325,10 @@ class OutputFolderTest {
             Proxy.newProxyInstance(
                 Store.class.getClassLoader(),
                 new Class<?>[] {RenamingStore.class},
-                (_, method, arguments) -> {
-                  if (!method.getName().equals("create")) {
+                (proxy, method, arguments) -> {
+                  if (method.getName().equals("withoutLinks")) {
+                    return proxy;
+                  } else if (!method.getName().equals("create")) {
                     return method.invoke(folder, arguments);
                   }
                   folder.put((String) arguments[0], ByteBuffer.wrap((byte[]) arguments[1]));
@@ -188,7 +338,7 @@ class OutputFolderTest {
         .isThrownBy(() -> OutputFolder.claim(new MemoryStore(), "p", "out", careless))
         .withMessageContaining("ignores create-if-absent");
     assertThat(folder.read(".reprise/p/.owner")).isEqualTo(owner);
-    assertThat(folder.list("", "")).hasSize(1);
+    assertThat(folder.list("", "")).as("the owner and the anchor").hasSize(2);
   }
 
   @ParameterizedTest
@@ -218,6 +368,10 @@ class OutputFolderTest {
     assertThat(taken).containsExactly("p-out-1-1");
   }
 
+  private OutputFolder lead(Store folder, String output, boolean inherited) throws IOException {
+    return OutputFolder.lead(store, "p", output, folder, inherited, new UnusedTickets());
+  }
+
   private void publish(Store folder, String output, int epoch) throws IOException {
     Map<String, Content> files = new HashMap<>();
     for (int part = 0; part < 2; part++) {
@@ -226,7 +380,7 @@ class OutputFolderTest {
       store.put(name, bytes);
       files.put(name, target -> target.copy(store, Checked.describe(name, bytes)));
     }
-    OutputFolder.claim(store, "p", output, folder)
+    lead(folder, output, false)
         .publish(
             epoch,
             Instant.ofEpochMilli(epoch),
@@ -236,26 +390,14 @@ class OutputFolderTest {
             Runnable::run);
   }
 
-  /** Another node hides and shows the first file, and leaves the rest to the leader. */
+  /** Another node hides the first file, and leaves the rest to the leader. */
   private OutputFolder.Helpers helper(
       Store folder, String output, int epoch, Map<String, Content> files) {
     String first = Collections.min(files.keySet());
-    return new OutputFolder.Helpers() {
-      @Override
-      public Map<String, String> hide() throws IOException {
-        return Map.of(first, joined().hide(epoch, first, files.get(first)));
-      }
-
-      @Override
-      public Set<String> show(long madeMillis, Map<String, String> tickets) throws IOException {
-        joined().show(epoch, madeMillis, Map.of(first, tickets.get(first)), Runnable::run);
-        return Set.of(first);
-      }
-
-      private OutputFolder joined() throws IOException {
-        return OutputFolder.join(store, "p", output, folder);
-      }
-    };
+    return () ->
+        Map.of(
+            first,
+            OutputFolder.join(store, "p", output, folder).hide(epoch, first, files.get(first)));
   }
 
   /** As a reader that moves files away. */
@@ -269,16 +411,26 @@ class OutputFolderTest {
 
   private static Store interrupted(Store folder, int beforeCall, Interruption interruption) {
     var calls = new AtomicInteger();
+    return watched(
+        folder,
+        _ -> {
+          if (calls.getAndIncrement() == beforeCall) {
+            interruption.run();
+          }
+        });
+  }
+
+  /** Tells the watcher of each call before it is made, also of those to the folder's views. */
+  private static Store watched(Store folder, Parallel.Action<String> watcher) {
     return (Store)
         Proxy.newProxyInstance(
             Store.class.getClassLoader(),
             new Class<?>[] {RenamingStore.class},
             (_, method, arguments) -> {
-              if (calls.getAndIncrement() == beforeCall) {
-                interruption.run();
-              }
+              watcher.apply(method.getName());
               try {
-                return method.invoke(folder, arguments);
+                Object result = method.invoke(folder, arguments);
+                return result instanceof RenamingStore view ? watched(view, watcher) : result;
               } catch (InvocationTargetException e) {
                 throw e.getCause();
               }
