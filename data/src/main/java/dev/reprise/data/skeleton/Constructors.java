@@ -10,6 +10,8 @@ import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -30,9 +32,19 @@ final class Constructors {
 
   /** A recursive type is not, since the general parser counts how deep its values are. */
   static boolean areRepeatable(TargetType target) {
-    return !(target.kind() == Kind.RECORD
-            && (target.shape().isRecursive() || !onlyComputes(target.raw())))
-        && target.parts().stream().allMatch(Constructors::areRepeatable);
+    return areRepeatable(target, new HashSet<>());
+  }
+
+  private static boolean areRepeatable(TargetType target, Set<Class<?>> seen) {
+    if (target.kind() == Kind.RECORD) {
+      if (!seen.add(target.raw())) {
+        return true;
+      }
+      if (target.shape().isRecursive() || !onlyComputes(target.raw())) {
+        return false;
+      }
+    }
+    return target.parts().stream().allMatch(part -> areRepeatable(part, seen));
   }
 
   private static boolean onlyComputes(Class<?> record) {

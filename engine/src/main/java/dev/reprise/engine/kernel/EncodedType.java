@@ -7,6 +7,7 @@ import dev.reprise.data.codec.Shape;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,9 @@ import java.util.stream.IntStream;
 record EncodedType(Type type, Shape shape) {
   /** With more, a case's index would take two bytes. */
   private static final int MOST_CASES = 63;
+
+  /** Translation visits a part once for every path to it, and shared types multiply those. */
+  private static final int MOST_PARTS = 2000;
 
   Kind kind() {
     return shape.kind();
@@ -87,6 +91,18 @@ record EncodedType(Type type, Shape shape) {
 
   /** Refuses a type whose objects are not just what its shape says, all the way down. */
   void check() {
+    var left = new ArrayDeque<>(List.of(this));
+    for (int seen = 0; !left.isEmpty(); seen++) {
+      if (seen == MOST_PARTS) {
+        throw new Untranslatable(type.getTypeName() + " has over " + MOST_PARTS + " parts");
+      }
+      EncodedType part = left.remove();
+      part.checkItself();
+      left.addAll(part.parts());
+    }
+  }
+
+  private void checkItself() {
     boolean fits =
         switch (kind()) {
           case RECORD ->
@@ -109,6 +125,5 @@ record EncodedType(Type type, Shape shape) {
     if (!fits) {
       throw new Untranslatable("it has a " + type.getTypeName());
     }
-    parts().forEach(EncodedType::check);
   }
 }

@@ -179,7 +179,7 @@ final class EventModel {
     } else if (itsKey instanceof Value.Words && type.isRecord()) {
       keyAt = type.parts(interpreter, itsValue).indexOf(itsKey);
     }
-    if (keyAt >= 0 && type.types.get(keyAt).type() != keyType.type) {
+    if (keyAt >= 0 && !type.types.get(keyAt).isLike(new EncodedType(keyType.type, keyType.shape))) {
       keyAt = -1;
     }
     List<Formula> values = new ArrayList<>(key);

@@ -24,6 +24,10 @@ final class Formula implements Value {
   /** The second operand if the condition that is the first holds, and else the third. */
   record Select() implements Operation {}
 
+  /** Writing a formula's code takes some stack for each level. */
+  private static final int MOST_DEPTH = 200;
+
+  private final int depth;
   final Operation operation;
   final TypeKind kind;
   final List<Formula> operands;
@@ -32,5 +36,9 @@ final class Formula implements Value {
     this.operation = operation;
     this.kind = kind.asLoadable();
     this.operands = operands;
+    this.depth = 1 + operands.stream().mapToInt(it -> it.depth).max().orElse(0);
+    if (depth > MOST_DEPTH) {
+      throw new Untranslatable("a value takes over " + MOST_DEPTH + " steps in a row");
+    }
   }
 }

@@ -23,10 +23,8 @@ import java.lang.constant.MethodTypeDesc;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Writes a kernel's class. It names no class of the pipeline's, so its bytes say all that it does.
@@ -40,9 +38,6 @@ import java.util.Set;
  */
 final class Generator {
   private static final int FIRST_LOCAL = 4;
-
-  /** So few ways each evaluate their own formulas, which keeps fewer of them in registers. */
-  private static final int FEW_WAYS = 8;
 
   private record Outcome(List<Way.Target> targets, int result) {
     static Outcome of(Way way) {
@@ -80,9 +75,6 @@ final class Generator {
   private final CodeBuilder code;
   private final Map<Outcome, Ending> endings = new LinkedHashMap<>();
 
-  private final Map<Way, Set<Formula>> needs = new HashMap<>();
-  private boolean hoists;
-
   private Generator(Formulas formulas, CodeBuilder code) {
     this.formulas = formulas;
     this.code = code;
@@ -119,7 +111,6 @@ final class Generator {
     }
     alike.forEach((outcome, some) -> endings.put(outcome, plan(some, scope)));
 
-    hoists = ways.size() > FEW_WAYS;
     Label start = code.newBoundLabel();
     branch(ways, 0, scope.inner());
     Label handler = code.newBoundLabel();
@@ -154,52 +145,21 @@ final class Generator {
             && formula.operands.getLast().operation instanceof Formula.Constant(Integer _));
   }
 
-  /** The ways have their first {@code depth} branches in common. */
+  /**
+   * The ways have their first {@code depth} branches in common. Nothing is evaluated ahead of a
+   * branch, since the branch may be what makes it safe.
+   */
   private void branch(List<Way> ways, int depth, Scope scope) {
     if (ways.stream().allMatch(way -> way.obstacle != null)) {
       code.loadConstant(Kernel.DECLINED).ireturn();
     } else if (ways.size() == 1) {
       leave(ways.getFirst(), scope);
     } else {
-      if (hoists) {
-        hoist(ways, scope);
-      }
       int holding = (int) ways.stream().filter(way -> way.outcomes.get(depth)).count();
       Label otherwise = unless(ways.getFirst().conditions.get(depth), scope);
       branch(ways.subList(0, holding), depth + 1, scope.inner());
       code.labelBinding(otherwise);
       branch(ways.subList(holding, ways.size()), depth + 1, scope.inner());
-    }
-  }
-
-  /**
-   * Evaluates once what all these ways need. If that throws too early, the event is only declined.
-   */
-  private void hoist(List<Way> ways, Scope scope) {
-    List<Set<Formula>> all =
-        ways.stream()
-            .filter(way -> way.obstacle == null)
-            .map(way -> needs.computeIfAbsent(way, Generator::needs))
-            .toList();
-    for (Formula formula : all.size() > 1 ? all.getFirst() : Set.<Formula>of()) {
-      if (!isLoad(formula) && all.stream().allMatch(needed -> needed.contains(formula))) {
-        evaluate(formula, scope);
-      }
-    }
-  }
-
-  private static Set<Formula> needs(Way way) {
-    Set<Formula> needed = new LinkedHashSet<>();
-    way.checks.forEach(formula -> need(formula, needed));
-    values(way).forEach(formula -> need(formula, needed));
-    return needed;
-  }
-
-  private static void need(Formula formula, Set<Formula> needed) {
-    if (!needed.contains(formula)) {
-      int always = formula.operation instanceof Formula.Select ? 0 : formula.operands.size();
-      formula.operands.subList(0, always).forEach(operand -> need(operand, needed));
-      needed.add(formula);
     }
   }
 

@@ -75,9 +75,16 @@ public final class LazyKernel {
     return new LazyKernel(chain, "Timers", () -> null, model -> model.onTimer(process));
   }
 
-  /** There is a kernel only after this, and never under {@code -Dreprise.kernels=off}. */
+  /**
+   * There is a kernel only after this, and only under {@code -Dreprise.kernels=on}.
+   *
+   * <p>That switch made parcel-eta 1.16 times as fast, in three rounds that ranged from 0.98 to
+   * 1.18 (journal/figures-of-kernels.md). It is off because a fault in a translation alters records
+   * in silence (journal/bugs/new-key-corrupts-batch.md). Turn it on for a pipeline that is short of
+   * CPU, once it measures faster that way and an audit of its captures is identical.
+   */
   public void allow() {
-    untilMade = "off".equals(System.getProperty("reprise.kernels")) ? NEVER : EVENTS_BEFORE;
+    untilMade = "on".equals(System.getProperty("reprise.kernels")) ? EVENTS_BEFORE : NEVER;
   }
 
   /** The kernel, if there is one by now. */
@@ -138,7 +145,7 @@ public final class LazyKernel {
     } catch (Untranslatable e) {
       LOG.debug("{} of {} have no kernel: {}", event, chain.stage.name(), e.getMessage());
       return null;
-    } catch (RuntimeException | LinkageError e) {
+    } catch (RuntimeException | LinkageError | StackOverflowError e) {
       // The functions do the same without a kernel, so none that can't be made may stop them.
       LOG.warn("{} of {} will be handled without a kernel", event, chain.stage.name(), e);
       return null;

@@ -1,5 +1,7 @@
 package dev.reprise.engine.task;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.PipelineDefinition;
@@ -26,20 +28,28 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import javax.tools.ToolProvider;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Kernels must give what the functions themselves give: the same outputs, state, traces and
  * failures, for any records, values and batches.
  */
 class KernelsTest {
+  private static final String SWITCH = "reprise.kernels";
   private static final int SEEDS = Integer.getInteger("seeds", 12);
   private static final List<String> ALPHABETS =
       List.of("abk01", "abk01", "a\"\\\n/\u007f", "aé€\uD83D\uDE00", "a\uD800\uD55C");
@@ -47,24 +57,27 @@ class KernelsTest {
   /** Of the kernels for lines, records and timers, how many handled most of their events. */
   private final int[] used = new int[3];
 
+  @BeforeEach
+  void turnOn() {
+    System.setProperty(SWITCH, "on");
+  }
+
+  @AfterEach
+  void turnOff() {
+    System.clearProperty(SWITCH);
+  }
+
   @Test
   void kernelsChangeNothingThatCanBeSeen(@TempDir Path folder) throws Exception {
-    List<String> arguments = new ArrayList<>(List.of("-proc:none", "-d", folder.toString()));
+    Map<String, String> sources = new HashMap<>();
     for (int seed = 0; seed < SEEDS; seed++) {
-      String source = new RandomPipeline(seed).source("P" + seed);
-      arguments.add(Files.writeString(folder.resolve("P" + seed + ".java"), source).toString());
+      sources.put("P" + seed, new RandomPipeline(seed).source("P" + seed));
     }
-    var compiler = ToolProvider.getSystemJavaCompiler();
-    assertThat(compiler.run(null, null, null, arguments.toArray(String[]::new))).isZero();
-    try (var loader = new URLClassLoader(new URL[] {folder.toUri().toURL()})) {
+    try (var loader = compile(sources, folder)) {
       for (int seed = 0; seed < SEEDS; seed++) {
         var code = (PipelineDefinition) loader.loadClass("P" + seed).getConstructor().newInstance();
         List<Bytes> reads = reads(loader.loadClass("P" + seed + "$In"), seed);
-        List<Object> expected = run(code, reads, seed, false);
-        List<Object> seen = run(code, reads, seed, true);
-        for (int i = 0; i < expected.size(); i++) {
-          assertThat(seen.get(i)).as("seed %d, item %d", seed, i).isEqualTo(expected.get(i));
-        }
+        compare(code, reads, seed);
       }
     }
     assertThat(Arrays.stream(used).min().orElseThrow())
@@ -85,16 +98,68 @@ class KernelsTest {
       reads.add(Bytes.of(lines));
     }
     for (int seed = 0; seed < NestedPipelines.ALL.size(); seed++) {
-      List<Object> expected = run(NestedPipelines.ALL.get(seed), reads, seed, false);
-      List<Object> seen = run(NestedPipelines.ALL.get(seed), reads, seed, true);
-      for (int i = 0; i < expected.size(); i++) {
-        assertThat(seen.get(i)).as("pipeline %d, item %d", seed, i).isEqualTo(expected.get(i));
-      }
+      compare(NestedPipelines.ALL.get(seed), reads, seed);
       assertThat(used[1])
           .as("kernels up to pipeline %d", seed)
           .isEqualTo(Math.min(seed + 1, NestedPipelines.TRANSLATED));
     }
     assertThat(used[2]).as("kernels of timers").isPositive();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void norDoThoseOfAwkwardCode(AwkwardPipelines pipeline, @TempDir Path folder) throws Exception {
+    try (var loader = compile(Map.of(pipeline.name(), pipeline.source()), folder)) {
+      Object code = loader.loadClass(pipeline.name()).getConstructor().newInstance();
+      assertThat(compare((PipelineDefinition) code, reads(pipeline), 0))
+          .as("failed events")
+          .noneMatch(List.class::isInstance);
+    }
+  }
+
+  @Test
+  void thereAreNoneUnlessTheyAreAskedFor(@TempDir Path folder) throws Exception {
+    System.clearProperty(SWITCH);
+    try (var loader = compile(Map.of("P", new RandomPipeline(0).source("P")), folder)) {
+      var code = (PipelineDefinition) loader.loadClass("P").getConstructor().newInstance();
+      run(code, reads(loader.loadClass("P$In"), 0), 0, true);
+    }
+    assertThat(used).containsOnly(0);
+  }
+
+  private static URLClassLoader compile(Map<String, String> sources, Path folder) throws Exception {
+    List<String> arguments = new ArrayList<>(List.of("-proc:none", "-d", folder.toString()));
+    for (var source : sources.entrySet()) {
+      Path file = folder.resolve(source.getKey() + ".java");
+      arguments.add(Files.writeString(file, source.getValue()).toString());
+    }
+    var compiler = ToolProvider.getSystemJavaCompiler();
+    assertThat(compiler.run(null, null, null, arguments.toArray(String[]::new))).isZero();
+    return new URLClassLoader(new URL[] {folder.toUri().toURL()});
+  }
+
+  /** Returns what both ways of running gave. */
+  private List<Object> compare(PipelineDefinition code, List<Bytes> reads, long seed)
+      throws Exception {
+    List<Object> expected = run(code, reads, seed, false);
+    List<Object> seen = run(code, reads, seed, true);
+    for (int i = 0; i < expected.size(); i++) {
+      assertThat(seen.get(i)).as("seed %d, item %d", seed, i).isEqualTo(expected.get(i));
+    }
+    return expected;
+  }
+
+  private static List<Bytes> reads(AwkwardPipelines pipeline) {
+    List<Bytes> reads = new ArrayList<>();
+    for (int first = 0; first < 3000; first += 100) {
+      String lines =
+          IntStream.range(first, first + 100)
+              .mapToObj(pipeline.line)
+              .collect(joining("\n", "", "\n"));
+      reads.add(Bytes.of(lines.getBytes(UTF_8)));
+    }
+    return reads;
   }
 
   private static <T> List<Bytes> reads(Class<T> type, long seed) throws Exception {

@@ -16,9 +16,11 @@ final class RandomPipeline {
   /** An expression, and the type that it has. */
   private record Variable(String text, String type) {}
 
+  private final long seed;
   private final SplittableRandom random;
 
   RandomPipeline(long seed) {
+    this.seed = seed;
     random = new SplittableRandom(seed);
   }
 
@@ -37,6 +39,8 @@ final class RandomPipeline {
     ofBoth.add(new Variable("state.time()", "long"));
     List<Variable> ofTimer = new ArrayList<>(scope("old", state, held));
     ofTimer.addAll(scope("key", key, keyFields));
+    // No kernel takes a way that joins strings.
+    String newKey = seed % 4 == 1 ? "out.emit(\"new \" + it.f0());" : "";
     return """
     import dev.reprise.api.*;
     public class %s implements PipelineDefinition {
@@ -67,6 +71,7 @@ final class RandomPipeline {
         if (old == null) {
           state.set(%s);
           state.wakeAt(state.time() + 40);
+          %s
           return;
         }
         if (state.time() %% 23 == 0) out.emit(String.valueOf(it.f0()));
@@ -99,6 +104,7 @@ final class RandomPipeline {
             expression("boolean", ofMid, 1),
             state,
             make(state, held, ofMid, 1),
+            newKey,
             expression("boolean", ofBoth, 2),
             make(state, held, ofBoth, 2),
             make("Out", out, ofBoth, 1));

@@ -66,7 +66,7 @@ public final class OpenValue {
 
   /** Nothing checks an address, and the value may have come from a damaged file. */
   private long checked(int at) {
-    if (Integer.compareUnsigned(at, length) >= 0) {
+    if (at < 0 || at >= length) {
       throw new Malformed("a key's state ends too soon");
     }
     return at;
