@@ -135,9 +135,13 @@ final class ClassStructure implements Structure {
         return Handles.LOOKUP.unreflectGetter(field);
       }
     }
+    MethodHandle allocate = Handles.of(Unsafe.class.getMethod("allocateInstance", Class.class));
+    return MethodHandles.insertArguments(allocate, 0, unsafe(), type);
+  }
+
+  static Unsafe unsafe() throws ReflectiveOperationException {
     Field unsafe = Unsafe.class.getDeclaredField("theUnsafe");
     unsafe.setAccessible(true);
-    MethodHandle allocate = Handles.of(Unsafe.class.getMethod("allocateInstance", Class.class));
-    return MethodHandles.insertArguments(allocate, 0, unsafe.get(null), type);
+    return (Unsafe) unsafe.get(null);
   }
 }

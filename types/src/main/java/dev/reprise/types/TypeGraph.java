@@ -246,6 +246,13 @@ public final class TypeGraph {
                     || it.fields.stream().anyMatch(TypeNode::isMutable));
   }
 
+  /** Unlike {@link #isMutable}, this counts bytes, and whatever the codecs would refuse. */
+  boolean mayChange() {
+    return isMutable()
+        || root.mayChange()
+        || all.stream().anyMatch(it -> it.fields.stream().anyMatch(TypeNode::mayChange));
+  }
+
   /**
    * A codec needs a class, which can't say what a list holds. So an array becomes a record's field.
    */

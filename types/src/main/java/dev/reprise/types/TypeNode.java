@@ -1,6 +1,9 @@
 package dev.reprise.types;
 
+import java.lang.invoke.MethodType;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
 import java.util.function.Predicate;
 
 /** One use of a type, in a field or inside a collection, and what it is stored as. */
@@ -50,6 +53,22 @@ sealed interface TypeNode {
           case Holder holder -> holder.storedAs != holder.type.raw();
           case Converted _ -> true;
         });
+  }
+
+  /** Whether it is, or directly holds, something that the JDK does not keep from changing. */
+  default boolean mayChange() {
+    return switch (this) {
+      case Known known -> !isFixed(known.type.raw());
+      case Holder holder -> holder.held.stream().anyMatch(TypeNode::mayChange);
+      case Named _, Converted _ -> false;
+    };
+  }
+
+  private static boolean isFixed(Class<?> type) {
+    return MethodType.methodType(type).unwrap().returnType().isPrimitive()
+        || type == String.class
+        || type == UUID.class
+        || (!type.isArray() && Set.of("java.time", "java.math").contains(type.getPackageName()));
   }
 
   default boolean isMutable() {

@@ -7,6 +7,7 @@ import dev.reprise.api.Format;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.formats.Formats;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.types.DeepCopy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -17,7 +18,15 @@ import java.util.stream.Stream;
 /** Where the pipeline's code attaches more steps: one point, or after a union several. */
 record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points) implements Flow<T> {
   /** A place in a stage's tree of steps. */
-  record Point(Stage stage, List<FusedStep> steps) {}
+  record Point(Stage stage, Class<?> type, List<FusedStep> steps) {
+    /** Adds a step that calls the pipeline's functions, which may change their records. */
+    void addCalling(FusedStep step) {
+      steps.add(
+          DeepCopy.mayChange(type)
+              ? new FusedStep.Mapped<>(OwnCopy.OF_RECORD, List.of(step))
+              : step);
+    }
+  }
 
   @Override
   public <R> Flow<R> map(Class<R> resultType, Function<? super T, ? extends R> function) {
@@ -85,14 +94,15 @@ record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points) imp
 
   /** Another flow out of this one's operator, such as its late records. */
   <S> Branch<S> beside(Class<S> otherType, List<FusedStep> steps) {
-    return new Branch<>(builder, otherType, List.of(new Point(points.getFirst().stage, steps)));
+    return new Branch<>(
+        builder, otherType, List.of(new Point(points.getFirst().stage, otherType, steps)));
   }
 
   private <R> Branch<R> then(Class<R> resultType, Function<List<FusedStep>, FusedStep> step) {
     List<Point> after = new ArrayList<>();
     for (Point point : points) {
-      after.add(new Point(point.stage, new ArrayList<>()));
-      point.steps.add(step.apply(after.getLast().steps));
+      after.add(new Point(point.stage, resultType, new ArrayList<>()));
+      point.addCalling(step.apply(after.getLast().steps));
     }
     return new Branch<>(builder, resultType, after);
   }

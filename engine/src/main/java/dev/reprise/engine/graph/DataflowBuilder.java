@@ -160,7 +160,8 @@ final class DataflowBuilder implements Pipeline {
     }
     var stage = new Stage(name, logic);
     stages.add(stage);
-    return new Branch<>(this, resultType, List.of(new Branch.Point(stage, stage.steps())));
+    return new Branch<>(
+        this, resultType, List.of(new Branch.Point(stage, resultType, stage.steps())));
   }
 
   List<Stage> finish() {

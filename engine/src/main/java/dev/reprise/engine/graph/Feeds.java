@@ -48,7 +48,7 @@ record Feeds<K, T>(DataflowBuilder builder, List<Feed<K, T>> all, List<TableHand
   /** Adds the operator that they feed, and returns its results. */
   <R> Branch<R> into(String name, Logic logic, Class<R> resultType) {
     for (Feed<K, T> feed : all) {
-      feed.point.steps().add(new FusedStep.ToEdge(feed.point.stage().portTo(name), feed.keying));
+      feed.point.addCalling(new FusedStep.ToEdge(feed.point.stage().portTo(name), feed.keying));
     }
     Branch<R> results = builder.add(name, logic, resultType);
     tables.forEach(results.points().getFirst().stage()::read);

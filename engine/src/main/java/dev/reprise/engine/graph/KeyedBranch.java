@@ -117,8 +117,8 @@ record KeyedBranch<K, T>(
             fields,
             lifetimeMillis,
             outOfOrder == null ? null : lateSteps,
-            MutableValues.savingAfterRecord(stateType, onRecord),
-            MutableValues.savingAfterTimer(stateType, onTimer),
+            onRecord,
+            onTimer,
             onEnd);
     feeds.builder().mutableValues.encodes(stateType);
     Branch<R> results = feeds.into(name, logic, resultType);

@@ -2,9 +2,6 @@ package dev.reprise.engine.graph;
 
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Emitter;
-import dev.reprise.api.KeyState;
-import dev.reprise.api.KeyedFlow.OnRecord;
-import dev.reprise.api.KeyedFlow.OnTimer;
 import dev.reprise.types.StandIn;
 import java.util.HashSet;
 import java.util.Set;
@@ -14,8 +11,8 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a pipeline's functions change the plain objects that they are given, with no effect on any
- * other function. Functions of other types are left as they are.
+ * Gives some functions a stored type's values as its codec would, under every version of the rules.
+ * {@link OwnCopy} and {@link GuardedLogic} keep all functions from sharing an object.
  */
 final class MutableValues {
   /** The types that the pipeline reads, writes, keys or stores. Any other may have no codec. */
@@ -62,31 +59,5 @@ final class MutableValues {
         aggregate.type(),
         aggregate.ofOne(),
         (earlier, later) -> aggregate.merge().apply(copier.apply(earlier), copier.apply(later)));
-  }
-
-  /** Stores a key's value after each record, since it may have been changed where it lies. */
-  static <T, S, R> OnRecord<T, S, R> savingAfterRecord(Class<S> type, OnRecord<T, S, R> function) {
-    return !StandIn.isMutable(type)
-        ? function
-        : (record, state, out) -> {
-          function.handle(record, state, out);
-          save(state);
-        };
-  }
-
-  static <K, S, R> OnTimer<K, S, R> savingAfterTimer(Class<S> type, OnTimer<K, S, R> function) {
-    return !StandIn.isMutable(type)
-        ? function
-        : (key, state, out) -> {
-          function.handle(key, state, out);
-          save(state);
-        };
-  }
-
-  private static <S> void save(KeyState<S> state) {
-    S value = state.get();
-    if (value != null) {
-      state.set(value);
-    }
   }
 }

@@ -115,20 +115,18 @@ record SpreadWindows<K, T>(Feeds<K, T> feeds, Windows windows, Predicate<? super
                 keying.keyType(), Sorted::key, keying.type(), Sorted::value));
     List<FusedStep> others = new ArrayList<>();
     Predicate<? super K> isHot = hot;
-    point
-        .steps()
-        .add(
-            new FusedStep.Mapped<S, Sorted<K, T>>(
-                record -> {
-                  K key = keying.key().apply(record);
-                  return new Sorted<>(
-                      key, keying.value().apply(record), key != null && isHot.test(key));
-                },
-                List.of(
-                    new FusedStep.Filtered<Sorted<K, T>>(Sorted::hot, List.of(toAdder)),
-                    new FusedStep.Filtered<Sorted<K, T>>(it -> !it.hot, others))));
+    point.addCalling(
+        new FusedStep.Mapped<S, Sorted<K, T>>(
+            record -> {
+              K key = keying.key().apply(record);
+              return new Sorted<>(
+                  key, keying.value().apply(record), key != null && isHot.test(key));
+            },
+            List.of(
+                new FusedStep.Filtered<Sorted<K, T>>(Sorted::hot, List.of(toAdder)),
+                new FusedStep.Filtered<Sorted<K, T>>(it -> !it.hot, others))));
     return new Feeds.Feed<>(
-        new Branch.Point(point.stage(), others),
+        new Branch.Point(point.stage(), Void.class, others),
         new FusedStep.Keying<Sorted<K, T>, K, Either<T, List<Object>>>(
             keying.keyType(), Sorted::key, carried, it -> new Either.Left<>(it.value)));
   }

@@ -1,12 +1,15 @@
 package dev.reprise.engine.graph;
 
+import dev.reprise.capture.log.LogHeader;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.record.Rule;
 import dev.reprise.formats.Formats;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.types.DeepCopy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** An operator as the pipeline's code defined it: its logic, and the steps fused behind it. */
 public final class Stage {
@@ -15,10 +18,27 @@ public final class Stage {
   private final List<FusedStep> steps = new ArrayList<>();
   private final List<Plan.Port> ports = new ArrayList<>();
   private final List<TableHandle<?, ?>> tables = new ArrayList<>();
+  private Predicate<Class<?>> mayChange = DeepCopy::mayChange;
 
   Stage(String name, Logic logic) {
     this.name = name;
     this.logic = logic;
+  }
+
+  /** The stage as one task runs it. */
+  public Stage runBy(LogHeader start) {
+    var guarded = new GuardedLogic(start);
+    var own = new Stage(name, guarded.of(logic));
+    own.steps.addAll(steps);
+    own.ports.addAll(ports);
+    own.tables.addAll(tables);
+    own.mayChange = guarded::mayChange;
+    return own;
+  }
+
+  /** Whether its functions must not share values of this type. */
+  public boolean mayChange(Class<?> type) {
+    return mayChange.test(type);
   }
 
   public String name() {

@@ -8,6 +8,7 @@ import dev.reprise.data.codec.Kind;
 import dev.reprise.engine.graph.CarriedType;
 import dev.reprise.engine.graph.FusedStep;
 import dev.reprise.engine.graph.Logic;
+import dev.reprise.engine.graph.OwnCopy;
 import dev.reprise.engine.kernel.Value.Role;
 import dev.reprise.engine.output.EmitterChain;
 import dev.reprise.formats.Formats;
@@ -148,6 +149,9 @@ final class EventModel {
   private void emit(List<FusedStep> steps, Value record) {
     for (FusedStep step : steps) {
       switch (step) {
+        // No way that changes an object is translated.
+        case FusedStep.Mapped<?, ?> it when it.function() instanceof OwnCopy ->
+            emit(it.next(), record);
         case FusedStep.Mapped<?, ?> it ->
             emit(it.next(), interpreter.apply(Function.class, it.function(), record));
         case FusedStep.Filtered<?> it -> {

@@ -7,8 +7,10 @@ import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.json.LineWriter;
 import dev.reprise.data.json.ScalarText;
 import dev.reprise.data.record.Keys;
+import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.FusedStep;
+import dev.reprise.engine.graph.OwnCopy;
 import dev.reprise.engine.graph.Stage;
 import dev.reprise.formats.Formats;
 import dev.reprise.store.manifest.Plan;
@@ -26,17 +28,19 @@ public final class EmitterChain {
   public final int keyGroups;
   private final int taskIndex;
   private final boolean oldRules;
+  private final boolean copies;
   private final @Nullable String recordedState;
 
   public EmitterChain(Dataflow dataflow, Plan recorded, LogHeader start) {
     Plan plan = dataflow.plan(recorded.operator(start.operator()).parallelism(), Map.of());
-    this.stage = dataflow.stage(start.operator());
+    this.stage = dataflow.stage(start.operator()).runBy(start);
     this.outbox = new Outbox(plan.routes(plan.tasks(stage.name()).get(start.task())), start);
     this.specialized = new Specialized(dataflow.definedBy(), stage.name());
     this.definition = dataflow.definedBy();
     this.keyGroups = recorded.keyGroups();
     this.taskIndex = start.task();
     this.oldRules = start.hasOldRules();
+    this.copies = start.follows(Rule.COPIES);
     this.recordedState = recorded.operator(start.operator()).stateSchema();
   }
 
@@ -58,6 +62,8 @@ public final class EmitterChain {
 
   private Emitter<Object> link(FusedStep step) {
     return switch (step) {
+      case FusedStep.Mapped<?, ?> map when !copies && map.function() instanceof OwnCopy ->
+          link(map.next());
       case FusedStep.Mapped<?, ?> map ->
           specialized.create(MapStep.class, map.function(), link(map.next()));
       case FusedStep.Filtered<?> filter ->

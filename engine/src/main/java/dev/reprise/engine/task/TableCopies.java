@@ -20,7 +20,6 @@ import dev.reprise.state.KeyedState;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.TaskSnapshot;
-import dev.reprise.types.StandIn;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -62,14 +61,14 @@ public final class TableCopies {
         byChannel.put(channel, copy);
       }
     }
-    stage.tables().forEach(this::bind);
+    stage.tables().forEach(it -> bind(it, stage));
   }
 
   /** Makes this task, which only tries events out, read the copies of another and change none. */
   public void borrow(TableCopies live) {
     borrowed = true;
     byKey.putAll(live.byKey);
-    stage.tables().forEach(this::bind);
+    stage.tables().forEach(it -> bind(it, stage));
   }
 
   /** Whether a channel brings a table's changes, and not the operator's own records. */
@@ -81,7 +80,7 @@ public final class TableCopies {
     return byKey.get(TableChange.keyOf(name));
   }
 
-  private <K, V> void bind(TableHandle<K, V> handle) {
+  private <K, V> void bind(TableHandle<K, V> handle, Stage stage) {
     TableCopy copy = copy(handle.name());
     if (copy == null) {
       throw new IllegalArgumentException("production did not read the table " + handle.name());
@@ -94,7 +93,7 @@ public final class TableCopies {
     }
     Schema values = new Schema.Parser().parse(owner.stateSchema());
     Class<V> type = handle.table().valueType();
-    handle.bind(copy.view(keys, Codecs.reading(type, values), StandIn.isMutable(type)));
+    handle.bind(copy.view(keys, Codecs.reading(type, values), stage.mayChange(type)));
   }
 
   /**

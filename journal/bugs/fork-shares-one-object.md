@@ -1,0 +1,28 @@
+# Functions shared an object that they may change
+
+Scripts: `kernels/fork-shares-one-object.sh`, `kernels/join-shares-one-object.sh`, `kernels/session-result-changes-total.sh`,
+`operators/join-shares-plain-object.sh`, `operators/map-changes-a-shared-object.sh`.
+
+**Found by** the independent checks of kernels and of operators, models that did not write the code.
+
+**How it showed.** One branch of a flow wrote what another's `map` had changed. Each pair of a join saw the changes of the pairs before it. What a
+session's result did to its total was stored. A replay did the same, so no audit saw it.
+
+**Cause.** Copies were made for a few chosen functions, only of classes that the pipeline also stored, and never of a `byte[]`.
+
+**Fix.** Under `Rule.COPIES`, each step that calls the pipeline's code has a copying step before it, if its type can change at all. `GuardedLogic`
+does the same for joins, aggregates, a session's gap and the results of windows and sessions, as each task is built. Bytes now count as changeable,
+also in state and in broadcast tables. `DeepCopy` goes by the class of the value, so it takes a case of a sealed type, an `Either`, and a class that
+could not be stored.
+
+**Test.** `SharedObjectsTest`. Nine of its eleven tests failed before; the other two guard what already held. `SamplesTest` replays a capture of 0.3.0
+that has the sharing.
+
+**What failed on the way.** The first design copied through the stand-ins, as `map` already did. That would have emptied `transient` fields and turned
+a `PriorityQueue` into a list, in classes that only pass between steps and that work today. The first test of sessions passed without the fix: only a
+key's newest session is kept decoded, so another key has to move the watermark.
+
+**Limits.** A record's `List`, `Set` or `Map` counts as unchangeable, as it is once decoded. An object of the JDK's that is no array, collection,
+buffer, builder or counter, and has no public `clone`, is shared.
+
+**Cost.** A step on a plain class makes a reflective copy of each record. Records with no arrays pay nothing. It was not measured.

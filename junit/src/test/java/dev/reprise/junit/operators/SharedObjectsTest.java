@@ -1,0 +1,291 @@
+package dev.reprise.junit.operators;
+
+import static java.time.Duration.ZERO;
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.api.Aggregate;
+import dev.reprise.api.Either;
+import dev.reprise.api.Flow;
+import dev.reprise.api.KeyedFlow;
+import dev.reprise.api.Windows;
+import dev.reprise.junit.TestPipeline;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A function may change the objects that it is given, and no other function sees that. */
+class SharedObjectsTest {
+  record Event(String key, long time, long n) {}
+
+  record Seen(long n) {}
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record Sketch(byte[] counts) {}
+
+  sealed interface Deed permits Cell, Other {}
+
+  static final class Other implements Deed {}
+
+  static final class Cell implements Deed {
+    long n;
+
+    Cell(long n) {
+      this.n = n;
+    }
+
+    long add(long more) {
+      return n += more;
+    }
+  }
+
+  /** It could not be stored. */
+  static final class Parsed {
+    final Map<String, Cell> cells = new LinkedHashMap<>();
+    final Queue<Long> least = new PriorityQueue<>(List.of(3L, 2L));
+    final byte[] marks = {0};
+    final Parsed self = this;
+    transient String note = "kept";
+
+    long change() {
+      least.add(1L);
+      return cells.get("a").add(1)
+          + ++self.marks[0]
+          + least.remove()
+          + least.remove()
+          + note.length();
+    }
+  }
+
+  private static List<Long> run(Function<Flow<Event>, Flow<Seen>> steps, long... times) {
+    try (var test =
+        TestPipeline.of(() ->
+            pipeline ->
+                steps
+                    .apply(pipeline.read("in", Event.class).eventTime(Event::time, ZERO))
+                    .writeTo("out"))) {
+      test.parallelism(1);
+      for (long time : times) {
+        test.send("in", new Event("k", time, 100)).run();
+      }
+      return test.finish().output("out", Seen.class).stream().map(Seen::n).toList();
+    }
+  }
+
+  @Test
+  void noStepOfOneBranchChangesWhatAnotherGets() {
+    List<Consumer<Flow<Deed>>> meddlers =
+        List.of(
+            deeds -> deeds.only(Cell.class).map(Long.class, it -> it.add(1)),
+            deeds -> deeds.filter(it -> ((Cell) it).add(1) > 0),
+            deeds -> deeds.flatMap(Long.class, (it, out) -> out.emit(((Cell) it).add(1))),
+            deeds -> deeds.keyBy(Long.class, it -> ((Cell) it).add(1)).operator("next"),
+            deeds ->
+                deeds
+                    .keyBy(Long.class, it -> ((Cell) it).add(1))
+                    .window(Windows.tumbling(ofMillis(10)))
+                    .spreading(_ -> true)
+                    .aggregate("next", Long.class, Aggregate.count(), (_, _, count) -> count));
+    for (Consumer<Flow<Deed>> meddler : meddlers) {
+      assertThat(
+              run(
+                  events -> {
+                    Flow<Deed> deeds = events.map(Deed.class, it -> new Cell(it.n()));
+                    meddler.accept(deeds);
+                    return deeds.map(Seen.class, it -> new Seen(((Cell) it).n));
+                  },
+                  1))
+          .as("meddler %d", meddlers.indexOf(meddler))
+          .containsExactly(100L);
+    }
+  }
+
+  @Test
+  void anObjectThatOnlyPassesBetweenStepsIsCopiedWholeAndBehavesAlike() {
+    Function<Flow<Event>, Flow<Seen>> steps =
+        events -> {
+          Flow<Parsed> parsed =
+              events.map(
+                  Parsed.class,
+                  it -> {
+                    var made = new Parsed();
+                    made.cells.put("a", new Cell(it.n()));
+                    return made;
+                  });
+          return parsed
+              .map(Seen.class, it -> new Seen(it.change()))
+              .union(parsed.map(Seen.class, it -> new Seen(it.change())));
+        };
+    assertThat(run(steps, 1)).containsExactly(109L, 109L);
+  }
+
+  @Test
+  void aStepAfterProcessLeavesItsStateAlone() {
+    Function<Flow<Event>, Flow<Seen>> steps =
+        events ->
+            events
+                .keyBy(Event::key)
+                .process(
+                    "op",
+                    Cell.class,
+                    Cell.class,
+                    (it, state, out) -> out.emit(state.set(state.orElse(new Cell(it.n())))))
+                .filter(it -> it.add(1) > 0)
+                .map(Seen.class, it -> new Seen(it.n));
+    assertThat(run(steps, 1, 2)).containsExactly(101L, 101L);
+  }
+
+  @Test
+  void eachPairOfAJoinStartsFromTheRecordsAsTheyCame() {
+    Function<Flow<Event>, Flow<Seen>> steps =
+        events -> {
+          var cells = events.keyBy(Event::key).mapValues(Cell.class, it -> new Cell(it.n()));
+          return cells
+              .join(cells, ofMillis(-9), ofMillis(9))
+              .inner("op", Seen.class, (a, b) -> new Seen(a.add(1) + b.add(1)));
+        };
+    assertThat(run(steps, 1, 2, 3)).hasSize(9).containsOnly(202L);
+  }
+
+  @Test
+  void aSessionsResultLeavesItsTotalAlone() {
+    Aggregate<Event, Cell> sum =
+        new Aggregate<>(Cell.class, it -> new Cell(it.n()), (a, b) -> new Cell(a.add(b.n)));
+    Function<Flow<Event>, Flow<Seen>> steps =
+        events ->
+            events
+                .keyBy(Boolean.class, it -> it.time() < 50)
+                .sessions(ofMillis(10))
+                .allowLateness(ofMillis(1000))
+                .aggregate("op", Seen.class, sum, (_, _, total) -> new Seen(total.add(1)));
+    assertThat(run(steps, 1, 50, 2, 3)).containsExactly(101L, 201L, 301L, 101L);
+  }
+
+  @Test
+  void twoAggregatesEachGetTheRecordAsItCame() {
+    Aggregate<Either<Cell, Cell>, Long> sum =
+        Aggregate.sum(it -> it instanceof Either.Left<Cell, Cell>(Cell cell) ? cell.add(1) : 0);
+    Function<Flow<Event>, Flow<Seen>> steps =
+        events -> {
+          var cells = events.keyBy(Event::key).mapValues(Cell.class, it -> new Cell(it.n()));
+          return cells
+              .connect(cells)
+              .window(Windows.tumbling(ofMillis(10)))
+              .aggregate("op", Seen.class, sum, sum, (_, _, a, b) -> new Seen(a + b));
+        };
+    assertThat(run(steps, 1, 2)).containsExactly(404L);
+  }
+
+  @Test
+  void aMergeMayChangeTheBytesOfAWindowWithManyPanes() {
+    Aggregate<Event, Sketch> count =
+        new Aggregate<>(
+            Sketch.class,
+            _ -> new Sketch(new byte[] {1}),
+            (a, b) -> {
+              a.counts[0] += b.counts[0];
+              b.counts[0] = 0;
+              return a;
+            });
+    long[] times = LongStream.range(0, 60).toArray();
+    Windows windows = Windows.sliding(ofMillis(40), ofMillis(1));
+    assertThat(
+            run(
+                events ->
+                    events
+                        .keyBy(Event::key)
+                        .window(windows)
+                        .aggregate("op", Seen.class, count, (_, _, it) -> new Seen(it.counts[0]++)),
+                times))
+        .isEqualTo(
+            run(
+                events ->
+                    events
+                        .keyBy(Event::key)
+                        .window(windows)
+                        .aggregate("op", Seen.class, Aggregate.count(), (_, _, n) -> new Seen(n)),
+                times));
+  }
+
+  @Test
+  void bytesThatAreChangedInStateAreStored() {
+    Function<Flow<Event>, Flow<Seen>> steps =
+        events ->
+            events
+                .keyBy(Event::key)
+                .process(
+                    "op",
+                    Sketch.class,
+                    Seen.class,
+                    (_, state, out) -> {
+                      Sketch held = state.get();
+                      held = held == null ? state.set(new Sketch(new byte[1])) : held;
+                      out.emit(new Seen(++held.counts[0]));
+                    });
+    assertThat(run(steps, 1, 2, 3)).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void aReaderOfATableLeavesItsBytesAlone() {
+    Function<Flow<Event>, Flow<Seen>> steps =
+        events -> {
+          var table =
+              events
+                  .filter(it -> it.time() == 1)
+                  .keyBy(Event::key)
+                  .broadcast("table", Sketch.class, (_, _) -> new Sketch(new byte[1]));
+          return events
+              .filter(it -> it.time() > 1)
+              .keyBy(Event::key)
+              .reading(table)
+              .inTimeOrder(_ -> {})
+              .process(
+                  "op",
+                  Long.class,
+                  Seen.class,
+                  (_, _, out) ->
+                      table
+                          .values()
+                          .forEach(it -> {
+                            it.counts[0]++;
+                            out.emit(new Seen(table.get("k").counts[0]));
+                          }));
+        };
+    assertThat(run(steps, 1, 2, 3)).containsExactly(0L, 0L);
+  }
+
+  @Test
+  void readingAPlainObjectDoesNotProlongItsLife() {
+    assertThat(startsOfState(_ -> {})).containsExactly(0L, 60L, 120L, 180L);
+  }
+
+  @Test
+  void changingOneWhereItLiesDoes() {
+    assertThat(startsOfState(cell -> cell.add(1))).containsExactly(0L);
+  }
+
+  /** When a key that has an event every 20 ms finds no state, which lives for 50 ms. */
+  private static List<Long> startsOfState(Consumer<Cell> use) {
+    KeyedFlow.OnRecord<Event, Cell, Seen> onRecord =
+        (it, state, out) -> {
+          if (state.get() == null) {
+            out.emit(new Seen(state.set(new Cell(it.time())).n));
+          } else {
+            use.accept(state.get());
+          }
+        };
+    return run(
+        events ->
+            events
+                .keyBy(Event::key)
+                .expireAfter(ofMillis(50))
+                .process("op", Cell.class, Seen.class, onRecord),
+        LongStream.range(0, 10).map(it -> it * 20).toArray());
+  }
+}

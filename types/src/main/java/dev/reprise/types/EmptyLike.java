@@ -1,0 +1,87 @@
+package dev.reprise.types;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Makes an empty collection that can stand wherever another does, or null if none is known. */
+@SuppressWarnings({"unchecked", "rawtypes"})
+final class EmptyLike {
+  private EmptyLike() {}
+
+  static @Nullable Collection<@Nullable Object> collection(Collection<?> value) {
+    if (value instanceof Cloneable
+        && cloneOrSame(value) instanceof Collection clone
+        && isNew(clone, value)) {
+      clone.clear();
+      return clone;
+    }
+    Collection plain =
+        switch (value) {
+          case PriorityQueue<?> it -> new PriorityQueue<>(it.comparator());
+          case SortedSet<?> it -> new TreeSet<>(it.comparator());
+          case Set<?> _ -> new LinkedHashSet<>();
+          case List<?> _ -> new ArrayList<>();
+          default -> null;
+        };
+    return standsFor(plain, value) ? plain : (Collection) constructed(value);
+  }
+
+  static @Nullable Map<@Nullable Object, @Nullable Object> map(Map<?, ?> value) {
+    if (value instanceof Cloneable
+        && cloneOrSame(value) instanceof Map clone
+        && isNew(clone, value)) {
+      clone.clear();
+      return clone;
+    }
+    Map plain =
+        value instanceof SortedMap<?, ?> it
+            ? new TreeMap<>((Comparator) it.comparator())
+            : new LinkedHashMap<>();
+    return standsFor(plain, value) ? plain : (Map) constructed(value);
+  }
+
+  /** Only the JDK's own clones are known to share nothing with their originals. */
+  static Object cloneOrSame(Object value) {
+    try {
+      var clone = value.getClass().getMethod("clone");
+      return TypeGraph.isJdks(clone.getDeclaringClass()) ? clone.invoke(value) : value;
+    } catch (ReflectiveOperationException _) {
+      return value;
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean isNew(Object clone, Object value) {
+    return clone != value;
+  }
+
+  /** A class that nobody else can construct is known only by the JDK's interfaces. */
+  private static boolean standsFor(@Nullable Object plain, Object value) {
+    Class<?> type = value.getClass();
+    return plain != null
+        && (type == plain.getClass()
+            || (type.getConstructors().length == 0 && TypeGraph.isJdks(type.getSuperclass())));
+  }
+
+  private static @Nullable Object constructed(Object value) {
+    try {
+      return TypeGraph.isJdks(value.getClass())
+          ? value.getClass().getConstructor().newInstance()
+          : null;
+    } catch (ReflectiveOperationException _) {
+      return null;
+    }
+  }
+}
