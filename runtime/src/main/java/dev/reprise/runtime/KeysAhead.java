@@ -1,7 +1,6 @@
 package dev.reprise.runtime;
 
 import dev.reprise.data.batch.Rows;
-import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.runtime.exchange.Inbox;
 import dev.reprise.state.KeyedState;
 import java.util.Iterator;
@@ -13,8 +12,6 @@ import java.util.function.IntPredicate;
  * cache: batches are handled, and recorded, in the same order without it.
  */
 final class KeysAhead {
-  private static final int KEYS = 256;
-
   private final KeyedState state;
   private final Inbox inbox;
   private final Rows rows = new Rows();
@@ -43,34 +40,23 @@ final class KeysAhead {
     if (!waiting.hasNext()) {
       return;
     }
-    var keys = new Gathered();
-    for (keys.add(next); keys.count < KEYS && waiting.hasNext(); seen++) {
-      keys.add(waiting.next());
+    var keys = new GatheredKeys();
+    for (add(next, keys); keys.hasRoom() && waiting.hasNext(); seen++) {
+      add(waiting.next(), keys);
     }
     if (seen > 0) {
-      state.prefetch(keys.bytes.array(), keys.offsets, keys.lengths, keys.hashes, keys.count);
+      keys.prefetch(state);
     }
   }
 
-  private final class Gathered {
-    final ByteWriter bytes = new ByteWriter();
-    final int[] offsets = new int[KEYS];
-    final int[] lengths = new int[KEYS];
-    final long[] hashes = new long[KEYS];
-    int count;
-
-    void add(Inbox.Arrival arrival) {
-      if (feedsATable.test(arrival.channel())) {
-        return;
-      }
-      rows.load(arrival.batch().records());
-      for (int row = 0; count < KEYS && row < rows.count(); row++, count++) {
-        rows.moveTo(row);
-        offsets[count] = bytes.size();
-        lengths[count] = rows.keyLength();
-        hashes[count] = rows.keyHash();
-        bytes.write(rows.keys(), rows.keyOffset(), rows.keyLength());
-      }
+  private void add(Inbox.Arrival arrival, GatheredKeys keys) {
+    if (feedsATable.test(arrival.channel())) {
+      return;
+    }
+    rows.load(arrival.batch().records());
+    for (int row = 0; keys.hasRoom() && row < rows.count(); row++) {
+      rows.moveTo(row);
+      keys.add(rows.keys(), rows.keyOffset(), rows.keyLength(), rows.keyHash());
     }
   }
 }

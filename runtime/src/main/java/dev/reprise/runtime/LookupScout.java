@@ -68,20 +68,25 @@ public final class LookupScout {
 
   /** Tries that must be made in order: one key's, or else a single one. */
   private static final class Lane {
-    final @Nullable Bytes key;
+    final Bytes key;
+
+    /** Whether it has all of its key's records, which see each other's changes. */
+    final boolean ofRecords;
+
     final Queue<Try> tries = new ArrayDeque<>(2);
     final Queue<Try> unguessed = new ArrayDeque<>(2);
-    final Map<Bytes, DraftState.Copy> state = new HashMap<>(2);
     int events;
 
     /** Whether its only try has its answer, and is repeated only if another event follows. */
     boolean resting;
 
-    Lane(@Nullable Bytes key) {
+    Lane(Bytes key, boolean ofRecords) {
       this.key = key;
+      this.ofRecords = ofRecords;
     }
   }
 
+  private static final int KEPT_OUTPUT_BYTES = 4 << 10;
   private static final double GUESSES_A_WAIT = 0.01;
   private static final int MOST_GUESSES = 1024;
 
@@ -125,6 +130,7 @@ public final class LookupScout {
     this.task = tasks.apply(draft);
     this.wake = wake;
     task.outbox().beginEpoch(false);
+    task.outbox().whenFull(KEPT_OUTPUT_BYTES, KEPT_OUTPUT_BYTES, this::discard);
     outside.begin(header);
   }
 
@@ -138,7 +144,7 @@ public final class LookupScout {
     for (Bytes line : SourceLines.split(chunk.lines())) {
       add(
           survey,
-          new Lane(null),
+          new Lane(Bytes.EMPTY, false),
           new LogEntry.Lines(0, "ahead", 0, 1, Then.MORE, chunk.context(), line));
     }
     return survey;
@@ -148,14 +154,17 @@ public final class LookupScout {
     Bytes batch = Rows.canonical(sent);
     var survey = new Survey();
     for (var all = new Records().reset(batch.array(), batch.from(), batch.to()); all.next(); ) {
-      var key = new Bytes(all.array(), all.keyOffset(), all.keyOffset() + all.keyLength());
       var record = new Bytes(all.array(), all.start(), all.end());
       add(
           survey,
-          lanes.computeIfAbsent(Bytes.of(key.toArray()), Lane::new),
+          lanes.computeIfAbsent(Bytes.of(keyOf(all).toArray()), own -> new Lane(own, true)),
           new LogEntry.Input(channel, watermark, watermark, record));
     }
     return survey;
+  }
+
+  private static Bytes keyOf(Records record) {
+    return new Bytes(record.array(), record.keyOffset(), record.keyOffset() + record.keyLength());
   }
 
   public Survey survey(LogEntry.DueKeys dueKeys) {
@@ -164,7 +173,7 @@ public final class LookupScout {
     for (var all = new Records().reset(keys.array(), keys.from(), keys.to()); all.next(); ) {
       add(
           survey,
-          new Lane(null),
+          new Lane(keyOf(all), false),
           new LogEntry.DueKeys(new Bytes(all.array(), all.start(), all.end())));
     }
     return survey;
@@ -188,7 +197,7 @@ public final class LookupScout {
       setWake(real, timer.getKey().array(), timer.getValue());
       add(
           survey,
-          new Lane(null),
+          new Lane(timer.getKey(), false),
           new LogEntry.Timers(timer.getValue(), timer.getKey(), Bytes.EMPTY));
     }
     return survey;
@@ -221,8 +230,22 @@ public final class LookupScout {
   /** Makes the tries that can be made now. */
   public void advance() {
     asksAgain |= live.surprised;
-    for (Lane lane; (lane = runnable.poll()) != null; ) {
-      advance(lane);
+    while (!runnable.isEmpty()) {
+      List<Lane> some = new ArrayList<>();
+      var keys = new GatheredKeys();
+      for (Lane lane; keys.hasRoom() && (lane = runnable.poll()) != null; ) {
+        some.add(lane);
+        Bytes key = lane.key;
+        keys.add(
+            key.array(),
+            key.from(),
+            key.length(),
+            Keys.hash(key.array(), key.from(), key.length()));
+      }
+      if (real != null) {
+        keys.prefetch(real);
+      }
+      some.forEach(this::advance);
     }
   }
 
@@ -275,7 +298,7 @@ public final class LookupScout {
   /** Returns the call that the event waits for, if it does. */
   private @Nullable CompletableFuture<Answer> run(Lane lane, Try next, boolean guessing) {
     if (draft != null) {
-      draft.use(lane.state, next.event instanceof LogEntry.Timers timer ? timer.key() : null);
+      draft.use(lane.ofRecords, next.event instanceof LogEntry.Timers timer ? timer.key() : null);
       draft.frozen = guessing;
     }
     outside.trying = next;
@@ -292,9 +315,13 @@ public final class LookupScout {
       draft.checkReads();
     }
     for (int route = 0; route < task.outbox().routes().size(); route++) {
-      task.outbox().buffer(route).clear();
+      discard(route);
     }
-    return outside.awaited;
+    return draft != null && draft.dropIfOutdated() ? run(lane, next, guessing) : outside.awaited;
+  }
+
+  private void discard(int route) {
+    task.outbox().buffer(route).clear();
   }
 
   /** Gives a finished survey's calls to the real task, and returns how many events it had. */
@@ -302,9 +329,13 @@ public final class LookupScout {
     live.prepared(survey.calls);
     events -= survey.lanes.size();
     for (Lane lane : survey.lanes) {
-      if (--lane.events == 0 && lane.key != null) {
+      if (--lane.events == 0 && lane.ofRecords && draft != null) {
         lanes.remove(lane.key);
+        draft.forget(lane.key);
       }
+    }
+    if (draft != null) {
+      draft.realMoves();
     }
     return survey.lanes.size();
   }

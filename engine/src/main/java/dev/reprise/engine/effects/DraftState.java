@@ -15,18 +15,39 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The state that a {@code Scout}'s task sees: the real one, with its own changes kept apart. */
+/**
+ * The state that a scout's task sees: the real one, with its own changes kept apart. A key's copy
+ * has its value, but only the parts that tries have changed. So once the real task has moved on, a
+ * try that needs another part can't go on with that copy.
+ */
 public final class DraftState implements KeyedState {
+  /** Once the copies have taken so much, they all start again from the real state. */
+  private static final long MOST_BYTES = 16 << 20;
+
+  /** About what a part takes beside its bytes, even one that has been removed. */
+  private static final int PART_BYTES = 64;
+
   /** A key's state as the events tried so far would leave it. */
-  public static final class Copy {
-    private byte @Nullable [] value;
-    private long wake;
-    private final Map<Long, byte @Nullable []> parts = new HashMap<>();
+  private static final class Copy {
+    final Bytes key;
+    final long realMoves;
+    final Map<Long, byte @Nullable []> parts = new HashMap<>();
+    byte @Nullable [] value;
+    long wake;
+
+    Copy(Bytes key, long realMoves) {
+      this.key = key;
+      this.realMoves = realMoves;
+    }
   }
 
   private final KeyedState real;
-  private Map<Bytes, Copy> copies = new HashMap<>();
-  private Copy current = new Copy();
+  private final Map<Bytes, Copy> kept = new HashMap<>();
+  private Map<Bytes, Copy> copies = kept;
+  private Copy current = new Copy(Bytes.EMPTY, 0);
+  private long realMoves;
+  private long bytesTaken;
+  private boolean outdated;
   private @Nullable Bytes waking;
   private @Nullable UncheckedIOException failure;
 
@@ -40,12 +61,36 @@ public final class DraftState implements KeyedState {
   /**
    * Starts a try.
    *
+   * @param keeps whether it goes on from its key's earlier tries, and leaves its changes to later
+   *     ones
    * @param timer the only key whose timer may fire
    */
-  public void use(Map<Bytes, Copy> changed, @Nullable Bytes timer) {
-    copies = changed;
+  public void use(boolean keeps, @Nullable Bytes timer) {
+    if (bytesTaken > MOST_BYTES) {
+      kept.clear();
+      bytesTaken = 0;
+    }
+    copies = keeps ? kept : new HashMap<>();
     waking = timer;
     frozen = false;
+    outdated = false;
+  }
+
+  /** Ends a try, and says whether it must be made again, from the real state. */
+  public boolean dropIfOutdated() {
+    if (outdated) {
+      forget(current.key);
+    }
+    return outdated;
+  }
+
+  public void forget(Bytes key) {
+    kept.remove(key);
+  }
+
+  /** Says that the real task is about to handle events. */
+  public void realMoves() {
+    realMoves++;
   }
 
   /** A failure of the real state ends the task, whatever the code made of it. */
@@ -67,14 +112,15 @@ public final class DraftState implements KeyedState {
       throw e;
     }
     var own = Bytes.of(Arrays.copyOfRange(key, offset, offset + length));
-    current = copies.computeIfAbsent(own, _ -> copyOfReal());
+    current = copies.computeIfAbsent(own, this::copyOfReal);
   }
 
-  private Copy copyOfReal() {
-    var copy = new Copy();
+  private Copy copyOfReal(Bytes key) {
+    var copy = new Copy(key, realMoves);
     var stored = new ByteReader();
     if (real.read(stored)) {
       copy.value = Arrays.copyOfRange(stored.array(), stored.position(), stored.limit());
+      bytesTaken += copy.value.length;
     }
     copy.wake = real.wake();
     return copy;
@@ -90,7 +136,10 @@ public final class DraftState implements KeyedState {
 
   @Override
   public void write(byte[] value, int offset, int length) {
-    current.value = frozen ? current.value : Arrays.copyOfRange(value, offset, offset + length);
+    if (!frozen) {
+      bytesTaken += length - length(current.value);
+      current.value = Arrays.copyOfRange(value, offset, offset + length);
+    }
   }
 
   @Override
@@ -110,8 +159,16 @@ public final class DraftState implements KeyedState {
 
   @Override
   public byte @Nullable [] readPart(long id) {
+    if (current.parts.containsKey(id)) {
+      return current.parts.get(id);
+    }
+    if (current.realMoves != realMoves) {
+      outdated = true;
+      frozen = true;
+      throw new IllegalStateException("the real state has moved on");
+    }
     try {
-      return current.parts.containsKey(id) ? current.parts.get(id) : real.readPart(id);
+      return real.readPart(id);
     } catch (UncheckedIOException e) {
       failure = e;
       throw e;
@@ -121,8 +178,13 @@ public final class DraftState implements KeyedState {
   @Override
   public void writePart(long id, byte @Nullable [] bytes) {
     if (!frozen) {
-      current.parts.put(id, bytes);
+      byte[] replaced = current.parts.put(id, bytes);
+      bytesTaken += PART_BYTES + length(bytes) - length(replaced);
     }
+  }
+
+  private static int length(byte @Nullable [] bytes) {
+    return bytes == null ? 0 : bytes.length;
   }
 
   /** Only a crash's evidence asks, and a try leaves none. */
