@@ -1,5 +1,6 @@
 package dev.reprise.junit;
 
+import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.task.SourceTask;
 import dev.reprise.engine.task.Task;
 import dev.reprise.store.manifest.Plan;
@@ -59,6 +60,11 @@ final class SteppedSource extends SteppedTask {
   @Override
   long watermark() {
     return Math.max(task.emittedWatermark(), input.watermark());
+  }
+
+  @Override
+  long lastWatermark() {
+    return Math.max(task.lastWatermark(), EndOfInput.last(input.watermark()));
   }
 
   @Override

@@ -30,6 +30,7 @@ abstract sealed class SteppedTask permits SteppedSource, SteppedKeyed {
   final Plan.Task self;
   long epoch = 1;
   private long sentWatermark = Long.MIN_VALUE;
+  private long lastWatermark = Long.MIN_VALUE;
   private int busySteps;
   private final List<LogEntry.Cause> firstCauses = new ArrayList<>();
 
@@ -62,7 +63,7 @@ abstract sealed class SteppedTask permits SteppedSource, SteppedKeyed {
     return new TaskSnapshot(
         self.operator().name(),
         self.index(),
-        task().watermark(),
+        task().recordedWatermark(),
         positions,
         runs,
         List.of(),
@@ -99,6 +100,10 @@ abstract sealed class SteppedTask permits SteppedSource, SteppedKeyed {
     return task().emittedWatermark();
   }
 
+  long lastWatermark() {
+    return task().lastWatermark();
+  }
+
   void close() {}
 
   final boolean ready() {
@@ -123,6 +128,7 @@ abstract sealed class SteppedTask permits SteppedSource, SteppedKeyed {
   private void ship(Outbox outbox) {
     boolean risen = watermark() > sentWatermark;
     sentWatermark = Math.max(sentWatermark, watermark());
+    lastWatermark = Math.max(lastWatermark, lastWatermark());
     for (int i = 0; i < outbox.routes().size(); i++) {
       Plan.Route route = outbox.routes().get(i);
       if (route.consumer() == null) {
@@ -133,8 +139,14 @@ abstract sealed class SteppedTask permits SteppedSource, SteppedKeyed {
         if (outbox.outputs(i) > MOST_PACKED) {
           outbox.buffer(i); // Makes them canonical. Production would have sent them sooner.
         }
-        var batch = new Batch(outbox.takeBatch(i).toArray(), sentWatermark, null);
-        stepper.consumer(route.consumer()).deliver(route.channel(), batch);
+        SteppedKeyed consumer = stepper.consumer(route.consumer());
+        boolean ended = sentWatermark == Long.MAX_VALUE;
+        byte[] records = outbox.takeBatch(i).toArray();
+        consumer.deliver(
+            route.channel(), new Batch(records, ended ? lastWatermark : sentWatermark, null));
+        if (ended) {
+          consumer.deliver(route.channel(), new Batch(new byte[0], sentWatermark, null));
+        }
       }
     }
   }

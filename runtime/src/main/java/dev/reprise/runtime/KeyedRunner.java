@@ -3,6 +3,7 @@ package dev.reprise.runtime;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.task.ClockTimerIndex;
 import dev.reprise.engine.task.InputPacer;
 import dev.reprise.engine.task.KeyedTask;
@@ -60,7 +61,7 @@ final class KeyedRunner extends TaskRunner {
   KeyedRunner(RunningTasks owner, Plan.Task self) {
     super(owner, self);
     long watermark =
-        restored().stream().mapToLong(TaskSnapshot::watermark).max().orElse(Long.MIN_VALUE);
+        EndOfInput.resumed(restored().stream().mapToLong(TaskSnapshot::watermark).toArray());
     this.inbox = new Inbox(owner.assignment.plan().channels(self), owner::peerOf, watermark);
   }
 

@@ -100,7 +100,7 @@ final class LogMarker {
             log.length(),
             filters,
             events,
-            task.watermark(),
+            task.recordedWatermark(),
             task.emittedWatermark(),
             Arrays.stream(received).boxed().toList(),
             sent));

@@ -151,6 +151,10 @@ final class Shipper {
     long idleness = records.length() == 0 ? idleness() : Idleness.AWAKE;
     allKnowAwake &= idleness == Idleness.AWAKE;
     long watermark = edge.outlet.toSay(task.emittedWatermark(), idleness);
+    if (watermark == Long.MAX_VALUE && edge.outlet.isBehind(runner.lastWatermark())) {
+      edge.outlet.send(Batch.copyOf(records, runner.lastWatermark(), null));
+      records = Bytes.EMPTY;
+    }
     edge.outlet.send(Batch.copyOf(records, watermark, barrier));
   }
 

@@ -32,6 +32,7 @@ import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -75,12 +76,18 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private @Nullable LogMarker marker;
   private long eventsBefore;
   private boolean drained;
+  private final long restoredLastWatermark;
 
   TaskRunner(RunningTasks owner, Plan.Task self) {
     this.owner = owner;
     this.self = self;
     this.epoch = owner.assignment.firstEpoch();
     this.captured = owner.assignment.capture();
+    this.restoredLastWatermark =
+        restored().stream()
+            .map(TaskSnapshot::lastWatermark)
+            .filter(Objects::nonNull)
+            .reduce(Long.MIN_VALUE, Math::max);
     this.thread =
         Carriers.virtual()
             .name(owner.assignment.submission().name() + "/" + self)
@@ -281,7 +288,10 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       log.finish();
       log = null;
     }
-    long watermark = task.watermark();
+    long watermark = task.recordedWatermark();
+    Long last =
+        task instanceof SourceTask && lastWatermark() != Long.MIN_VALUE ? lastWatermark() : null;
+    long dropped = task.outbox().droppedTimers();
     List<Position> positions = positions();
     List<FileRead> deleted = deletedFiles();
     long handled = task.outbox().events();
@@ -294,16 +304,19 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
                 staged,
                 (runs, parts) ->
                     new TaskSnapshot(
-                            name,
-                            self.index(),
-                            watermark,
-                            positions,
-                            runs,
-                            parts,
-                            handled,
-                            late,
-                            done)
-                        .withFiles(deleted, List.of()))
+                        name,
+                        self.index(),
+                        watermark,
+                        positions,
+                        runs,
+                        parts,
+                        handled,
+                        late,
+                        done,
+                        deleted,
+                        List.of(),
+                        last,
+                        dropped))
             .thenAccept(snapshot -> owner.epochs.durable(ended, snapshot))
             .exceptionally(e -> failed(ended, e));
     epoch = ended + 1;
@@ -312,7 +325,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   }
 
   private LogHeader header() {
-    return header(task.watermark(), task.emittedWatermark(), positions());
+    return header(task.recordedWatermark(), task.emittedWatermark(), positions());
   }
 
   final LogHeader header(long watermark, long emittedWatermark, List<Position> positions) {
@@ -332,6 +345,11 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
         JvmSettings.current(),
         taskEffects.origin,
         LogHeader.RULES);
+  }
+
+  /** As {@link Task#lastWatermark}, with the partitions that ended in earlier attempts. */
+  final long lastWatermark() {
+    return Math.max(task.lastWatermark(), restoredLastWatermark);
   }
 
   /** The followed files that the epoch's snapshot is to remember. */

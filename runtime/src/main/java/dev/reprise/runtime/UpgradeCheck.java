@@ -1,5 +1,6 @@
 package dev.reprise.runtime;
 
+import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.ZoneHistory;
 import dev.reprise.engine.upgrade.StateUpgrade;
 import dev.reprise.runtime.connect.Connectors;
@@ -89,7 +90,7 @@ public final class UpgradeCheck {
   private static void checkTime(Plan.Operator operator, Plan plan, List<TaskSnapshot> snapshots) {
     if (operator.kind() != Plan.Kind.SOURCE
         && operator.kind() != Plan.Kind.BROADCAST
-        && watermarks(operator, snapshots).anyMatch(it -> it == Long.MAX_VALUE)
+        && watermarks(operator, snapshots).anyMatch(EndOfInput::is)
         && goesOn(operator, plan, snapshots)) {
       throw new IllegalArgumentException(
           "its input had ended, so every new record would be late. Go back to before that with"

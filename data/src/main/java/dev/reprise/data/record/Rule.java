@@ -6,8 +6,12 @@ package dev.reprise.data.record;
  * choose the old or the new piece there.
  */
 public enum Rule {
-  /** When timers see the end of input, and at what time clock timers fire then. */
+  /** When timers see the end of input, and which watermarks a task emits after it. */
   END_OF_INPUT(4),
+  /** Which clock timers fire before a record and at the end, and with what event time. */
+  CLOCK_TIMERS(4),
+  /** A key's own timer waits for the earlier ones of its sets. */
+  TIMER_ORDER(4),
   /** Which series of timers is stopped as endless. */
   TIMER_LIMIT(4),
   /** From when the lifetime of state counts. */

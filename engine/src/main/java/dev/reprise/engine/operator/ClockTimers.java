@@ -2,26 +2,51 @@ package dev.reprise.engine.operator;
 
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Records;
 import dev.reprise.engine.effects.Redirected;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.state.collection.TimerSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The current key's clock timers. They are part of its state, and those that are due by the
  * recorded clock fire as any of its events begins. A {@code ClockTimerIndex} only sees to it that a
  * quiet key gets an event, so a replay needs none.
  */
-public final class ClockTimers {
+public sealed class ClockTimers permits CountedClockTimers {
+  /** A visit with no record leaves the rest to the next, so that an epoch can end between them. */
+  private static final int MOST_A_VISIT = 1000;
+
+  /** How many timers with new ids may set each other without moving on in time, in one event. */
+  private static final int MOST_STALLS = 100;
+
+  private record Name(TimerSet<?> set, Bytes id) {}
+
+  private record Due(TimerSet<?> set, TimerSet.Entry timer) {
+    long time() {
+      return timer.time();
+    }
+
+    Name name() {
+      return new Name(set, timer.id());
+    }
+  }
+
   /** Each key whose first timer has moved, as a record with that time and no value. */
   public final ByteWriter moved = new ByteWriter();
 
-  private final List<TimerSet<?>> sets;
-  private final EventSlot slot;
-  private final Outbox outbox;
-  private final Runnable onTimer;
+  final List<TimerSet<?>> sets;
+  final EventSlot slot;
+  final Outbox outbox;
+  final Runnable onTimer;
   private long indexed;
 
   ClockTimers(List<TimerSet<?>> sets, EventSlot slot, Outbox outbox, Runnable onTimer) {
@@ -31,7 +56,13 @@ public final class ClockTimers {
     this.onTimer = onTimer;
   }
 
-  private long first() {
+  /** While there is no watermark, a timer's results take the time of the event that set it. */
+  void noteEventTimes() {
+    sets.forEach(
+        set -> set.noteEventTimes(() -> slot.watermark == Long.MIN_VALUE ? outbox.time() : 0));
+  }
+
+  final long first() {
     long first = TimerSet.NONE;
     for (TimerSet<?> set : sets) {
       first = Math.min(first, set.first());
@@ -39,48 +70,99 @@ public final class ClockTimers {
     return first;
   }
 
-  boolean any() {
+  final boolean any() {
     return first() != TimerSet.NONE;
   }
 
+  final long size() {
+    return sets.stream().mapToLong(TimerSet::size).sum();
+  }
+
   /** Follows the loading of the key's state. A due key has been taken out of the index. */
-  void begin(boolean due) {
-    long first = first();
-    indexed = due ? TimerSet.NONE : first;
-    long now = first == TimerSet.NONE ? Long.MIN_VALUE : Redirected.currentTimeMillis();
-    if (first <= now) {
-      fire(now);
+  final void begin(boolean due) {
+    indexed = due ? TimerSet.NONE : first();
+  }
+
+  /** Fires those that are due. Unless this is a mere {@code visit}, a record comes next. */
+  final void ring(boolean visit) {
+    long now = any() ? Redirected.currentTimeMillis() : Long.MIN_VALUE;
+    if (first() <= now) {
+      fireDue(now, visit ? MOST_A_VISIT : Long.MAX_VALUE);
     }
   }
 
-  /** The input has ended, so nothing waits for the clock, and no timer that is now set counts. */
-  void end() {
-    fire(TimerSet.NONE - 1);
-    sets.forEach(TimerSet::clear);
-  }
-
-  /** Fires no more than were set, so a timer that sets itself again can't hold the task. */
-  private void fire(long now) {
-    long eventTime = outbox.time();
-    long watermark = slot.watermark;
-    outbox.time(watermark == Long.MIN_VALUE ? 0 : Math.min(watermark, Logic.MAX_TIME - 1) + 1);
-    long left = 0;
-    for (TimerSet<?> set : sets) {
-      left += set.size();
-    }
-    for (long first; left-- > 0 && (first = first()) <= now; ) {
-      for (TimerSet<?> set : sets) {
-        if (set.first() == first) {
-          set.fireFirst(onTimer);
-          break;
-        }
+  /**
+   * Fires in order of time, also those that are set meanwhile. A timer that sets itself again for
+   * no later waits for the next event, so it can neither hold the task nor keep others from firing.
+   */
+  void fireDue(long now, long most) {
+    Map<Name, Long> repeating = new HashMap<>();
+    long reached = Long.MIN_VALUE;
+    long stallsLeft = 0;
+    for (Due due; most-- > 0 && (due = next(now, repeating)) != null; ) {
+      if (due.time() > reached) {
+        reached = due.time();
+        stallsLeft = 2 * size() + MOST_STALLS;
+      } else if (stallsLeft-- == 0) {
+        return;
+      }
+      long before = due.set.everSet();
+      fire(due);
+      if (due.set.everSet() != before || sets.size() > 1) {
+        repeating.put(due.name(), due.time());
       }
     }
+  }
+
+  private @Nullable Due next(long now, Map<Name, Long> repeating) {
+    Due first = null;
+    for (TimerSet<?> set : sets) {
+      TimerSet.Entry timer =
+          set.find(it ->
+              it.time() > now
+                  || it.time() > repeating.getOrDefault(new Name(set, it.id()), Long.MIN_VALUE));
+      if (timer != null && timer.time() <= now && (first == null || timer.time() < first.time())) {
+        first = new Due(set, timer);
+      }
+    }
+    return first;
+  }
+
+  private void fire(Due due) {
+    long eventTime = outbox.time();
+    long watermark = slot.lastWatermark();
+    outbox.time(
+        watermark == Long.MIN_VALUE
+            ? due.timer.eventTime()
+            : Math.min(watermark + 1, Logic.MAX_TIME));
+    due.set.fire(due.timer.id(), onTimer);
     outbox.time(eventTime);
   }
 
+  /** Fires each that is now set, whatever the clock says, unless an earlier one cancels it. */
+  final void fireEach() {
+    List<Due> all = new ArrayList<>();
+    sets.forEach(set -> set.entries().forEach(timer -> all.add(new Due(set, timer))));
+    all.sort(Comparator.comparingLong(Due::time));
+    all.forEach(this::fire);
+  }
+
+  /**
+   * The input has ended, so nothing waits for the clock. The timers that these set fire too, as
+   * long as they work off the key's {@code entries}. Any others would never stop, and are dropped.
+   */
+  void end(LongSupplier entries) {
+    long before;
+    do {
+      before = entries.getAsLong();
+      fireEach();
+    } while (any() && entries.getAsLong() > 0 && entries.getAsLong() < before);
+    outbox.countDroppedTimers(size());
+    sets.forEach(TimerSet::clear);
+  }
+
   /** Precedes the saving of the key's state. */
-  void finish() {
+  final void finish() {
     long first = first();
     if (first != indexed) {
       ByteReader key = slot.key();

@@ -1,9 +1,11 @@
 package dev.reprise.engine.operator;
 
+import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.TraceWriter;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
-import dev.reprise.engine.graph.Logic;
+import dev.reprise.data.record.Rule;
+import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.kernel.Exits;
 import dev.reprise.engine.kernel.Kernel;
 import dev.reprise.engine.output.Outbox;
@@ -43,21 +45,71 @@ public final class EventSlot {
   /** The key's wake time, as the event will leave it. */
   public long wake;
 
-  /** The operator's input watermark. */
-  public long watermark;
+  /** The operator's input watermark, which is {@link Long#MAX_VALUE} once that has ended. */
+  public long watermark = Long.MIN_VALUE;
+
+  /** The last watermark before the end. It is not known by the rules of release 0.3.0. */
+  private long beforeEnd = Long.MIN_VALUE;
+
+  private final LogHeader start;
+  private final boolean keepsLast;
 
   /** Whether the task replays a recording of release 0.2.0 or before. */
   final boolean oldRules;
 
-  public EventSlot(KeyedState state, boolean oldRules) {
-    this.oldRules = oldRules;
+  public EventSlot(KeyedState state, LogHeader start) {
+    this.start = start;
+    this.oldRules = start.hasOldRules();
+    this.keepsLast = start.follows(Rule.END_OF_INPUT);
     this.state = state;
     this.prefetched = state.prefetched();
+    raiseWatermark(start.watermark());
+  }
+
+  boolean follows(Rule rule) {
+    return start.follows(rule);
+  }
+
+  /** Takes a watermark of the input, which may be an {@link EndOfInput}. */
+  public void raiseWatermark(long to) {
+    if (!keepsLast || !EndOfInput.is(to)) {
+      watermark = Math.max(watermark, to);
+    } else if (!ended()) {
+      beforeEnd = Math.max(watermark, EndOfInput.last(to));
+      watermark = Long.MAX_VALUE;
+    }
+  }
+
+  boolean ended() {
+    return EndOfInput.is(watermark);
+  }
+
+  /** The highest real watermark. */
+  public long lastWatermark() {
+    return ended() ? beforeEnd : watermark;
+  }
+
+  /** What a task that starts from here must be given. */
+  public long recordedWatermark() {
+    return keepsLast && ended() ? EndOfInput.after(beforeEnd) : watermark;
+  }
+
+  /**
+   * The highest watermark to emit while timers are left. Those beyond the end of input must not
+   * carry time on for the next operator.
+   */
+  public long emittedLimit() {
+    return keepsLast && ended() ? beforeEnd : Long.MAX_VALUE;
+  }
+
+  /** Whether the input ended before the watermark reached this time. */
+  boolean isPastTheEnd(long time) {
+    return ended() && time > beforeEnd;
   }
 
   /** A timer that fires at {@code time} and sets one for this or earlier fires that one too. */
   public long latestChained(long time) {
-    return watermark > Logic.MAX_TIME ? watermark : time;
+    return isPastTheEnd(time) ? watermark : time;
   }
 
   SlotParts parts() {

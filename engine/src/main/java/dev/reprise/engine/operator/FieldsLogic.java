@@ -11,6 +11,7 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Codec;
 import dev.reprise.data.codec.Codecs;
+import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.kernel.Exits;
 import dev.reprise.engine.output.EmitterChain;
@@ -52,11 +53,13 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   private final Outbox outbox;
   private final Emitter<R> out;
   private final List<PartTree> trees = new ArrayList<>();
-  private final List<PartTree> expiring = new ArrayList<>();
   private final List<TimerSet<?>> timerSets = new ArrayList<>();
   private final List<Object> views = new ArrayList<>();
   private final @Nullable WaitingRecords<T> waiting;
   private final @Nullable ClockTimers clockTimers;
+  private final boolean ownTimerWaits;
+  private final boolean countsTurns;
+  private final List<PartTree> collections = new ArrayList<>();
   private final TimerChain timerChain;
   private final Runnable callOnTimer = this::callOnTimer;
 
@@ -100,11 +103,21 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
       if (views.getLast() instanceof TimerSet<?> timers) {
         (field instanceof StateField.OfTimers<?> it && it.onClock() ? onClock : timerSets)
             .add(timers);
-      } else if (process.lifetimeMillis() > 0) {
-        expiring.add(trees.getLast());
+      } else {
+        collections.add(trees.getLast());
       }
     }
-    clockTimers = onClock.isEmpty() ? null : new ClockTimers(onClock, slot, outbox, callOnTimer);
+    ownTimerWaits = slot.follows(Rule.TIMER_ORDER);
+    countsTurns = !slot.follows(Rule.CLOCK_TIMERS);
+    if (onClock.isEmpty()) {
+      clockTimers = null;
+    } else {
+      clockTimers =
+          countsTurns
+              ? new CountedClockTimers(onClock, slot, outbox, callOnTimer)
+              : new ClockTimers(onClock, slot, outbox, callOnTimer);
+      clockTimers.noteEventTimes();
+    }
     if (process.outOfOrder() == null) {
       waiting = null;
     } else {
@@ -136,32 +149,50 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   }
 
   private void fireChain() {
-    timerChain.begin(outbox.time());
+    long series = waiting == null ? 0 : waiting.records().tree.size();
+    for (TimerSet<?> timers : timerSets) {
+      series += timers.size();
+    }
+    timerChain.begin(outbox.time(), series);
     fire(outbox.time());
     while (timerChain.hasLinks() && timerChain.reaches(firstDue())) {
-      expire();
-      outbox.time(firstDue());
-      fire(outbox.time());
+      if (moveToFirstDue()) {
+        fire(outbox.time());
+      }
     }
     timerChain.end();
   }
 
+  /** Returns false if clock timers, which had to fire before state expired, have left none. */
+  private boolean moveToFirstDue() {
+    expire();
+    outbox.time(firstDue());
+    return firstDue() != NO_WAKE;
+  }
+
+  private void release(T record) {
+    if (clockTimers != null && !countsTurns) {
+      clockTimers.ring(false);
+    }
+    process.onRecord().handle(record, this, out);
+  }
+
   private void fire(long now) {
     if (waiting != null) {
-      waiting.release(now, record -> process.onRecord().handle(record, this, out));
+      waiting.release(now, this::release);
     }
-    if (wake == now) {
+    // A timer that a function sets for an earlier time comes first.
+    if (wake == now && (!ownTimerWaits || firstDue() == now)) {
       cancelWake();
       callOnTimer();
     }
-    // A timer that a function sets for an earlier time comes first.
     for (TimerSet<?> timers : timerSets) {
       while (timers.first() == now && firstDue() == now) {
         timers.fireFirst(callOnTimer);
       }
     }
     if (now == END && clockTimers != null && firstDue() == NO_WAKE) {
-      clockTimers.end();
+      clockTimers.end(() -> collections.stream().mapToLong(PartTree::size).sum());
     }
     if (now == END && process.onEnd() != null && firstDue() == NO_WAKE && holdsState()) {
       process.onEnd().handle(keyCodec.read(slot.key()), this, out);
@@ -175,9 +206,9 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   public void onDueKey() {
     load(true);
     while (!slot.oldRules && firstDue() != NO_WAKE && firstDue() <= slot.watermark) {
-      expire();
-      outbox.time(firstDue());
-      fireChain();
+      if (moveToFirstDue()) {
+        fireChain();
+      }
     }
     save();
   }
@@ -234,9 +265,12 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
     }
     changed = false;
     treeChanges = treeChanges();
-    expire();
     if (clockTimers != null) {
       clockTimers.begin(due);
+    }
+    expire();
+    if (clockTimers != null) {
+      clockTimers.ring(due);
     }
   }
 
@@ -254,7 +288,25 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
     if (lifetime == 0) {
       return;
     }
-    long now = Math.min(slot.watermark, firstDue());
+    if (clockTimers != null && endsWithClockTimers()) {
+      // They stand at the last watermark, so they must fire before anything later expires.
+      expireAt(Math.min(slot.lastWatermark(), firstDue()));
+      if (firstDue() == NO_WAKE) {
+        return;
+      }
+      if (earliestWritten() <= Logic.MAX_TIME && earliestWritten() + lifetime <= firstDue()) {
+        clockTimers.fireEach();
+      }
+    }
+    expireAt(Math.min(slot.watermark, firstDue()));
+  }
+
+  private boolean endsWithClockTimers() {
+    return clockTimers != null && !countsTurns && slot.ended() && clockTimers.any();
+  }
+
+  private void expireAt(long now) {
+    long lifetime = process.lifetimeMillis();
     if (now < Long.MIN_VALUE + lifetime) {
       return;
     }
@@ -262,7 +314,7 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
     if (value != null && valueTime <= upTo) {
       remove();
     }
-    for (PartTree tree : expiring) {
+    for (PartTree tree : collections) {
       tree.expire(upTo);
     }
   }
@@ -290,14 +342,19 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
     if (process.lifetimeMillis() == 0) {
       return process.onEnd() != null || (clockTimers != null && clockTimers.any()) ? END : NO_WAKE;
     }
-    long earliest = value != null ? valueTime : Long.MAX_VALUE;
-    for (PartTree tree : expiring) {
-      earliest = Math.min(earliest, tree.earliestTime());
-    }
+    long earliest = earliestWritten();
     long step = sweepMillis(process.lifetimeMillis());
-    return earliest > Logic.MAX_TIME
+    return earliest > Logic.MAX_TIME || endsWithClockTimers()
         ? END
         : Math.ceilDiv(earliest + process.lifetimeMillis(), step) * step;
+  }
+
+  private long earliestWritten() {
+    long earliest = value != null ? valueTime : Long.MAX_VALUE;
+    for (PartTree tree : collections) {
+      earliest = Math.min(earliest, tree.earliestTime());
+    }
+    return earliest;
   }
 
   private void write(ByteWriter to) {

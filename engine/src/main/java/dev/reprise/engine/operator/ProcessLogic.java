@@ -66,7 +66,7 @@ public final class ProcessLogic<K, T, S, R> implements KeyedLogic {
 
   private void fire(ValueState<S> state) {
     K key = keyCodec.read(slot.key());
-    chain.begin(outbox.time());
+    chain.begin(outbox.time(), 0);
     onTimer.handle(key, state, out);
     while (chain.reaches(slot.wake)) {
       chain.link();

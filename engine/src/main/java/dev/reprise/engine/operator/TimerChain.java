@@ -2,7 +2,7 @@ package dev.reprise.engine.operator;
 
 import static dev.reprise.state.KeyedState.NO_WAKE;
 
-import dev.reprise.engine.graph.Logic;
+import dev.reprise.data.record.Rule;
 
 /**
  * What a process operator's timers see of time, and the timers that they set in turn.
@@ -14,17 +14,24 @@ import dev.reprise.engine.graph.Logic;
 final class TimerChain {
   private static final int MOST_LINKS = 1_000_000;
 
+  /** Each timer or record that a key already has may start a series of its own. */
+  private static final int LINKS_A_SERIES = 100;
+
   private final EventSlot slot;
+  private final int linksASeries;
   private boolean firing;
   private long time;
-  private int links;
+  private long links;
+  private long mostLinks;
 
   TimerChain(EventSlot slot) {
     this.slot = slot;
+    this.linksASeries = slot.follows(Rule.TIMER_LIMIT) ? LINKS_A_SERIES : 0;
   }
 
-  /** Starts the event of a timer. */
-  void begin(long timerTime) {
+  /** Starts the event of a timer, whose key has so many timers in sets and records that wait. */
+  void begin(long timerTime, long series) {
+    mostLinks = MOST_LINKS + series * linksASeries;
     firing = !slot.oldRules;
     time = timerTime;
     links = 0;
@@ -41,7 +48,7 @@ final class TimerChain {
 
   /** Counts one more timer that has set another. */
   void link() {
-    if (++links > MOST_LINKS) {
+    if (++links > mostLinks) {
       throw new IllegalStateException(
           ended()
               ? "the input has ended, and this timer keeps setting another, so the pipeline would"
@@ -59,8 +66,7 @@ final class TimerChain {
     return !firing ? slot.watermark : ended() ? Long.MAX_VALUE : time;
   }
 
-  /** An operator that runs its last timers passes on watermarks just short of the highest. */
   private boolean ended() {
-    return slot.watermark > Logic.MAX_TIME;
+    return slot.isPastTheEnd(time);
   }
 }

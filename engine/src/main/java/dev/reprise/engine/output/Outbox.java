@@ -39,6 +39,7 @@ public final class Outbox {
   private long time;
   private long events;
   private long late;
+  private long droppedTimers;
 
   Outbox(List<Plan.Route> routes, LogHeader start) {
     this.trace = new TraceWriter(routes.size(), start);
@@ -111,7 +112,7 @@ public final class Outbox {
     trace.beginEpoch(traced);
     events = 0;
     late = 0;
-
+    droppedTimers = 0;
     Arrays.fill(outputs, 0);
   }
 
@@ -122,6 +123,11 @@ public final class Outbox {
 
   public long late() {
     return late;
+  }
+
+  /** The clock timers that the end of input has left unfired in this epoch. */
+  public long droppedTimers() {
+    return droppedTimers;
   }
 
   /** The records written to a route in this epoch. */
@@ -170,6 +176,10 @@ public final class Outbox {
 
   public void countLate() {
     late++;
+  }
+
+  public void countDroppedTimers(long count) {
+    droppedTimers += count;
   }
 
   /** Notes one more record in an edge's buffer. */

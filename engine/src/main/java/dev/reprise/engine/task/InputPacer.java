@@ -5,6 +5,7 @@ import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Records;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.graph.Sessions;
 import dev.reprise.engine.operator.FieldsLogic;
@@ -41,11 +42,14 @@ public final class InputPacer {
   private final Records cursor = new Records();
   private LogEntry.@Nullable Input batch;
 
-  /** The end of input, while it waits for the timers that were due before it. */
-  private LogEntry.@Nullable Input end;
+  /** The last real watermark that the batch may be given. */
+  private long limit;
 
   /** Whether the batch is cut at each new time, since more than the key's state could show it. */
   private final boolean everyTime;
+
+  /** Whether its results are the ordered input of another process, which sees all keys' order. */
+  private final boolean keepsOrder;
 
   private boolean cutting;
   private boolean visited;
@@ -60,10 +64,9 @@ public final class InputPacer {
     this.hasTimers = process != null && process.hasTimerFunction();
     this.lifetime = process == null ? 0 : process.lifetimeMillis();
     long implied = process == null || feeder == null ? NEVER : delayOf(dataflow, plan, feeder);
-    this.everyTime =
-        implied != NEVER
-            && ((operator.parallelism() == 1 && feedsAProcess(plan, operator))
-                || WatermarkUse.possibleIn(dataflow.definedBy()));
+    boolean chained = operator.parallelism() == 1 && feedsAProcess(plan, operator);
+    this.keepsOrder = chained && partitions(plan, operator) <= 1;
+    this.everyTime = implied != NEVER && (chained || WatermarkUse.possibleIn(dataflow.definedBy()));
     this.delay = everyTime || hasTimers || lifetime > 0 ? implied : NEVER;
     this.source =
         delay != NEVER && feeder != null && feeder.kind() == Plan.Kind.SOURCE
@@ -77,6 +80,15 @@ public final class InputPacer {
             .filter(it -> it.kind() != Plan.Kind.BROADCAST)
             .toList();
     return feeders.size() == 1 ? feeders.getFirst() : null;
+  }
+
+  /** How many the inputs that reach an operator had at submission, leaving out its tables. */
+  private static int partitions(Plan plan, Plan.Operator operator) {
+    return operator.partitions().size()
+        + plan.feeding(operator.name()).stream()
+            .filter(it -> it.kind() != Plan.Kind.BROADCAST)
+            .mapToInt(it -> partitions(plan, it))
+            .sum();
   }
 
   private static boolean feedsAProcess(Plan plan, Plan.Operator operator) {
@@ -112,6 +124,7 @@ public final class InputPacer {
    * @param alone whether no other channel holds the watermark back
    */
   public void take(LogEntry.Input next, KeyedTask task, BooleanSupplier alone) {
+    limit = next.watermark() == Long.MAX_VALUE ? Long.MAX_VALUE : EndOfInput.last(next.watermark());
     cutting =
         delay != NEVER
             && !task.tables().isFedBy(next.channel())
@@ -125,17 +138,25 @@ public final class InputPacer {
     from = records.from();
   }
 
+  /** An operator's last timers come after its last watermark, and key by key. */
   private boolean isOrdered(LogEntry.Input input) {
     rows.load(input.records());
-    long last = -Logic.MAX_TIME;
+    long last = Long.MIN_VALUE;
     for (int row = 0; row < rows.count(); row++) {
       rows.moveTo(row);
-      if (rows.time() < last || rows.time() - delay > input.watermark()) {
+      long time = rows.time();
+      if (time < -Logic.MAX_TIME
+          || implied(time) < last
+          || (source != null && time - delay > limit)) {
         return false;
       }
-      last = rows.time();
+      last = implied(time);
     }
     return true;
+  }
+
+  private long implied(long time) {
+    return Math.min(time - delay, limit);
   }
 
   /** Whether some of the batch has yet to be given out. */
@@ -147,14 +168,13 @@ public final class InputPacer {
    * The next cause, or null if there is none until the task has fired timers or taken a batch.
    *
    * @param hurried whether timers have held the input up for too long. Only those of a piece's own
-   *     keys then fire before it, so that a barrier can pass among the rest
+   *     keys then fire before it, so that a barrier can pass among the rest. That is not done if
+   *     another process would see the difference
    */
   public LogEntry.@Nullable Cause next(KeyedTask task, boolean hurried) {
     LogEntry.Input whole = batch;
     if (whole == null) {
-      LogEntry.Input due = task.timersDue() ? null : end;
-      end = due == null ? end : null;
-      return due;
+      return null;
     }
     if (!cutting) {
       batch = null;
@@ -162,12 +182,12 @@ public final class InputPacer {
     }
     Bytes records = whole.records();
     boolean waits = hasTimers && task.timersDue();
-    if (waits && !hurried && from < records.to()) {
+    if (waits && (!hurried || keepsOrder) && from < records.to()) {
       return null;
     }
     cursor.reset(records.array(), from, records.to());
     boolean more = cursor.next();
-    if (more && cursor.time() - delay <= task.watermark()) {
+    if (more && implied(cursor.time()) <= task.watermark()) {
       more = passPiece(task);
     }
     var piece = new Bytes(records.array(), from, more ? cursor.start() : records.to());
@@ -177,13 +197,9 @@ public final class InputPacer {
       return overdue;
     }
     from = piece.to();
-    long watermark = more ? Math.max(task.watermark(), cursor.time() - delay) : whole.watermark();
-    if (waits && watermark > Logic.MAX_TIME && task.watermark() <= Logic.MAX_TIME) {
-      end = new LogEntry.Input(whole.channel(), watermark, watermark, Bytes.EMPTY);
-      watermark = task.watermark();
-    }
+    long watermark = more ? Math.max(task.watermark(), implied(cursor.time())) : whole.watermark();
     batch = more ? whole : null;
-    return new LogEntry.Input(whole.channel(), watermark, watermark, piece);
+    return new LogEntry.Input(whole.channel(), EndOfInput.plain(watermark), watermark, piece);
   }
 
   /**
@@ -198,7 +214,7 @@ public final class InputPacer {
     }
     do {
       if ((hasTimers && mayHaveCome(cursor.keyHash()))
-          || (cursor.time() != first && needsItsTime(task, first))) {
+          || (implied(cursor.time()) != implied(first) && needsItsTime(task, first))) {
         return true;
       }
     } while (cursor.next());
@@ -216,7 +232,7 @@ public final class InputPacer {
    * Whether the record could tell its own watermark from that of the piece's {@code first} time.
    */
   private boolean needsItsTime(KeyedTask task, long first) {
-    long watermark = cursor.time() - delay;
+    long watermark = implied(cursor.time());
     return everyTime
         || (lifetime > 0 && watermark >= first + lifetime)
         || task.wakeOf(cursor) <= watermark + FieldsLogic.sweepMillis(lifetime);

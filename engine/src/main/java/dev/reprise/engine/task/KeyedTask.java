@@ -95,7 +95,7 @@ public final class KeyedTask implements Task {
     }
     this.state = state;
     this.timersEmit = timersEmit(keyed);
-    this.slot = new EventSlot(state, start.hasOldRules());
+    this.slot = new EventSlot(state, start);
     this.outbox = chain.outbox;
     this.trace = outbox.trace();
     this.inputSchema = new Schema.Parser().parse(plan.operator(start.operator()).inputSchema());
@@ -125,7 +125,6 @@ public final class KeyedTask implements Task {
     this.movedClockTimers = clockTimers == null ? new ByteWriter() : clockTimers.moved;
     this.tables =
         new TableCopies(plan, plan.tasks(start.operator()).get(start.task()), chain.stage, outbox);
-    this.slot.watermark = start.watermark();
     this.emittedWatermark = start.emittedWatermark();
   }
 
@@ -183,7 +182,7 @@ public final class KeyedTask implements Task {
         if (!tables.apply(input)) {
           process(input);
         }
-        slot.watermark = Math.max(slot.watermark, input.watermark());
+        slot.raiseWatermark(input.watermark());
         advance(state.firstDue(slot.watermark, dueKey));
       }
       case LogEntry.Timers timers -> {
@@ -309,7 +308,11 @@ public final class KeyedTask implements Task {
 
   private void advance(long firstDue) {
     timersDue = firstDue != NO_WAKE;
-    emittedWatermark = Math.max(emittedWatermark, timersDue ? firstDue - 1 : slot.watermark);
+    emittedWatermark = Math.max(emittedWatermark, timersDue ? before(firstDue) : slot.watermark);
+  }
+
+  private long before(long timer) {
+    return Math.min(timer - 1, slot.emittedLimit());
   }
 
   private void passOnIfPending(Throwable thrown) {
@@ -391,7 +394,17 @@ public final class KeyedTask implements Task {
   }
 
   @Override
+  public long recordedWatermark() {
+    return slot.recordedWatermark();
+  }
+
+  @Override
+  public long lastWatermark() {
+    return slot.lastWatermark();
+  }
+
+  @Override
   public long emittedWatermark() {
-    return Math.max(emittedWatermark, firing - 1);
+    return Math.max(emittedWatermark, before(firing));
   }
 }

@@ -14,6 +14,7 @@ import dev.reprise.data.skeleton.SkeletonLearner;
 import dev.reprise.data.skeleton.SkeletonReader;
 import dev.reprise.engine.effects.AnswerPending;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.kernel.Kernel;
 import dev.reprise.engine.kernel.LazyKernel;
@@ -57,6 +58,7 @@ public final class SourceTask implements Task {
   private final long watermarkDelay;
   private final @Nullable FutureTimes futureTimes;
   private long watermark;
+  private long highest = Long.MIN_VALUE;
 
   /** Whether lines are being handled whose times alone decide the watermark. */
   private boolean readingAlone;
@@ -140,6 +142,7 @@ public final class SourceTask implements Task {
     readingAlone = watermarkDelay > 0 && isAlone(chunk.partition());
     reached = handleLines(name, chunk, reached);
     readingAlone = false;
+    highest = Math.max(highest, EndOfInput.last(reached));
     decoder.end();
     lazy.count(outbox.events() - eventsBefore);
     long line = chunk.firstLine() + outbox.events() - eventsBefore;
@@ -197,6 +200,7 @@ public final class SourceTask implements Task {
   }
 
   private void moveTo(Position position) {
+    highest = Math.max(highest, EndOfInput.last(position.watermark()));
     Position before = positions.put(position.partition(), position);
     if (before != null) {
       furthestBehindFirst.remove(before);
@@ -264,6 +268,11 @@ public final class SourceTask implements Task {
   @Override
   public long watermark() {
     return watermark;
+  }
+
+  @Override
+  public long lastWatermark() {
+    return highest;
   }
 
   /** A route that fills up in the middle of a cause goes with the watermark of its last line. */

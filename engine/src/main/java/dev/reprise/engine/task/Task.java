@@ -20,6 +20,17 @@ public sealed interface Task permits SourceTask, KeyedTask {
   /** The watermark of the task's input. */
   long watermark();
 
+  /** The same for a log's header or a snapshot, where it may be an {@code EndOfInput}. */
+  default long recordedWatermark() {
+    return watermark();
+  }
+
+  /**
+   * The highest watermark of its input short of the end. Consumers must hear it before the end, so
+   * that what their timers see does not depend on batches, or on which input ends last.
+   */
+  long lastWatermark();
+
   /** The watermark of the task's output, which stays behind its unfired timers. */
   long emittedWatermark();
 

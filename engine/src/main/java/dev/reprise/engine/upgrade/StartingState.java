@@ -1,5 +1,6 @@
 package dev.reprise.engine.upgrade;
 
+import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.state.Cell;
 import dev.reprise.state.KeyedState;
@@ -42,7 +43,7 @@ public record StartingState(int keyGroups, List<Run> runs, @Nullable UnaryOperat
     if (is.kind() != Plan.Kind.PROCESS || lifetime(is) >= lifetime(was)) {
       return types;
     }
-    long soon = Math.min(watermark, KeyedState.NO_WAKE - 2) + 1;
+    long soon = Math.min(EndOfInput.plain(watermark), KeyedState.NO_WAKE - 2) + 1;
     return stored -> {
       Cell cell = types == null ? stored : types.apply(stored);
       return cell.value() == null || cell.wake() <= soon

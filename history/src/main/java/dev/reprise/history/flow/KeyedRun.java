@@ -88,7 +88,7 @@ final class KeyedRun extends TaskRun {
   @Override
   Start start(LogHeader production) {
     if (hasPlayed()) {
-      return new Start(task().watermark(), isEmitted, List.of());
+      return new Start(task().recordedWatermark(), isEmitted, List.of());
     }
     long watermark = Objects.requireNonNullElse(restored, production.watermark());
     return new Start(watermark, production.emittedWatermark(), List.of());
@@ -100,7 +100,9 @@ final class KeyedRun extends TaskRun {
       Dataflow dataflow = player().dataflow();
       Wiring wiring = setting.wiring();
       from.tables().forEach(player()::load);
-      merge = new RecordedMerge(wiring, dataflow, self, production.watermark(), task().watermark());
+      merge =
+          new RecordedMerge(
+              wiring, dataflow, self, production.watermark(), task().recordedWatermark());
       pacer =
           production.hasOldRules() ? null : new InputPacer(dataflow, wiring.is, self.operator());
       clockTimers = task().hasClockTimers() ? from.clockTimerIndex(scratch::state) : null;
@@ -294,7 +296,7 @@ final class KeyedRun extends TaskRun {
 
   @Override
   CompletableFuture<TaskSnapshot> snapshot(Capture last) {
-    long watermark = task().watermark();
+    long watermark = task().recordedWatermark();
     CompletableFuture<List<Run>> runs = state().snapshot(epoch());
     return (clockTimers == null ? runs : clockTimers.snapshot(epoch(), runs))
         .thenApply(it ->

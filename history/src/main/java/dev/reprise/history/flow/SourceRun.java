@@ -95,7 +95,9 @@ final class SourceRun extends TaskRun {
             0,
             false,
             was.deleted(),
-            was.readAgain()));
+            was.readAgain(),
+            was.lastWatermark(),
+            0));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.reprise.runtime.exchange;
 
+import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -157,13 +158,17 @@ public final class Inbox {
       Plan.Channel from = channels.get(channel);
       int producer = from.producer().id();
       int bytes = grants.settle(channel, clock.getAsLong() - arrivedAt);
-      peers.apply(producer).grant(producer, from.route(), bytes, watermark());
+      peers.apply(producer).grant(producer, from.route(), bytes, watermarks.merged());
     }
   }
 
-  /** The lowest watermark of the channels that are not idle, as of the last batch polled. */
+  /**
+   * The lowest watermark of the channels that are not idle, as of the last batch polled. Once all
+   * have ended it is an {@link EndOfInput} after the highest of theirs, whichever ended last.
+   */
   public long watermark() {
-    return watermarks.merged();
+    long merged = watermarks.merged();
+    return merged == Long.MAX_VALUE ? EndOfInput.after(watermarks.highest()) : merged;
   }
 
   /** Whether every channel that has not ended is idle. */

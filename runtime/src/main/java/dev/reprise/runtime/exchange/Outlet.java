@@ -57,6 +57,10 @@ public final class Outlet {
     }
   }
 
+  public boolean isBehind(long watermark) {
+    return sentWatermark < watermark;
+  }
+
   /** Whether the consumer has yet to hear that the producer stands so. */
   public boolean isNews(long watermark, long idleness) {
     return !spoken || sentWatermark < watermark || sentIdleness != idleness;

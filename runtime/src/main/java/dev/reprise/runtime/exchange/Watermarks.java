@@ -1,5 +1,6 @@
 package dev.reprise.runtime.exchange;
 
+import dev.reprise.engine.graph.EndOfInput;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -23,6 +24,7 @@ final class Watermarks {
   private final long[] limits;
 
   private long merged;
+  private long highest;
   private long limit = Long.MAX_VALUE;
   private boolean idle;
   private boolean inGrace;
@@ -33,8 +35,9 @@ final class Watermarks {
     this.groups = groups;
     this.byChannel = new long[groups.length];
     this.limits = new long[groups.length];
-    this.merged = start;
-    Arrays.fill(byChannel, start);
+    this.merged = EndOfInput.plain(start);
+    this.highest = EndOfInput.last(start);
+    Arrays.fill(byChannel, merged);
   }
 
   /** Notes that a batch has arrived, which may have to wait before it is taken. */
@@ -73,6 +76,7 @@ final class Watermarks {
       limits[channel] = Idleness.limit(said);
     } else {
       byChannel[channel] = Math.max(before, said);
+      highest = Math.max(highest, EndOfInput.last(said));
       if (said <= before || (before > merged && said != Long.MAX_VALUE)) {
         return;
       }
@@ -142,6 +146,11 @@ final class Watermarks {
 
   long merged() {
     return merged;
+  }
+
+  /** The highest watermark, short of the end, that any channel has had. */
+  long highest() {
+    return highest;
   }
 
   boolean idle() {

@@ -3,10 +3,15 @@ package dev.reprise.state.collection;
 import dev.reprise.api.TimerState;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.codec.Codec;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +27,13 @@ public final class TimerSet<I> implements TimerState<I> {
   /** What {@link #first} gives if no timer is set. */
   public static final long NONE = Long.MAX_VALUE;
 
+  /**
+   * A timer that is set.
+   *
+   * @param eventTime what {@link #noteEventTimes} gave as it was set, or 0
+   */
+  public record Entry(Bytes id, long time, long eventTime) {}
+
   private static final byte[] NOTHING = {};
   private static final int BY_TIME = 0;
   static final int BY_ID = 1;
@@ -32,6 +44,7 @@ public final class TimerSet<I> implements TimerState<I> {
   private final ByteWriter bytes = new ByteWriter();
   private @Nullable I firing;
   private long everSet;
+  private LongSupplier eventTime = () -> 0;
 
   // The earliest timer, as of so many changes to the tree.
   private byte[] firstKey = NOTHING;
@@ -41,6 +54,37 @@ public final class TimerSet<I> implements TimerState<I> {
     this.tree = tree;
     this.codec = codec;
     tree.useSmallNodes();
+  }
+
+  /** Has an event time kept with each timer that is set from now on. */
+  public void noteEventTimes(LongSupplier time) {
+    eventTime = time;
+  }
+
+  /** The earliest timer that passes a test. */
+  public @Nullable Entry find(Predicate<Entry> test) {
+    List<Entry> found = new ArrayList<>(1);
+    tree.scan(
+        NOTHING,
+        at -> {
+          byte[] key = at.key();
+          if (key[0] != BY_TIME) {
+            return false;
+          }
+          var timer = new Entry(Bytes.of(idOf(key)), TimeOrderedView.time(key, 1), at.time());
+          if (test.test(timer)) {
+            found.add(timer);
+          }
+          return found.isEmpty();
+        });
+    return found.isEmpty() ? null : found.getFirst();
+  }
+
+  /** Every timer, in order of time. */
+  public List<Entry> entries() {
+    List<Entry> all = new ArrayList<>();
+    find(timer -> !all.add(timer));
+    return all;
   }
 
   /** The earliest timer's time. */
@@ -65,9 +109,26 @@ public final class TimerSet<I> implements TimerState<I> {
    * Removes the earliest timer, and has it be the one that is firing while {@code handler} runs.
    */
   public void fireFirst(Runnable handler) {
-    byte[] key = firstKey();
-    byte[] byId = Arrays.copyOfRange(key, ID_OFFSET - 1, key.length);
+    fire(firstKey(), handler);
+  }
+
+  /** The same for an {@link Entry}'s id, at whatever time it now has, unless it is not set. */
+  public void fire(Bytes id, Runnable handler) {
+    byte[] byId = id.toArray();
+    ByteReader time = tree.get(byId);
+    if (time != null) {
+      fire(byTime(time.readZigzag(), byId), handler);
+    }
+  }
+
+  private static byte[] idOf(byte[] byTime) {
+    byte[] byId = Arrays.copyOfRange(byTime, ID_OFFSET - 1, byTime.length);
     byId[0] = BY_ID;
+    return byId;
+  }
+
+  private void fire(byte[] key, Runnable handler) {
+    byte[] byId = idOf(key);
     if (tree.remove(key) == null) { // It would fire for ever.
       throw new Malformed("the key's timers are out of order");
     }
@@ -89,7 +150,7 @@ public final class TimerSet<I> implements TimerState<I> {
     if (old != null) {
       tree.remove(byTime(old.readZigzag(), byId));
     }
-    tree.put(byTime(time, byId), 0, NOTHING);
+    tree.put(byTime(time, byId), eventTime.getAsLong(), NOTHING);
   }
 
   @Override

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One task at the end of an epoch.
  *
- * @param watermark the watermark of its input
+ * @param watermark the watermark of its input, which may be an {@code EndOfInput}
  * @param positions how far a source has read
  * @param runs a keyed operator's state, newest first
  * @param staged its output in this epoch, in order
@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param drained whether its input has ended and its timers have fired
  * @param deleted the followed files that a source remembers, in case they come back
  * @param readAgain in a snapshot that a pipeline went back to, what the source had read since
+ * @param lastWatermark the highest that any of a source's partitions has had short of its end
+ * @param droppedTimers the clock timers that the end of input left unfired in this epoch
  */
 public record TaskSnapshot(
     String operator,
@@ -33,7 +35,9 @@ public record TaskSnapshot(
     long late,
     boolean drained,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<FileRead> deleted,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<FileRead> readAgain) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<FileRead> readAgain,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long lastWatermark,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long droppedTimers) {
   public TaskSnapshot {
     deleted = deleted == null ? List.of() : deleted;
     readAgain = readAgain == null ? List.of() : readAgain;
@@ -50,7 +54,9 @@ public record TaskSnapshot(
       long events,
       long late,
       boolean drained) {
-    this(operator, index, watermark, positions, runs, staged, events, late, drained, null, null);
+    this(
+        operator, index, watermark, positions, runs, staged, events, late, drained, null, null,
+        null, 0);
   }
 
   @Override
@@ -75,7 +81,9 @@ public record TaskSnapshot(
         late,
         drained,
         nowDeleted,
-        nowReadAgain);
+        nowReadAgain,
+        lastWatermark,
+        droppedTimers);
   }
 
   /** The same, with its staged output in one of so many shares. */
@@ -86,20 +94,54 @@ public record TaskSnapshot(
                 new StagedPart(it.output(), it.route(), it.object(), it.lines(), index % shares))
             .toList();
     return new TaskSnapshot(
-        operator, index, watermark, positions, runs, parts, events, late, drained, deleted,
-        readAgain);
+        operator,
+        index,
+        watermark,
+        positions,
+        runs,
+        parts,
+        events,
+        late,
+        drained,
+        deleted,
+        readAgain,
+        lastWatermark,
+        droppedTimers);
   }
 
   public TaskSnapshot withRuns(List<Run> others) {
     return new TaskSnapshot(
-        operator, index, watermark, positions, others, staged, events, late, drained, deleted,
-        readAgain);
+        operator,
+        index,
+        watermark,
+        positions,
+        others,
+        staged,
+        events,
+        late,
+        drained,
+        deleted,
+        readAgain,
+        lastWatermark,
+        droppedTimers);
   }
 
   /** The same state in other runs, as of an epoch in which the task did nothing. */
   public TaskSnapshot carriedOver(List<Run> copies) {
     return new TaskSnapshot(
-        operator, index, watermark, positions, copies, List.of(), 0, 0, false, deleted, readAgain);
+        operator,
+        index,
+        watermark,
+        positions,
+        copies,
+        List.of(),
+        0,
+        0,
+        false,
+        deleted,
+        readAgain,
+        lastWatermark,
+        0);
   }
 
   /** The objects that hold these snapshots' state. After a rescale, tasks share some. */
