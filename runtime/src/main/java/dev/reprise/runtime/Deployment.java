@@ -27,9 +27,4 @@ public interface Deployment extends Peer, AutoCloseable {
    */
   @Override
   void close();
-
-  /** As {@link #close}, but another attempt of the same code is expected here soon. */
-  default void suspend() {
-    close();
-  }
 }

@@ -35,8 +35,6 @@ final class RunningTasks implements LocalTasks, Recording.Load {
   /** The pipeline's classes, once a task has loaded them. */
   volatile Reference<ClassLoader> loader = new WeakReference<>(null);
 
-  volatile boolean hasLookups;
-
   /** Only the watchdog uses it. */
   int ticksSinceClosed;
 
@@ -49,7 +47,6 @@ final class RunningTasks implements LocalTasks, Recording.Load {
   private final AtomicLong objects = new AtomicLong();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private volatile boolean closed;
-  private volatile boolean failed;
   private volatile long injected;
   private boolean started;
 
@@ -190,16 +187,8 @@ final class RunningTasks implements LocalTasks, Recording.Load {
     return behind() || runners.stream().anyMatch(TaskRunner::busy);
   }
 
-  @Override
-  public CompletableFuture<Boolean> codeReusable() {
-    return stopped.thenApply(_ -> !failed && !hasLookups);
-  }
-
   void report(Report report) {
     if (!closed) {
-      if (report instanceof Report.Failed) {
-        failed = true;
-      }
       reports.accept(report);
     }
   }

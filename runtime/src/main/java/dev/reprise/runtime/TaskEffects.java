@@ -44,7 +44,6 @@ final class TaskEffects {
       @Nullable KeyedState state,
       BiFunction<Dataflow, @Nullable KeyedState, Task> tasks) {
     if (dataflow.hasLookups()) {
-      runner.owner.hasLookups = true;
       scout =
           new LookupScout(
               outside, start, state, draft -> tasks.apply(runner.define(), draft), runner::wake);

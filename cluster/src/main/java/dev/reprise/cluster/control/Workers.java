@@ -93,7 +93,7 @@ final class Workers {
     switch (order) {
       case Deploy deploy -> {
         if (share == null || share.attempt < deploy.attempt()) {
-          close(share, true);
+          close(share);
           deploy(leader, deploy);
         }
       }
@@ -103,7 +103,7 @@ final class Workers {
               leader,
               new ControlMessage.Abandoned(
                   order.pipeline(), order.attempt(), "is not running it", null));
-      case ControlMessage.Stop stop -> close(known ? share : null, stop.resumes());
+      case ControlMessage.Stop _ -> close(known ? share : null);
     }
   }
 
@@ -114,7 +114,7 @@ final class Workers {
   void disconnected(Member peer) {
     for (Share share : List.copyOf(shares.values())) {
       if (share.leader.equals(peer)) {
-        close(share, true);
+        close(share);
       } else if (share.peers.contains(peer)) {
         abandon(share, "lost its connection to " + peer, peer);
       }
@@ -131,7 +131,7 @@ final class Workers {
     for (Share share : List.copyOf(shares.values())) {
       if (now - share.steeredAt > LEADER_SILENCE_MILLIS) {
         LOG.warn("Stopping {}: its leader, {}, has gone silent", share.pipeline, share.leader);
-        close(share, false);
+        close(share);
       } else if (share.startedAt >= 0) {
         share.peers.forEach(peer -> watched.put(peer, pingedAt.getOrDefault(peer, now)));
         share.peers.stream()
@@ -146,7 +146,7 @@ final class Workers {
   }
 
   void stop() {
-    List.copyOf(shares.values()).forEach(share -> close(share, false));
+    List.copyOf(shares.values()).forEach(this::close);
   }
 
   private void deploy(Member leader, Deploy deploy) {
@@ -230,16 +230,12 @@ final class Workers {
     context.env.send(
         share.leader,
         new ControlMessage.Abandoned(share.pipeline, share.attempt, why, unreachable));
-    close(share, true);
+    close(share);
   }
 
-  private void close(@Nullable Share share, boolean resumes) {
+  private void close(@Nullable Share share) {
     if (share != null && shares.remove(share.pipeline, share) && share.deployment != null) {
-      if (resumes) {
-        share.deployment.suspend();
-      } else {
-        share.deployment.close();
-      }
+      share.deployment.close();
       share.deployment = null; // Logs that wait still refer to the share.
       Objects.requireNonNull(share.logs).stopped();
     }

@@ -52,15 +52,14 @@ final class Attempt {
    * Why an attempt ended.
    *
    * @param failed false if the leader chose to end it
-   * @param resumes whether the same code is about to go on, having had no part in the reason
    */
-  record Outcome(String why, boolean failed, @Nullable Crash crash, boolean resumes) {
+  record Outcome(String why, boolean failed, @Nullable Crash crash) {
     static Outcome ended(String why) {
-      return new Outcome(why, false, null, false);
+      return new Outcome(why, false, null);
     }
 
-    static Outcome interrupted(String why, boolean failed) {
-      return new Outcome(why, failed, null, true);
+    static Outcome failed(String why) {
+      return new Outcome(why, true, null);
     }
   }
 
@@ -268,7 +267,7 @@ final class Attempt {
       planBarrier();
       steer();
     } else if (phase == Phase.RUNNING && committed && retiring != null) {
-      close(history.stopped() ? Outcome.ended(retiring) : Outcome.interrupted(retiring, false));
+      close(Outcome.ended(retiring));
     } else if (phase == Phase.RUNNING && committed && mayEndEpoch) {
       considerBarrier(history);
     }
@@ -327,8 +326,7 @@ final class Attempt {
       outcome = why;
       nodes
           .keySet()
-          .forEach(node ->
-              context.env.send(node, new ControlMessage.Stop(pipeline, number, why.resumes())));
+          .forEach(node -> context.env.send(node, new ControlMessage.Stop(pipeline, number)));
     }
   }
 
@@ -426,7 +424,7 @@ final class Attempt {
         "%s[%d] failed: %s"
             .formatted(failed.operator(), failed.task(), exception.lines().findFirst().orElse(""));
     if (failed.event() == null && failed.crash() == null) {
-      return new Outcome(why, true, null, false);
+      return Outcome.failed(why);
     }
     var crash =
         new Crash(
@@ -438,7 +436,7 @@ final class Attempt {
             exception,
             failed.event() == null ? null : clip(failed.event()),
             failed.crash());
-    return new Outcome(why, true, crash, false);
+    return new Outcome(why, true, crash);
   }
 
   private void lose(Member member, String how) {
@@ -449,7 +447,7 @@ final class Attempt {
   }
 
   private void fail(String why) {
-    close(Outcome.interrupted(why, true));
+    close(Outcome.failed(why));
   }
 
   private static String clip(String text) {

@@ -121,7 +121,7 @@ public final class Leader {
     if (!stopped) {
       stopped = true;
       if (attempt != null) {
-        attempt.close(Outcome.interrupted("its leader changed", false));
+        attempt.close(Outcome.ended("its leader changed"));
       }
       attempt = null;
       history = null;

@@ -120,7 +120,7 @@ public final class MovePolicy {
     if (sickness == null) {
       fitAt = now;
     } else if (now - fitAt > SICK_PATIENCE_MILLIS) {
-      attempt.close(Attempt.Outcome.interrupted(sickness, true));
+      attempt.close(Attempt.Outcome.failed(sickness));
     }
     if (placement.couldSpread(width(history), nodes.size(), now)) {
       attempt.retire("more nodes became available", false);

@@ -15,20 +15,27 @@ import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Peer;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gives the engine's deployments their code and their connections, and takes both back afterwards.
  */
 final class Deployer {
-  private final Worker worker;
-  private final WarmCode code;
-  private final Transport transport;
+  private static final Logger LOG = LoggerFactory.getLogger(Deployer.class);
 
-  Deployer(Worker worker, WarmCode code, Transport transport) {
+  private final Worker worker;
+  private final JarCache jars;
+  private final Transport transport;
+  private final Executor background;
+
+  Deployer(Worker worker, JarCache jars, Transport transport, Executor background) {
     this.worker = worker;
-    this.code = code;
+    this.jars = jars;
     this.transport = transport;
+    this.background = background;
   }
 
   /**
@@ -57,7 +64,7 @@ final class Deployer {
       Consumer<Report> reports,
       Consumer<String> onLoss)
       throws IOException {
-    WarmCode.Loaded loaded = code.take(assignment.submission());
+    var loaded = new LoanedCode(jars, assignment.submission().code());
     Exchange exchange = null;
     try {
       String attempt = assignment.submission().name() + "/" + assignment.attempt();
@@ -68,7 +75,7 @@ final class Deployer {
           peers[task] = exchange.peer(nodeOfTask.get(task));
         }
       }
-      LocalTasks tasks = worker.deploy(assignment, loaded.code(), task -> peers[task], reports);
+      LocalTasks tasks = worker.deploy(assignment, loaded.code, task -> peers[task], reports);
       exchange.receiveInto(tasks);
       exchange.takeTimeWhile(tasks::behind);
       return new Connected(tasks, exchange, loaded);
@@ -76,19 +83,29 @@ final class Deployer {
       if (exchange != null) {
         exchange.close();
       }
-      code.release(loaded);
+      release(loaded);
       throw e;
     }
+  }
+
+  private void release(LoanedCode loaded) {
+    background.execute(() -> {
+      try {
+        loaded.close();
+      } catch (IOException e) {
+        LOG.warn("Could not release a pipeline's code", e);
+      }
+    });
   }
 
   /** Only the control thread uses it. */
   final class Connected implements Deployment {
     private final LocalTasks tasks;
     private final Exchange exchange;
-    private final WarmCode.Loaded loaded;
+    private final LoanedCode loaded;
     private boolean closed;
 
-    private Connected(LocalTasks tasks, Exchange exchange, WarmCode.Loaded loaded) {
+    private Connected(LocalTasks tasks, Exchange exchange, LoanedCode loaded) {
       this.tasks = tasks;
       this.exchange = exchange;
       this.loaded = loaded;
@@ -135,27 +152,12 @@ final class Deployer {
 
     @Override
     public void close() {
-      if (stop()) {
-        code.release(loaded);
+      if (!closed) {
+        closed = true;
+        tasks.close();
+        exchange.close();
+        release(loaded);
       }
-    }
-
-    @Override
-    public void suspend() {
-      if (stop()) {
-        code.keep(loaded, tasks.codeReusable());
-      }
-    }
-
-    /** Returns whether it was running. */
-    private boolean stop() {
-      if (closed) {
-        return false;
-      }
-      closed = true;
-      tasks.close();
-      exchange.close();
-      return true;
     }
   }
 }

@@ -3,18 +3,14 @@ package dev.reprise.cluster.node;
 import dev.reprise.api.connect.Sink;
 import dev.reprise.cluster.client.EndpointSurvey;
 import dev.reprise.engine.graph.PipelineChoice;
-import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.runtime.Planner;
 import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.runtime.connect.OutputUrl;
 import dev.reprise.runtime.sink.LoadedSink;
 import dev.reprise.store.Json;
-import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Submission;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Path;
 import java.util.List;
 
 /**
@@ -28,40 +24,16 @@ final class Endpoints {
     this.jars = jars;
   }
 
-  /** A pipeline's code, for the sake of any connectors in it. */
-  private final class Loan implements Closeable {
-    private final StoredObject jar;
-    private final Path file;
-    private final PipelineCode code;
-
-    Loan(StoredObject jar) throws IOException {
-      this.jar = jar;
-      this.file = jars.take(jar);
-      try {
-        this.code = PipelineCode.load(file);
-      } catch (IOException | RuntimeException e) {
-        jars.giveBack(jar, file);
-        throw e;
-      }
-    }
-
-    Connectors connectors(String pipeline) {
-      return new Connectors(pipeline, PipelineChoice.loaderOf(code.get()));
-    }
-
-    @Override
-    public void close() throws IOException {
-      code.close();
-      jars.giveBack(jar, file);
-    }
+  private static Connectors connectors(LoanedCode loan, String pipeline) {
+    return new Connectors(pipeline, PipelineChoice.loaderOf(loan.code.get()));
   }
 
   LoadedSink sink(Submission submission, String output, String url) throws IOException {
-    var loan = new Loan(submission.code());
+    var loan = new LoanedCode(jars, submission.code());
     Sink sink;
     try {
-      sink = loan.connectors(submission.name()).sink(output, url);
-    } catch (IOException | RuntimeException e) {
+      sink = connectors(loan, submission.name()).sink(output, url);
+    } catch (Throwable e) {
       loan.close();
       throw e;
     }
@@ -78,8 +50,8 @@ final class Endpoints {
   }
 
   private EndpointSurvey.Answer answer(EndpointSurvey survey) {
-    try (var loan = new Loan(survey.jar())) {
-      Connectors connectors = loan.connectors(survey.pipeline());
+    try (var loan = new LoanedCode(jars, survey.jar())) {
+      Connectors connectors = connectors(loan, survey.pipeline());
       if (survey.input()) {
         return new EndpointSurvey.Answer(
             Planner.partitions(connectors, survey.name(), survey.url()), null);

@@ -53,7 +53,6 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   private final CheckedClock clock;
   private final Sampling sampling;
   private final Worker worker;
-  private final WarmCode code;
   private final Deployer deployer;
   private final CheckupRunner checkupRunner;
   private final Endpoints endpoints;
@@ -88,8 +87,7 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
     int cores = Runtime.getRuntime().availableProcessors();
     this.transport = new Transport(secret, Math.ceilDiv(cores, CORES_A_NETWORK_THREAD), this);
     this.checkupRunner = new CheckupRunner(store, jars, worker, threads);
-    this.code = new WarmCode(jars, threads);
-    this.deployer = new Deployer(worker, code, transport);
+    this.deployer = new Deployer(worker, jars, transport, threads);
   }
 
   Member join(InetSocketAddress listen, String advertisedHost) throws IOException {
@@ -291,7 +289,6 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
       sayFarewell(members.join());
     }
     transport.close();
-    code.clear();
     threads.shutdownNow();
     try {
       if (!threads.awaitTermination(5, TimeUnit.SECONDS)) {

@@ -138,8 +138,7 @@ public sealed interface ControlMessage {
       String pipeline, long attempt, boolean start, @Nullable Barrier barrier, WantedLogs wanted)
       implements ToWorker {}
 
-  /** The same code {@code resumes} in another attempt, if it was not the reason for stopping. */
-  record Stop(String pipeline, long attempt, boolean resumes) implements ToWorker {}
+  record Stop(String pipeline, long attempt) implements ToWorker {}
 
   /** From a node of an attempt to its leader. */
   sealed interface ToLeader extends ControlMessage {

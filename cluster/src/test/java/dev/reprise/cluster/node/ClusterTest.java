@@ -187,7 +187,7 @@ class ClusterTest {
   }
 
   @Test
-  void survivorsGoOnWithTheClassesThatTheyHave() throws Exception {
+  void survivorsGetFreshClassesSoThatNoStaticFieldOutlivesARollback() throws Exception {
     List<WeakReference<?>> loaders = new CopyOnWriteArrayList<>();
     System.getProperties().put(Watched.LOADERS, loaders);
     try {
@@ -197,8 +197,9 @@ class ClusterTest {
 
       cluster.stop(leader);
 
-      assertThat(client.await("watched").attempt()).isGreaterThan(1);
-      assertThat(loaders).hasSize(loaded);
+      PipelineStatus end = client.await("watched");
+      assertThat(end.attempt()).isGreaterThan(1);
+      assertThat(loaders).hasSizeGreaterThanOrEqualTo(loaded + end.nodes().size());
     } finally {
       System.getProperties().remove(Watched.LOADERS);
     }
