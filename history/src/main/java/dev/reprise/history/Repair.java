@@ -12,6 +12,7 @@ import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.RepairedState;
+import dev.reprise.store.manifest.RunNames;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
@@ -147,7 +148,7 @@ public record Repair(Trial trial, @Nullable String folder, boolean ended) {
       Map<StoredObject, StoredObject> saved = new HashMap<>();
       for (StoredObject own : TaskSnapshot.runs(snapshots.tasks())) {
         if (Scratch.wrote(own)) {
-          String name = RepairedState.RUNS + saved.size();
+          String name = RunNames.unique(RepairedState.RUNS + saved.size());
           Checked.copy(run.scratch.store(), own, folder, name);
           saved.put(own, new StoredObject(name, own.length(), own.crc32c()));
         }

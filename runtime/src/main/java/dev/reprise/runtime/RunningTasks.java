@@ -11,6 +11,7 @@ import dev.reprise.runtime.sink.TaskOutput;
 import dev.reprise.state.upload.UploadQueue;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.RunNames;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -154,7 +155,8 @@ final class RunningTasks implements LocalTasks, Recording.Load {
   /** A name that no other object has: the lowest task id stands for this node. */
   String objectName(long epoch, Layout.Kind kind) {
     String unique = runners.getFirst().self.id() + "-" + objects.getAndIncrement();
-    return Layout.data(assignment.submission().name(), assignment.attempt(), epoch, kind, unique);
+    String name = Layout.data(pipeline(), assignment.attempt(), epoch, kind, unique);
+    return kind == Layout.Kind.STATE ? RunNames.unique(name) : name;
   }
 
   /**

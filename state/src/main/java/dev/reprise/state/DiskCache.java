@@ -11,6 +11,7 @@ import dev.reprise.data.host.Threads;
 import dev.reprise.state.run.RunSource;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.RunNames;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.URLDecoder;
@@ -29,6 +30,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -43,7 +45,8 @@ import org.slf4j.LoggerFactory;
  * falls back to the store. So nothing here is synced, and files of an earlier process are used.
  *
  * <p>A run that no task uses is kept for a later attempt, but not for longer than the store keeps
- * it: it may hold data that was purged or has expired.
+ * it: it may hold data that was purged or has expired. One whose name is not {@link RunNames
+ * unique} is cached only while it is used, since another history may have its namesake.
  */
 final class DiskCache {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCache.class);
@@ -73,6 +76,7 @@ final class DiskCache {
   private final Store store;
   private final @Nullable Path dir;
   private final long limit;
+  private final String thisProcess = UUID.randomUUID().toString();
   private final ExecutorService downloads;
   private final Thread sweeper = Threads.shared("state-sweep").newThread(this::keepSweeping);
   private final Map<String, CachedRun> runs = new HashMap<>();
@@ -116,7 +120,8 @@ final class DiskCache {
 
   /** Takes a reference to an object's place in the cache. */
   synchronized Handle open(StoredObject object) {
-    String identity = store.url() + "\n" + object;
+    String scope = RunNames.isUnique(object.name()) ? store.url() : thisProcess;
+    String identity = scope + "\n" + object;
     byte[] hash = Hashing.murmur3_128().hashBytesTo128Bits(identity.getBytes(UTF_8)).toByteArray();
     String file =
         HexFormat.of().formatHex(hash) + "." + URLEncoder.encode(object.name(), UTF_8) + SUFFIX;
@@ -451,12 +456,12 @@ final class DiskCache {
         if (--run.users == 0) {
           usedBytes -= run.length;
           closeFile(run);
-          run.obsolete = obsolete;
+          run.obsolete = obsolete || !RunNames.isUnique(object.name());
           run.unusedSince = System.nanoTime();
-          if (!obsolete) {
+          if (!run.obsolete) {
             changeRank(run);
           }
-          if (obsolete || run.presence == Presence.ABSENT) {
+          if (run.obsolete || run.presence == Presence.ABSENT) {
             evict(run);
           }
         }

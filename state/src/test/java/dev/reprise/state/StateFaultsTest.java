@@ -211,6 +211,30 @@ class StateFaultsTest {
   }
 
   @Test
+  void aCachedRunIsNeverTakenForItsNamesakeOfAnotherHistory() {
+    try (var kept = new StateEngine(objects, cache, 2 * MIB, 64 * MIB);
+        var spare = new StateEngine(objects, null, 2 * MIB, 0)) {
+      List<Run> lost = totalAsEarlierReleasesNamedIt(kept, 7);
+      List<Run> restored = totalAsEarlierReleasesNamedIt(spare, 20);
+      assertThat(restored.getFirst().object()).isEqualTo(lost.getFirst().object());
+
+      try (var state = StateRig.open(kept, restored)) {
+        assertThat(StateRig.get(state, cell(0).key()).value()).containsExactly(20);
+      }
+    }
+  }
+
+  private List<Run> totalAsEarlierReleasesNamedIt(StateEngine engine, int total) {
+    int groups = StateRig.KEY_GROUPS;
+    var uploads = StateRig.uploadsTo(objects);
+    try (var state =
+        engine.open(new StateSpec(groups, 0, groups - 1, List.of(), uploads, _ -> "STATE-1-0"))) {
+      StateRig.put(state, new Cell(cell(0).key(), new byte[] {(byte) total}, KeyedState.NO_WAKE));
+      return state.snapshot(1).join();
+    }
+  }
+
+  @Test
   void anOutageCostsOnlyTime() {
     List<Run> runs = written();
     try (var engine = new StateEngine(store, cache, 2 * MIB, 0);

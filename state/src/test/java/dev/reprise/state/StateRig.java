@@ -6,18 +6,16 @@ import dev.reprise.state.upload.Uploads;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.RunNames;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Opens and drives state in tests. */
 final class StateRig {
   static final int KEY_GROUPS = 12;
-
-  private static final AtomicLong NAMES = new AtomicLong();
 
   private StateRig() {}
 
@@ -37,7 +35,7 @@ final class StateRig {
 
   static StateSpec spec(Uploads uploads, int firstGroup, int lastGroup, List<Run> runs) {
     return new StateSpec(
-        KEY_GROUPS, firstGroup, lastGroup, runs, uploads, _ -> "run-" + NAMES.incrementAndGet());
+        KEY_GROUPS, firstGroup, lastGroup, runs, uploads, _ -> RunNames.unique("run"));
   }
 
   static KeyedState open(StateEngine engine, List<Run> runs) {

@@ -12,6 +12,7 @@ import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.RunNames;
 import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.Version;
 import java.io.IOException;
@@ -93,7 +94,7 @@ record StartingPoint(long epoch, Version version, List<TaskSnapshot> snapshots) 
       throws IOException {
     Map<StoredObject, StoredObject> copies = new HashMap<>();
     for (StoredObject run : TaskSnapshot.runs(snapshots)) {
-      String name = Layout.data(pipeline, 0, 0, Layout.Kind.STATE, request + "-" + copies.size());
+      String name = RunNames.unique(Layout.data(pipeline, 0, 0, Layout.Kind.STATE, request));
       copies.put(run, new StoredObject(name, run.length(), run.crc32c()));
     }
     try {

@@ -16,6 +16,7 @@ import dev.reprise.cluster.protocol.PipelineStatus.State;
 import dev.reprise.runtime.connect.FolderUrl;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.RunNames;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.InvocationHandler;
@@ -66,6 +67,10 @@ class ClusterTest {
     assertThat(end.listed()).isEqualTo(end.epoch());
     assertThat(cluster.output("words")).isEqualTo(counts(50_000));
     assertThat(client.status()).extracting(PipelineStatus::name).containsExactly("words");
+    assertThat(cluster.store.list(Layout.data("words"), ""))
+        .filteredOn(it -> it.name().contains("/STATE-"))
+        .isNotEmpty()
+        .allMatch(it -> RunNames.isUnique(it.name()));
   }
 
   @Test

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * corrections.jsonl
  * code.jar
- * state/N        the runs that the repair wrote. Its snapshots also name some of the pipeline's own
+ * state/N-…      the runs that the repair wrote. Its snapshots also name some of the pipeline's own
  * repair.json    this record, as {@link VersionedJson}. It is written last
  * </pre>
  *
