@@ -37,7 +37,8 @@ final class EvictionBrake {
     long bytes = Expiry.captureBytes(history);
     if (!inSpell || newestListed(history) > epochAtStart) {
       inSpell = true;
-      epochAtStart = history.lastEpoch();
+      // The open epoch's logs may slip into room that is gone a moment later.
+      epochAtStart = history.lastEpoch() + 1;
       floorBytes =
           Math.min(Expiry.afterEviction(Expiry.afterEviction(bytes)), bytes - need(history));
       waitMillis = FIRST_WAIT_MILLIS;
@@ -47,6 +48,11 @@ final class EvictionBrake {
     }
     allowedAt = bytes > floorBytes ? now : allowedAt;
     return bytes > floorBytes;
+  }
+
+  /** What the round that it has just allowed is to leave of so many bytes. */
+  long afterRound(long bytes) {
+    return Math.max(Expiry.afterEviction(bytes), floorBytes);
   }
 
   private static long newestListed(History history) {

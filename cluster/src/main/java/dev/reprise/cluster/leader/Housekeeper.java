@@ -89,7 +89,7 @@ final class Housekeeper {
     Expiry.byAge(base, now).forEach(draft::add);
     long bytes = Expiry.captureBytes(draft.history());
     if (makeRoom || bytes > retention.budgetBytes()) {
-      long target = makeRoom ? Expiry.afterEviction(bytes) : retention.budgetBytes() / 10 * 9;
+      long target = makeRoom ? brake.afterRound(bytes) : retention.budgetBytes() / 10 * 9;
       Expiry.downTo(draft.history(), now, target).forEach(draft::add);
     }
     List<Long> collected = sweeper.unrecorded(base);
