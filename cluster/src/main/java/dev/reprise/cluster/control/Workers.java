@@ -103,7 +103,13 @@ final class Workers {
               leader,
               new ControlMessage.Abandoned(
                   order.pipeline(), order.attempt(), "is not running it", null));
-      case ControlMessage.Stop _ -> close(known ? share : null);
+      case ControlMessage.Stop stop when share != null && known -> {
+        if (share.deployment != null && stop.lastCommit() > 0) {
+          share.deployment.committedBefore(stop.lastCommit() + 1);
+        }
+        close(share);
+      }
+      case ControlMessage.Stop _ -> {}
     }
   }
 

@@ -103,6 +103,7 @@ final class Attempt {
 
   private @Nullable Barrier barrier;
   private long openEpoch;
+  private long lastCommit;
   private long openedAtWall;
   private long closedStartWall;
   private long barrierDue;
@@ -251,6 +252,9 @@ final class Attempt {
     long openBefore = openEpoch;
     wanted = captures.wanted();
     boolean committed = history.lastEpoch() == openEpoch - 1;
+    if (history.committedAttempt() == number) {
+      lastCommit = history.lastEpoch();
+    }
     if (history.stopped()) {
       retire(STOPPED, true);
       stopBy = Math.min(stopBy, context.now() + STOP_MILLIS);
@@ -326,7 +330,8 @@ final class Attempt {
       outcome = why;
       nodes
           .keySet()
-          .forEach(node -> context.env.send(node, new ControlMessage.Stop(pipeline, number)));
+          .forEach(node ->
+              context.env.send(node, new ControlMessage.Stop(pipeline, number, lastCommit)));
     }
   }
 

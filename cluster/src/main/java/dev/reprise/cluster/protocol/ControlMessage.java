@@ -138,7 +138,8 @@ public sealed interface ControlMessage {
       String pipeline, long attempt, boolean start, @Nullable Barrier barrier, WantedLogs wanted)
       implements ToWorker {}
 
-  record Stop(String pipeline, long attempt) implements ToWorker {}
+  /** {@code lastCommit} is the last epoch that the attempt committed, or 0. */
+  record Stop(String pipeline, long attempt, long lastCommit) implements ToWorker {}
 
   /** From a node of an attempt to its leader. */
   sealed interface ToLeader extends ControlMessage {
