@@ -7,8 +7,12 @@ import java.io.IOException;
 public final class NoCluster extends IOException {
   private static final long serialVersionUID = 1;
 
+  NoCluster(String message) {
+    super(message);
+  }
+
   NoCluster(String storeUrl, String evidence) {
-    super(
+    this(
         "no cluster is up on %s (%s); start one with `reprise cluster up` or `reprise node`"
             .formatted(storeUrl, evidence));
   }

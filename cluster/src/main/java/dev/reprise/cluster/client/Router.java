@@ -4,6 +4,7 @@ import dev.reprise.cluster.protocol.Farewell;
 import dev.reprise.cluster.protocol.Member;
 import dev.reprise.cluster.protocol.Reply;
 import dev.reprise.cluster.protocol.Request;
+import dev.reprise.cluster.protocol.StoreProof;
 import dev.reprise.cluster.protocol.Term;
 import dev.reprise.store.Store;
 import java.io.IOException;
@@ -28,11 +29,14 @@ final class Router {
 
   private final Store store;
   private final NodeCalls calls;
+  private final StoreProof proof;
+  private volatile StoreProof.Verdict verdict = StoreProof.Verdict.UNSETTLED;
   private volatile boolean everAnswered;
 
   Router(Store store, NodeCalls calls) {
     this.store = store;
     this.calls = calls;
+    this.proof = new StoreProof(store);
   }
 
   /** Returns a reply other than {@link Reply.Redirect} and {@link Reply.Retry}. */
@@ -48,7 +52,10 @@ final class Router {
     for (Member node = first; ; node = term().controller()) {
       String obstacle;
       try {
-        Reply reply = calls.call(node, request);
+        Reply reply =
+            mayAsk(node, request)
+                ? calls.call(node, request)
+                : new Reply.Retry(node + " has not shown that it can write to this store");
         everAnswered = true;
         while (reply instanceof Reply.Redirect(Member next)) {
           if (next.equals(node)) { // It is working on the request.
@@ -91,6 +98,27 @@ final class Router {
         sleep(OUTAGE_PAUSE);
       }
     }
+  }
+
+  /** Whether the node works on this store, and not on the one that this was copied from. */
+  private boolean mayAsk(Member node, Request request) throws IOException, NodeCalls.Unanswered {
+    if (!suffices(request)
+        && calls.call(node, new Request.Pulse()) instanceof Reply.Pulsed pulsed) {
+      synchronized (proof) {
+        if (!suffices(request)) {
+          verdict = proof.judge(pulsed);
+        }
+        if (verdict == StoreProof.Verdict.COPY) {
+          throw new NoCluster(proof.copyOf(node) + ". No cluster is up on the copy");
+        }
+      }
+    }
+    return suffices(request);
+  }
+
+  private boolean suffices(Request request) {
+    return verdict == StoreProof.Verdict.SHARED
+        || (verdict == StoreProof.Verdict.LIKELY && request.onlyReads());
   }
 
   private void checkAnyNodeLives(Member silent) throws IOException {

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class ControlPlane {
   private final Context context;
   private final Election election;
+  private final Joining joining;
   private final HeldLogs heldLogs;
   private final Workers workers;
   private final ErrandRunner errands;
@@ -55,7 +56,8 @@ public final class ControlPlane {
 
   public ControlPlane(Member self, Environment env) {
     context = new Context(self, env, () -> env.schedule(0, this::heartbeat));
-    election = new Election(context, this::termChanged);
+    election = new Election(context, this::termChanged, this::dispatch);
+    joining = new Joining(context, this::heartbeat);
     heldLogs = new HeldLogs(context, () -> lastController);
     workers = new Workers(context, heldLogs);
     errands = new ErrandRunner(context);
@@ -98,7 +100,7 @@ public final class ControlPlane {
           heldLogs.wanted(from, pipeline, wanted);
       case ControlMessage.DoErrand order -> errands.receive(from, order);
       case ControlMessage.ErrandNews news -> context.errands.receive(from, news);
-      case ControlMessage.Answer _ -> {}
+      case ControlMessage.Answer answer -> joining.receive(from, answer.reply());
     }
   }
 
@@ -209,6 +211,9 @@ public final class ControlPlane {
       return;
     }
     beatAt = context.now();
+    if (!joining.admits(term.controller())) {
+      return;
+    }
     Map<String, Fence> leading = new TreeMap<>();
     Map<String, Fence> deposed = new TreeMap<>();
     Map<String, Rest> resting = new TreeMap<>();
@@ -244,7 +249,7 @@ public final class ControlPlane {
   }
 
   private void obey(Member from, Orders orders) {
-    if (!election.heard(from, orders.term())) {
+    if (!joining.done() || !election.heard(from, orders.term())) {
       return;
     }
     context.storeFullElsewhere(orders.storeFull());
@@ -304,6 +309,8 @@ public final class ControlPlane {
       } else if (controller != null && controller.ready()) {
         reply = controller.route(request, question.askedAt());
       }
+    } else if (question.request() instanceof Request.Pulse) {
+      reply = election.prove(question);
     } else if (question.request() instanceof Request.Drain request) {
       if (request.address().equals(context.self.address())) {
         reply = drain.answer(request, question.overdue());

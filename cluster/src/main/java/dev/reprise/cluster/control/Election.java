@@ -8,6 +8,9 @@ import dev.reprise.cluster.protocol.ControlMessage.Canvass;
 import dev.reprise.cluster.protocol.ControlMessage.Canvassed;
 import dev.reprise.cluster.protocol.Environment;
 import dev.reprise.cluster.protocol.Member;
+import dev.reprise.cluster.protocol.OpenRequest;
+import dev.reprise.cluster.protocol.Reply;
+import dev.reprise.cluster.protocol.Request;
 import dev.reprise.cluster.protocol.Term;
 import dev.reprise.store.Store;
 import java.util.HashSet;
@@ -46,6 +49,7 @@ final class Election {
 
   private final Context context;
   private final Consumer<Term> changed;
+  private final Runnable polled;
   private final Set<Member> supporters = new HashSet<>();
 
   private @Nullable Term term;
@@ -60,7 +64,15 @@ final class Election {
   private int polls;
   private boolean claiming;
 
-  Election(Context context, Consumer<Term> changed) {
+  private long pulses = 1;
+
+  /** When the latest pulse that has returned was begun, and the latest that was written. */
+  private long pulseTriedAt = -1;
+
+  private long pulseWrittenAt = -1;
+
+  Election(Context context, Consumer<Term> changed, Runnable polled) {
+    this.polled = polled;
     this.context = context;
     this.changed = changed;
   }
@@ -91,11 +103,12 @@ final class Election {
         && context.now() - polledAt >= (polls == 0 ? interval : QUIET_POLL_MILLIS)) {
       Store store = context.env.store();
       Term known = term;
-      long wall = context.env.wallMillis();
       if (known == null || (uneasy && !leading)) {
         poll(() -> Term.current(store));
-      } else if (leading || watchesPulse()) {
-        poll(() -> Optional.of(leading ? known.pulse(store, wall) : known.reread(store)));
+      } else if (leading) {
+        pulse(known);
+      } else if (watchesPulse()) {
+        poll(() -> Optional.of(known.reread(store)));
       } else {
         ping(known);
       }
@@ -109,6 +122,22 @@ final class Election {
     if (context.now() - canvassedAt >= BEAT_MILLIS) {
       canvass();
     }
+  }
+
+  /** Answers a {@link Request.Pulse}, or gives null while it writes one. */
+  @Nullable Reply prove(OpenRequest question) {
+    Term known = term;
+    if (known == null) {
+      return null;
+    }
+    boolean leading = known.controller().equals(context.self);
+    if (!leading || pulseTriedAt >= question.askedAt() || question.overdue()) {
+      return new Reply.Pulsed(known, leading && pulseWrittenAt >= question.askedAt());
+    }
+    if (polls == 0 || (polls < MOST_POLLS && context.now() - polledAt >= PULSE_MILLIS)) {
+      pulse(known);
+    }
+    return null;
   }
 
   /** Notes that the controller of term {@code number} spoke, and says whether to obey it. */
@@ -196,7 +225,29 @@ final class Election {
     });
   }
 
+  private void pulse(Term known) {
+    Store store = context.env.store();
+    long wall = context.env.wallMillis();
+    long begunAt = context.now();
+    long count = ++pulses;
+    poll(
+        () -> Optional.of(known.pulse(store, wall, count)),
+        found -> {
+          pulseTriedAt = Math.max(pulseTriedAt, begunAt);
+          if (found
+              .filter(it -> it.number() == known.number() && it.pulses() >= count)
+              .isPresent()) {
+            pulseWrittenAt = Math.max(pulseWrittenAt, begunAt);
+          }
+          polled.run();
+        });
+  }
+
   private void poll(Environment.Work<Optional<Term>> read) {
+    poll(read, _ -> {});
+  }
+
+  private void poll(Environment.Work<Optional<Term>> read, Consumer<Optional<Term>> then) {
     polls++;
     long begunAt = context.now();
     polledAt = begunAt;
@@ -209,10 +260,12 @@ final class Election {
           if (term == null || (found.isPresent() && abandoned(term, begunAt))) {
             claim();
           }
+          then.accept(found);
         },
         failure -> {
           polls--;
           LOG.debug("Can't read the controller's term: {}", failure.toString());
+          then.accept(Optional.empty());
         });
   }
 

@@ -180,6 +180,11 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
   }
 
   @Override
+  public void quit(String why) {
+    throw new Node.Unwanted(why);
+  }
+
+  @Override
   public Store store() {
     return store;
   }

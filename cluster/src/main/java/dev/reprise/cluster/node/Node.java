@@ -70,6 +70,15 @@ public final class Node implements AutoCloseable {
     void serve(Store store, byte[] request, OutputStream reply) throws Exception;
   }
 
+  /** Ends the control thread of a node that must not run. The message is for the user. */
+  static final class Unwanted extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Unwanted(String why) {
+      super(why);
+    }
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
   /** Supervisors commonly kill a process 30 s after asking it to stop. */
@@ -113,6 +122,7 @@ public final class Node implements AutoCloseable {
     Worker.Limits limits = NodeBudget.of(options);
     lock(dir);
     Store store = own(Stores.open(options.store()));
+    EarlierRelease.refuseIfRunning(store);
     Stores.probe(store);
     Secret secret = Secret.readOrCreate(store);
     JarCache jars = new JarCache(store, dir.resolve("code"));
@@ -148,7 +158,9 @@ public final class Node implements AutoCloseable {
     try {
       stopped.get();
     } catch (ExecutionException e) {
-      throw new IOException("the node stopped after an internal error: " + e.getCause(), e);
+      throw e.getCause() instanceof Unwanted unwanted
+          ? new IOException(unwanted.getMessage(), e)
+          : new IOException("the node stopped after an internal error: " + e.getCause(), e);
     }
   }
 
@@ -175,7 +187,9 @@ public final class Node implements AutoCloseable {
   }
 
   private void crash(Throwable cause) {
-    LOG.error("Stopping, because the control plane failed", cause);
+    if (!(cause instanceof Unwanted)) {
+      LOG.error("Stopping, because the control plane failed", cause);
+    }
     Thread.ofPlatform()
         .name("reprise-stop")
         .start(() -> {

@@ -39,6 +39,9 @@ public interface Environment {
    */
   void send(Member to, ControlMessage message);
 
+  /** Stops this node for good. {@code why} is for the user. */
+  void quit(String why);
+
   /** The shared store. Call it only from {@link Work}. */
   Store store();
 

@@ -27,6 +27,13 @@ public sealed interface Reply {
 
   record Done(PipelineStatus status) implements Reply {}
 
+  /**
+   * The newest term that the node knows its store to hold.
+   *
+   * @param fresh whether it wrote that pulse after it was asked
+   */
+  record Pulsed(Term term, boolean fresh) implements Reply {}
+
   record Drained() implements Reply {}
 
   /** Send the same request to this node at once. It may be the same node, for a long wait. */

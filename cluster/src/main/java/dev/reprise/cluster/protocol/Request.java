@@ -13,8 +13,15 @@ import org.jspecify.annotations.Nullable;
  * seconds.
  */
 public sealed interface Request {
+  default boolean onlyReads() {
+    return this instanceof Overview || this instanceof Status || this instanceof Await;
+  }
+
   /** Answered with {@link Reply.Cluster}. */
   record Overview() implements Request {}
+
+  /** Begins a {@link StoreProof}. Any node answers, with {@link Reply.Pulsed}. */
+  record Pulse() implements Request {}
 
   /** Redirected to the node, which answers with {@link Reply.Drained} once it has no work left. */
   record Drain(String address, boolean undo) implements Request {}

@@ -15,10 +15,15 @@ import java.util.Optional;
  * highest number is the controller, and rewrites the object every second to show that it lives.
  *
  * @param pulseMillis the controller's time of day at the last write
+ * @param pulses how many writes the controller had begun by then; 0 in 0.3.0 and earlier
  */
-public record Term(long number, Member controller, long pulseMillis) {
+public record Term(long number, Member controller, long pulseMillis, long pulses) {
   private static final String FOLDER = "cluster/terms/";
   private static final int KEPT = 8;
+
+  public Term(long number, Member controller, long pulseMillis) {
+    this(number, controller, pulseMillis, 1);
+  }
 
   /** The newest term, if any node has ever started. Its controller may have died since. */
   public static Optional<Term> current(Store store) throws IOException {
@@ -43,8 +48,8 @@ public record Term(long number, Member controller, long pulseMillis) {
   }
 
   /** Writes this term's pulse and returns the newest term. */
-  public Term pulse(Store store, long nowMillis) throws IOException {
-    var pulsed = new Term(number, controller, nowMillis);
+  public Term pulse(Store store, long nowMillis, long count) throws IOException {
+    var pulsed = new Term(number, controller, nowMillis, count);
     try {
       store.put(name(), ByteBuffer.wrap(VersionedJson.seal(pulsed)));
     } catch (StoreFull _) {

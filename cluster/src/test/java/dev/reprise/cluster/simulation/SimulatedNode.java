@@ -89,6 +89,11 @@ final class SimulatedNode extends Host implements Environment {
   }
 
   @Override
+  public void quit(String why) {
+    throw new Violation("a node of the shared store never quits", why);
+  }
+
+  @Override
   public Store store() {
     return store;
   }

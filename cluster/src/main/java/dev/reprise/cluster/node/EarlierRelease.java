@@ -1,0 +1,78 @@
+package dev.reprise.cluster.node;
+
+import dev.reprise.cluster.protocol.Context;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.cluster.protocol.Term;
+import dev.reprise.store.Store;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Optional;
+
+/**
+ * Keeps a node from starting on a store whose cluster is of an earlier release. The two can't talk,
+ * so the node would take office at that cluster's first stall, and both would publish.
+ */
+final class EarlierRelease {
+  /** By then its controller would have written a pulse, or another node would have replaced it. */
+  private static final Duration STILL = Duration.ofMillis(Context.SILENCE_MILLIS + 1_500);
+
+  /** Some other process may have been given the port of a controller that is this long gone. */
+  private static final Duration LONGEST_STALL = Duration.ofMinutes(15);
+
+  private static final Duration POLL = Duration.ofMillis(250);
+  private static final int CONNECT_MILLIS = 1_000;
+
+  private EarlierRelease() {}
+
+  /** Writes nothing. It may block for some seconds, if that cluster has only just stopped. */
+  static void refuseIfRunning(Store store) throws IOException {
+    Term first = earlierTerm(store).orElse(null);
+    long ageMillis =
+        first == null ? Long.MAX_VALUE : System.currentTimeMillis() - first.pulseMillis();
+    if (ageMillis > LONGEST_STALL.toMillis()) {
+      return;
+    }
+    long endNanos = System.nanoTime() + STILL.minusMillis(Math.max(0, ageMillis)).toNanos();
+    while (true) {
+      boolean last = System.nanoTime() - endNanos > 0;
+      // A node of this release at the same address claims a term as soon as it listens.
+      boolean stalled = last && listens(first.controller());
+      pause(stalled ? POLL.multipliedBy(8) : POLL);
+      Term now = earlierTerm(store).orElse(null);
+      if (now != null && (stalled || !now.equals(first))) {
+        throw new IOException(
+            "a cluster of an earlier release is running on %s, with its controller at %s; stop all of its nodes before you start one of this release"
+                .formatted(store.url(), now.controller()));
+      }
+      if (now == null || last) {
+        return;
+      }
+    }
+  }
+
+  private static Optional<Term> earlierTerm(Store store) throws IOException {
+    return Term.current(store).filter(term -> term.pulses() == 0);
+  }
+
+  /** The kernel takes the connections of a process that is paused. */
+  private static boolean listens(Member node) {
+    try (var socket = new Socket()) {
+      socket.connect(new InetSocketAddress(node.host(), node.port()), CONNECT_MILLIS);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static void pause(Duration time) throws InterruptedIOException {
+    try {
+      Thread.sleep(time);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while watching the cluster's pulse");
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package dev.reprise.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.cluster.client.NoCluster;
+import dev.reprise.cluster.net.Secret;
+import dev.reprise.cluster.protocol.Member;
+import dev.reprise.cluster.protocol.Term;
+import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.VersionedJson;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node or a client deals only with a cluster that shares its store, and its release. */
+@Timeout(120)
+class CopiedStoreTest {
+  @TempDir private Path dir;
+
+  @Test
+  void aNodeOnACopyStopsRatherThanJoin() throws Exception {
+    try (var production = new TestCluster(dir, 1);
+        Store copy = copyOf(production.store);
+        Node trial = start(copy)) {
+      assertThatIOException().isThrownBy(trial::awaitStop).withMessageContaining("is a copy of");
+      assertThat(production.client.nodes()).hasSize(1);
+    }
+  }
+
+  @Test
+  void aCopyWithASecretOfItsOwnMakesAClusterOfItsOwn() throws Exception {
+    try (var production = new TestCluster(dir, 1);
+        Store copy = copyOf(production.store)) {
+      copy.delete(Secret.OBJECT);
+      try (Node trial = start(copy);
+          var client = ClusterClient.connect(copy)) {
+        TestCluster.eventually(() -> TestCluster.liveNodes(client) == 1);
+        assertThat(client.nodes()).containsExactly(trial.member());
+      }
+      assertThat(production.client.nodes()).hasSize(1);
+    }
+  }
+
+  @Test
+  void aCommandOnACopyThatWasJustMadeDoesNotReachProduction() throws Exception {
+    try (var production = new TestCluster(dir, 1);
+        Store copy = copyOf(production.store);
+        var client = ClusterClient.connect(copy)) {
+      String node = production.nodes.getFirst().member().address();
+
+      assertThatThrownBy(() -> client.drain(node, true))
+          .isInstanceOf(NoCluster.class)
+          .hasMessageContaining("is a copy of");
+      assertThatThrownBy(client::status).isInstanceOf(NoCluster.class);
+    }
+  }
+
+  @Test
+  void aNodeDoesNotStartBesideAnEarlierReleaseThatHasStalled() throws Exception {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    try (Store store = Stores.open(dir.resolve("store").toString());
+        var stalled = new ServerSocket(0, 1, loopback)) {
+      var old = new Member("old", loopback.getHostAddress(), stalled.getLocalPort(), 1);
+      var term = new Term(1, old, System.currentTimeMillis() - 60_000, 0);
+      store.create(term.name(), VersionedJson.seal(term));
+
+      assertThatIOException()
+          .isThrownBy(() -> start(store).close())
+          .withMessageContaining("an earlier release is running");
+      assertThat(store.list("", "")).extracting(Store.Listed::name).containsExactly(term.name());
+    }
+  }
+
+  private Node start(Store store) throws IOException {
+    return Node.start(Node.Options.local(store.url(), dir.resolve("trial")));
+  }
+
+  private Store copyOf(Store store) throws IOException {
+    Store copy = Stores.open(dir.resolve("copy").toString());
+    for (String name : List.of(Secret.OBJECT, Term.current(store).orElseThrow().name())) {
+      copy.put(name, ByteBuffer.wrap(store.read(name)));
+    }
+    return copy;
+  }
+}
