@@ -5,7 +5,6 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.graph.Stage;
 import dev.reprise.engine.task.EventFailed;
-import dev.reprise.runtime.DryRun;
 import dev.reprise.runtime.StateMeaningCheck;
 import dev.reprise.runtime.UpgradeCheck;
 import dev.reprise.state.KeyedState;
@@ -138,11 +137,12 @@ final class Stepper implements AutoCloseable {
     deploy(written, snapshots);
   }
 
-  private List<DryRun.Sample> samples(String operator) {
-    return tasks.stream()
-        .filter(task -> task.self.operator().name().equals(operator))
-        .map(SteppedTask::sample)
-        .toList();
+  private void samples(String operator, StateMeaningCheck.Trial trial) throws IOException {
+    trial.take(
+        tasks.stream()
+            .filter(task -> task.self.operator().name().equals(operator))
+            .map(SteppedTask::sample)
+            .toList());
   }
 
   /** Steps tasks until none has anything to do. */

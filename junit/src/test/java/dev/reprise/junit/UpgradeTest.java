@@ -13,6 +13,7 @@ import dev.reprise.api.StateField;
 import dev.reprise.api.Windows;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -262,7 +263,7 @@ class UpgradeTest {
   }
 
   @Test
-  void aggregatesThatChangePlacesAreRefusedAndOneThatIsFixedIsNot() {
+  void aggregatesThatChangePlacesOrTotalsAreRefusedUnlessTheStateIsKept() {
     Aggregate<Event, Long> least = Aggregate.min(Event::n);
     Aggregate<Event, Long> most = Aggregate.max(Event::n);
     for (boolean sessions : new boolean[] {false, true}) {
@@ -272,12 +273,62 @@ class UpgradeTest {
           "aggregate 1",
           "aggregate 2");
     }
+    refusesOnceItHasState(
+        twoTotals(false, least, most),
+        twoTotals(false, least, Aggregate.count()),
+        "aggregate 2 gave 1 and now gives 2");
     try (var test = TestPipeline.of(twoTotals(false, least, most))) {
       test.send("in", new Event("a", 5, 1))
+          .keepState("op")
           .upgrade(twoTotals(false, least, Aggregate.max(it -> 2 * it.n())));
       assertThat(test.send("in", new Event("a", 5, 4)).finish().lines("out"))
           .containsExactly("108");
     }
+  }
+
+  private static Supplier<PipelineDefinition> oneTotal(Aggregate<Event, Long> total) {
+    return () ->
+        pipeline ->
+            events(pipeline)
+                .window(Windows.tumbling(ofMillis(10)))
+                .aggregate("op", Long.class, total, (_, _, n) -> n);
+  }
+
+  @Test
+  void aSumThatBecomesACountIsRefused() {
+    refusesOnceItHasState(
+        oneTotal(Aggregate.sum(Event::n)), oneTotal(Aggregate.count()), "would add the new totals");
+  }
+
+  record Whole(long n) {}
+
+  record Rough(double n) {}
+
+  record Tagged(Map<Old, Long> counts) {}
+
+  record Untagged(Map<Whole, Long> counts) {}
+
+  private static <S> Supplier<PipelineDefinition> storing(Class<S> type, S value) {
+    return () ->
+        pipeline ->
+            events(pipeline).process("op", type, Long.class, (_, state, _) -> state.set(value));
+  }
+
+  @Test
+  void aWideningThatRoundsIsRefusedUnlessTheStateIsKept() {
+    refusesOnceItHasState(
+        storing(Whole.class, new Whole(1)), storing(Rough.class, new Rough(1)), "Rough.n", "round");
+  }
+
+  @Test
+  void aChangeThatCouldMakeTwoKeysOfAMapEqualIsRefused() {
+    refuses(holding(Tagged.class), holding(Untagged.class), "Untagged.counts", "become equal");
+  }
+
+  @Test
+  void theTimerFunctionStaysWhileTimersMayBeSet() {
+    refusesOnceItHasState(
+        summing("op", it -> it), storing(Old.class, new Old(1, "")), "no timer function");
   }
 
   /** The key is made behind another operator, and is no part of the value. */

@@ -1,6 +1,7 @@
 package dev.reprise.runtime;
 
 import dev.reprise.api.Aggregate;
+import dev.reprise.api.Either;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
@@ -13,6 +14,7 @@ import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.record.Records;
 import dev.reprise.data.record.SourceLines;
 import dev.reprise.engine.effects.RecordedOutside;
+import dev.reprise.engine.graph.CarriedType;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.Joined;
 import dev.reprise.engine.graph.Logic;
@@ -40,16 +42,18 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one version of an operator on a few real records, from empty state and with no way out, to
- * see what its keys and its aggregates mean.
+ * Runs one version of an operator on real records, from empty state and with no way out, to see
+ * what its keys and its aggregates mean.
  */
 public final class DryRun {
-  /** How many events of an operator are worth trying. */
+  /** How many events of a task a test keeps to try. */
   public static final int EVENTS = 2000;
 
   private static final int PATIENCE_SECONDS = 15;
+  private static final String HOT = "-hot";
 
   /** Some of what one task of {@code plan} consumed, and the answers that its lookups got. */
   public record Sample(
@@ -72,7 +76,7 @@ public final class DryRun {
   final Map<Sending, List<Bytes>> sides = new LinkedHashMap<>();
 
   /** For each aggregate, by name, the total that it gave for each pair of records. */
-  final Map<String, List<Bytes>> totals = new LinkedHashMap<>();
+  final Map<String, List<TrialTotal>> totals = new LinkedHashMap<>();
 
   private final Dataflow dataflow;
 
@@ -160,9 +164,9 @@ public final class DryRun {
                     uploads,
                     _ -> "run-" + names.getAndIncrement()))) {
       var task = new KeyedTask(dataflow, plan, sample.header, state);
-      feed(task, sample, outside);
+      int events = feed(task, sample, outside);
       task.apply(new LogEntry.Input(0, Logic.MAX_TIME, Logic.MAX_TIME, Bytes.EMPTY));
-      for (int i = 0; i < EVENTS && task.timersDue(); i++) {
+      for (int i = 0; i < EVENTS + events && task.timersDue(); i++) {
         LogEntry.Timers timer = task.fireSlice(1);
         noteKeys(
             List.of(sample.id(), timer.time(), Bytes.of(timer.key().toArray())), task.outbox());
@@ -172,7 +176,8 @@ public final class DryRun {
     }
   }
 
-  private void feed(Task task, Sample sample, RecordedOutside outside) {
+  /** Returns the number of events. */
+  private int feed(Task task, Sample sample, RecordedOutside outside) {
     List<LogEntry.Cause> events = singly(sample.causes);
     for (int i = 0; i < events.size(); i++) {
       long number = i;
@@ -185,6 +190,7 @@ public final class DryRun {
         forgetOutputs(task.outbox());
       }
     }
+    return events.size();
   }
 
   /** A cause for each line or record. */
@@ -204,7 +210,7 @@ public final class DryRun {
         }
       }
     }
-    return events.subList(0, Math.min(events.size(), EVENTS));
+    return events;
   }
 
   private void noteKeys(Object event, Outbox outbox) {
@@ -212,9 +218,11 @@ public final class DryRun {
       Plan.Route to = outbox.routes().get(route);
       byte[] sent = to.consumer() == null ? new byte[0] : outbox.buffer(route).toArray();
       for (var all = new Records().reset(sent, 0, sent.length); all.next(); ) {
-        var sending = new Sending(event, to.target());
+        var key = new Bytes(sent, all.keyOffset(), all.keyOffset() + all.keyLength());
+        String window = spreadWindow(dataflow, to.target());
+        var sending = new Sending(event, window == null ? to.target() : window);
         keys.computeIfAbsent(sending, _ -> new ArrayList<>())
-            .add(new Bytes(sent, all.keyOffset(), all.keyOffset() + all.keyLength()));
+            .add(window == null ? key : ownKey(key, window));
         if (dataflow.stage(to.target()).logic() instanceof Joined) {
           sides
               .computeIfAbsent(sending, _ -> new ArrayList<>())
@@ -223,6 +231,23 @@ public final class DryRun {
       }
     }
     forgetOutputs(outbox);
+  }
+
+  /** The window whose hot keys this operator adds up, or null if it is no such operator. */
+  static @Nullable String spreadWindow(Dataflow dataflow, String operator) {
+    return dataflow.stage(operator).logic() instanceof Logic.Windowed<?, ?, ?> adder
+            && adder.result() instanceof Logic.PassingLate
+            && operator.endsWith(HOT)
+        ? operator.substring(0, operator.length() - HOT.length())
+        : null;
+  }
+
+  /** A hot key is the bytes of the window's own key, and then a number. */
+  private Bytes ownKey(Bytes hotKey, String window) {
+    byte[] both = Codecs.of(byte[].class).read(new ByteReader(hotKey.toArray()));
+    var in = new ByteReader(both);
+    Codecs.of(((Logic.Keyed) dataflow.stage(window).logic()).keyType()).read(in);
+    return new Bytes(both, 0, in.position());
   }
 
   private static void forgetOutputs(Outbox outbox) {
@@ -235,10 +260,18 @@ public final class DryRun {
     Plan.Operator operator = sample.plan.operator(sample.header.operator());
     Logic logic = dataflow.stage(operator.name()).logic();
     List<? extends Aggregate<?, ?>> aggregates = aggregatesOf(logic);
-    if (aggregates.size() < 2) {
+    if (aggregates.isEmpty()) {
       return;
     }
-    Codec<?> codec = logic.input().reading(new Schema.Parser().parse(operator.inputSchema()));
+    Schema written = new Schema.Parser().parse(operator.inputSchema());
+    // A window that begins spreading takes the records that it had as those of its left side.
+    CarriedType<?> left =
+        logic.input() instanceof CarriedType.Two(var own, CarriedType.Several _)
+                && sample.plan.feeding(operator.name()).stream()
+                    .noneMatch(it -> it.name().equals(operator.name() + HOT))
+            ? own
+            : null;
+    Codec<?> codec = (left == null ? logic.input() : left).reading(written);
     List<Plan.Channel> channels =
         sample.plan.channels(sample.plan.tasks(operator.name()).get(sample.header.task()));
     List<Object> records = new ArrayList<>();
@@ -248,7 +281,9 @@ public final class DryRun {
         Bytes bytes = input.records();
         var one = new Records().reset(bytes.array(), bytes.from(), bytes.to());
         one.next();
-        records.add(codec.read(new ByteReader().reset(one.array(), one.valueOffset(), one.end())));
+        Object record =
+            codec.read(new ByteReader().reset(one.array(), one.valueOffset(), one.end()));
+        records.add(left == null ? record : new Either.Left<>(record));
       }
     }
     for (int place = 0; place < aggregates.size(); place++) {
@@ -269,15 +304,16 @@ public final class DryRun {
   }
 
   @SuppressWarnings("unchecked") // The records are of the aggregate's operator.
-  private static <T, A> Bytes total(Aggregate<T, A> aggregate, Object earlier, Object later) {
+  private static <T, A> TrialTotal total(Aggregate<T, A> aggregate, Object earlier, Object later) {
     var out = new ByteWriter();
+    Codec<A> codec = Codecs.of(aggregate.type());
     try {
       A first = aggregate.ofOne().apply((T) earlier);
       A both = aggregate.merge().apply(first, aggregate.ofOne().apply((T) later));
-      Codecs.of(aggregate.type()).write(both, out);
+      codec.write(both, out);
     } catch (RuntimeException e) {
-      return Bytes.EMPTY; // Records of different keys need not go together.
+      out.clear(); // Records of different keys need not go together.
     }
-    return Bytes.of(out);
+    return new TrialTotal(codec.schema(), Bytes.of(out));
   }
 }

@@ -5,12 +5,16 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.json.SchemaJson;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.Logic;
+import dev.reprise.engine.upgrade.StateUpgrade;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -19,9 +23,9 @@ import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the upgrades that keep every type and yet would misread the state: a key function that now
- * gives other keys, and aggregates or a join's sides that have changed places. It tries both
- * versions on real records.
+ * Finds the upgrades whose types fit and yet would misread the state: a key function that now gives
+ * other keys, aggregates that give other totals, and a join's sides that have changed places. It
+ * tries both versions on real records. Unlike {@link UpgradeCheck}, the user may overrule it.
  */
 public final class StateMeaningCheck {
   /** One version of a pipeline. */
@@ -30,7 +34,8 @@ public final class StateMeaningCheck {
 
   /** Finds records that an operator has consumed. */
   public interface Samples {
-    List<DryRun.Sample> of(String operator) throws IOException;
+    /** Gives them newest first, some at a time and of one plan, while the trial wants more. */
+    void offer(String operator, Trial trial) throws IOException;
 
     /** Whether finding none shows that the operator has never consumed any. */
     default boolean coverAllOf(String operator) {
@@ -38,11 +43,19 @@ public final class StateMeaningCheck {
     }
   }
 
+  /** Tries records. */
+  public interface Trial {
+    /** Returns whether more are wanted. */
+    boolean take(List<DryRun.Sample> some) throws IOException;
+  }
+
   private final Code was;
   private final Code is;
   private final Samples samples;
   private final Set<String> staying;
   private final Set<String> atRisk;
+  private final Dataflow changed;
+  private boolean mendsTotals;
 
   /** Why each operator's keys, or its totals, could not be compared. */
   private final Map<String, String> untriedKeys = new TreeMap<>();
@@ -60,6 +73,7 @@ public final class StateMeaningCheck {
     this.was = was;
     this.is = is;
     this.samples = samples;
+    this.changed = Dataflow.of(is.definition.get(), is.parameters);
     this.staying =
         is.plan.operators().stream().map(Plan.Operator::name).collect(Collectors.toSet());
     this.atRisk =
@@ -70,10 +84,19 @@ public final class StateMeaningCheck {
             .collect(Collectors.toSet());
   }
 
+  /** Lets an aggregate give other totals, as a repair's fix may from the epoch that it names. */
+  public StateMeaningCheck mendingTotals() {
+    mendsTotals = true;
+    return this;
+  }
+
   /** What the records show against the new version's taking over the snapshots, or null. */
   public @Nullable String refusal() throws IOException {
     for (Plan.Operator operator : was.plan.operators()) {
-      String refusal = staying.contains(operator.name()) ? compare(operator) : null;
+      String refusal = atRisk.contains(operator.name()) ? unfit(operator) : null;
+      if (refusal == null && staying.contains(operator.name())) {
+        refusal = compare(operator);
+      }
       if (refusal != null) {
         return refusal;
       }
@@ -82,13 +105,15 @@ public final class StateMeaningCheck {
   }
 
   /** As {@link #refusal}, but state that could not be tried is a reason too. */
-  public @Nullable String refusalUnlessTried(Dataflow changed) throws IOException {
+  public @Nullable String refusalUnlessTried() throws IOException {
     String refusal = refusal();
     if (refusal != null) {
       return refusal;
     }
     Map<String, String> untried = new TreeMap<>(untriedTotals);
-    untried.keySet().removeIf(it -> DryRun.aggregatesOf(changed.stage(it).logic()).size() < 2);
+    untried
+        .keySet()
+        .removeIf(it -> mendsTotals && DryRun.aggregatesOf(changed.stage(it).logic()).size() < 2);
     untried.putAll(untriedKeys);
     for (String name : atRisk) {
       Set<String> old = feeders(was.plan, name);
@@ -100,7 +125,7 @@ public final class StateMeaningCheck {
     if (untried.isEmpty()) {
       return null;
     }
-    return "the code has changed, and could not be tried against the state of %s. If their keys, and the order of their aggregates and sides, are as before, add %s"
+    return "the code or its parameters have changed, and could not be tried against the state of %s. If their keys, aggregates and sides are as before, add %s"
         .formatted(
             untried.entrySet().stream()
                 .map(it -> "%s (%s)".formatted(it.getKey(), it.getValue()))
@@ -118,90 +143,156 @@ public final class StateMeaningCheck {
         .collect(Collectors.toSet());
   }
 
+  /** What is wrong without trying any record. */
+  private @Nullable String unfit(Plan.Operator operator) {
+    String name = operator.name();
+    StateUpgrade upgrade = StateUpgrade.between(operator, is.plan.operator(name), 0);
+    try {
+      if (upgrade != null) {
+        upgrade.refuseRounding();
+      }
+    } catch (IllegalArgumentException e) {
+      return refuse(name, e.getMessage() + " Keep its type");
+    }
+    return lacksTimerFunction(changed, name)
+            && operator.kind() == Plan.Kind.PROCESS
+            && hadTimerFunction(name)
+        ? refuse(
+            name,
+            "the new code has no timer function, so it would fail on a timer that is still set."
+                + " Keep one, which may do nothing, until none is")
+        : null;
+  }
+
+  private boolean hadTimerFunction(String name) {
+    try {
+      return !lacksTimerFunction(Dataflow.of(was.definition.get(), was.parameters), name);
+    } catch (RuntimeException _) {
+      return false; // Code that can't be defined must not stand in the way of its fix.
+    }
+  }
+
+  private static boolean lacksTimerFunction(Dataflow dataflow, String name) {
+    return dataflow.stage(name).logic() instanceof Logic.Processed<?, ?, ?, ?> logic
+        && !logic.hasTimerFunction();
+  }
+
   /** Compares the operator's own totals, and the keys that it gives to others. */
   private @Nullable String compare(Plan.Operator operator) throws IOException {
     String name = operator.name();
+    // What adds up a window's hot keys neither makes keys nor has aggregates of its own.
+    boolean adds = DryRun.spreadWindow(changed, name) != null;
     List<String> fed =
         atRisk.stream()
-            .filter(it -> feeders(was.plan, it).contains(name))
+            .filter(it -> !adds && feeders(was.plan, it).contains(name))
             .filter(it -> feeders(is.plan, it).contains(name))
             .toList();
     boolean totals =
         atRisk.contains(name)
-            && (operator.kind() == Plan.Kind.WINDOW || operator.kind() == Plan.Kind.SESSION);
+            && (operator.kind() == Plan.Kind.WINDOW || operator.kind() == Plan.Kind.SESSION)
+            && !DryRun.aggregatesOf(changed.stage(name).logic()).isEmpty();
     if (fed.isEmpty() && !totals) {
       return null;
     }
-    List<DryRun.Sample> some = samples.of(name);
-    if (some.isEmpty() && samples.coverAllOf(name)) {
-      return null;
+    var trial = new Comparison(name, !fed.isEmpty(), totals);
+    samples.offer(name, trial);
+    if (trial.refusal != null || (trial.newest == null && samples.coverAllOf(name))) {
+      return trial.refusal;
     }
-    Trial trial;
-    try {
-      trial = trial(name, some, !fed.isEmpty());
-    } catch (DryRun.Untried e) {
-      fed.forEach(consumer -> untriedKeys.putIfAbsent(consumer, e.reason));
-      if (totals) {
-        untriedTotals.put(name, e.reason);
-      }
-      return null;
+    String untried =
+        trial.newest == null ? "no listed capture has a record of " + name : trial.untried;
+    if (untried != null && totals) {
+      untriedTotals.put(name, untried);
     }
     for (String consumer : fed) {
-      if (trial.before.keys.keySet().stream()
-          .noneMatch(it -> it.consumer().equals(consumer) && trial.after.keys.containsKey(it))) {
+      if (untried != null) {
+        untriedKeys.putIfAbsent(consumer, untried);
+      } else if (!trial.reached.contains(withItsHotKeys(consumer))) {
         untriedKeys.putIfAbsent(
             consumer,
             "with empty state and only the recorded lookups, no captured record of %s reached it in both versions"
                 .formatted(name));
       }
     }
-    String refusal = totals ? movedAggregate(name, trial.before, trial.after) : null;
-    return refusal != null ? refusal : misdirected(was.plan, atRisk, trial.before, trial.after);
+    return null;
   }
 
-  private record Trial(DryRun before, DryRun after) {}
-
-  private Trial trial(String name, List<DryRun.Sample> some, boolean withKeys)
-      throws IOException, DryRun.Untried {
-    if (some.isEmpty()) {
-      throw new DryRun.Untried("no listed capture has a record of " + name);
-    }
-    try {
-      return new Trial(
-          DryRun.of("the old code", was, some, withKeys),
-          DryRun.of("the new code", is, some, withKeys));
-    } catch (DryRun.Untried e) {
-      // Neither version need be able to read what a still older one captured.
-      List<DryRun.Sample> newest =
-          some.stream().filter(it -> it.plan().equals(some.getFirst().plan())).toList();
-      if (newest.size() == some.size()) {
-        throw e;
-      }
-      return trial(name, newest, withKeys);
-    }
+  private String withItsHotKeys(String operator) {
+    return Objects.requireNonNullElse(DryRun.spreadWindow(changed, operator), operator);
   }
 
-  /** An aggregate that has merely changed is taken for a fix. */
-  private static @Nullable String movedAggregate(String name, DryRun before, DryRun after) {
-    for (var now : after.totals.entrySet()) {
-      for (var old : before.totals.entrySet()) {
-        if (now.getValue().equals(old.getValue())
-            && !now.getValue().equals(before.totals.get(now.getKey()))) {
-          return refuse(
-              name,
-              "its %s now gives what its %s gave, so open windows would mix the two up. Put them back in their order"
-                  .formatted(now.getKey(), old.getKey()));
+  /** Runs both versions of one operator until they disagree. */
+  private final class Comparison implements Trial {
+    private final String name;
+    private final boolean keys;
+    private final boolean totals;
+    private final Set<String> reached = new HashSet<>();
+    private @Nullable Plan newest;
+    private @Nullable String refusal;
+    private @Nullable String untried;
+
+    Comparison(String name, boolean keys, boolean totals) {
+      this.name = name;
+      this.keys = keys;
+      this.totals = totals;
+    }
+
+    @Override
+    public boolean take(List<DryRun.Sample> some) throws IOException {
+      Plan plan = some.getFirst().plan();
+      newest = Objects.requireNonNullElse(newest, plan);
+      try {
+        DryRun before = DryRun.of("the old code", was, some, keys);
+        DryRun after = DryRun.of("the new code", is, some, keys);
+        before.keys.keySet().stream()
+            .filter(after.keys::containsKey)
+            .forEach(it -> reached.add(it.consumer()));
+        refusal = totals ? changedAggregate(name, before, after) : null;
+        if (refusal == null) {
+          refusal = misdirected(before, after);
         }
+        return refusal == null;
+      } catch (DryRun.Untried e) {
+        // Neither version need be able to read what a still older one captured.
+        untried = plan.equals(newest) ? e.reason : null;
+        return false;
+      }
+    }
+  }
+
+  private @Nullable String changedAggregate(String name, DryRun before, DryRun after)
+      throws IOException {
+    for (var now : after.totals.entrySet()) {
+      List<TrialTotal> own = before.totals.getOrDefault(now.getKey(), List.of());
+      for (int i = 0; i < own.size(); i++) {
+        if (!own.get(i).differsFrom(now.getValue().get(i))) {
+          continue;
+        }
+        for (var old : before.totals.entrySet()) {
+          if (now.getValue().equals(old.getValue())) {
+            return refuse(
+                name,
+                "its %s now gives what its %s gave, so open windows would mix the two up. Put them back in their order"
+                    .formatted(now.getKey(), old.getKey()));
+          }
+        }
+        if (mendsTotals) {
+          break;
+        }
+        return refuse(
+            name,
+            "for the same records, its %s gave %s and now gives %s, so open windows would add the new totals to the old. Keep it as it was"
+                .formatted(now.getKey(), own.get(i).print(), now.getValue().get(i).print()));
       }
     }
     return null;
   }
 
-  private static @Nullable String misdirected(
-      Plan plan, Set<String> atRisk, DryRun before, DryRun after) {
-    Exchange key = exchange(atRisk, before.keys, after.keys);
+  private @Nullable String misdirected(DryRun before, DryRun after) {
+    Set<String> keyed = atRisk.stream().map(this::withItsHotKeys).collect(Collectors.toSet());
+    Exchange key = exchange(keyed, before.keys, after.keys);
     if (key != null) {
-      Schema schema = new Schema.Parser().parse(plan.operator(key.consumer).keySchema());
+      Schema schema = new Schema.Parser().parse(was.plan.operator(key.consumer).keySchema());
       return refuse(
           key.consumer,
           "a record that had the key %s now has %s, so it would not find its state. Give the keys as before"

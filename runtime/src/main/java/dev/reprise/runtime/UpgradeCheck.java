@@ -1,6 +1,7 @@
 package dev.reprise.runtime;
 
 import dev.reprise.engine.graph.EndOfInput;
+import dev.reprise.engine.graph.PipelineChoice;
 import dev.reprise.engine.graph.ZoneHistory;
 import dev.reprise.engine.upgrade.StateUpgrade;
 import dev.reprise.runtime.connect.Connectors;
@@ -145,9 +146,24 @@ public final class UpgradeCheck {
 
   /** Positions mean nothing in another input, though options such as a rate may change. */
   private static void checkInput(@Nullable String was, @Nullable String is) {
+    if (was == null && is != null) {
+      throw new IllegalArgumentException(
+          "it has a position from before it was dropped, until the pipeline commits an epoch");
+    }
     if (was != null && is != null && !isSameInput(was, is)) {
       throw new IllegalArgumentException("its position is in " + was + ", not in " + is);
     }
+  }
+
+  /** Whether two sets of parameters differ only in the records that they set aside. */
+  public static boolean meanTheSame(Map<String, String> was, Map<String, String> is) {
+    return Stream.concat(was.keySet().stream(), is.keySet().stream())
+        .filter(key -> !key.startsWith("reprise.") || key.equals(PipelineChoice.PARAMETER))
+        .allMatch(key -> Objects.equals(was.get(key), is.get(key)));
+  }
+
+  public static boolean isSameCode(Submission was, Submission is) {
+    return was.code().equals(is.code()) && meanTheSame(was.parameters(), is.parameters());
   }
 
   public static boolean isSameInput(String was, String is) {

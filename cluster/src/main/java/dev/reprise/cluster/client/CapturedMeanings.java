@@ -21,7 +21,7 @@ public final class CapturedMeanings {
   private CapturedMeanings() {}
 
   /**
-   * Refuses what an upgrade from the last commit would refuse for the meaning of its state.
+   * Refuses what an upgrade from a repair would refuse for the meaning of its state.
    *
    * @param jar null for the same code
    * @param changed the parameters that are new or changed
@@ -49,7 +49,7 @@ public final class CapturedMeanings {
       if (refusal != null) {
         throw new IllegalArgumentException(refusal);
       }
-      check(store, history, start, jar == null ? own : jar, dataflow, parameters, plan, kept);
+      check(store, history, start, jar == null ? own : jar, parameters, plan, kept, true);
     } finally {
       Files.delete(own);
     }
@@ -60,10 +60,10 @@ public final class CapturedMeanings {
       History history,
       StartingPoint start,
       Path jar,
-      Dataflow dataflow,
       Map<String, String> parameters,
       Plan plan,
-      List<String> kept)
+      List<String> kept,
+      boolean repairs)
       throws IOException {
     Map<String, String> was = start.version().submission().parameters();
     Path oldJar = jarOf(store, start);
@@ -76,8 +76,11 @@ public final class CapturedMeanings {
               start.snapshots(),
               new CapturedSamples(store, history),
               kept);
-      String refusal =
-          JarClasses.areSame(oldJar, jar) ? check.refusal() : check.refusalUnlessTried(dataflow);
+      if (repairs) {
+        check.mendingTotals();
+      }
+      boolean same = JarClasses.areSame(oldJar, jar) && UpgradeCheck.meanTheSame(was, parameters);
+      String refusal = same ? null : check.refusalUnlessTried();
       if (refusal != null) {
         throw new IllegalArgumentException(refusal);
       }

@@ -1,6 +1,7 @@
 package dev.reprise.cluster.client;
 
 import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.LogReader;
 import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.capture.log.StoredLog;
@@ -14,23 +15,29 @@ import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.TaskLog;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The first records of an operator's newest logs. */
+/** An operator's records from its listed captures, newest first, for as long as there is time. */
 record CapturedSamples(Store store, History history) implements StateMeaningCheck.Samples {
-  /** Counted from the first that has records, however far back that is. */
-  private static final int MOST_LOGS = 32;
+  private static final Logger LOG = LoggerFactory.getLogger(CapturedSamples.class);
 
-  private static final int ENOUGH_BYTES = 256 << 10;
+  /** For each operator, from its first record. Captures may hold days of traffic. */
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
+
+  private static final int SAMPLE_BYTES = 128 << 10;
 
   @Override
-  public List<DryRun.Sample> of(String operator) throws IOException {
+  public void offer(String operator, StateMeaningCheck.Trial trial) throws IOException {
     var manifest = new Manifest(store, history.version().submission().name());
-    List<DryRun.Sample> samples = new ArrayList<>();
-    int logs = 0;
+    var timed = new Timed(trial);
     for (Epoch epoch : history.epochs().reversed()) {
       if (epoch.status() != Epoch.Status.LISTED
           || !epoch.operators().contains(operator)
@@ -40,18 +47,38 @@ record CapturedSamples(Store store, History history) implements StateMeaningChec
       Plan plan = history.version(epoch.attempt()).plan();
       try {
         for (TaskLog log : manifest.capture(epoch).logs()) {
-          if (log.operator().equals(operator)) {
-            if ((!samples.isEmpty() && ++logs == MOST_LOGS) || bytes(samples) >= ENOUGH_BYTES) {
-              return samples;
+          if (log.operator().equals(operator) && !read(plan, log, timed)) {
+            if (timed.over) {
+              LOG.warn(
+                  "In {} s, the records of {} were tried only back to a part of epoch {}",
+                  PATIENCE.toSeconds(),
+                  operator,
+                  epoch.number());
             }
-            read(plan, log, samples);
+            return;
           }
         }
       } catch (NoSuchFileException e) {
         // It has just expired or been purged, but an older one may be held.
       }
     }
-    return samples;
+  }
+
+  private static final class Timed implements StateMeaningCheck.Trial {
+    private final StateMeaningCheck.Trial trial;
+    private @Nullable Long endNanos;
+    private boolean over;
+
+    Timed(StateMeaningCheck.Trial trial) {
+      this.trial = trial;
+    }
+
+    @Override
+    public boolean take(List<DryRun.Sample> some) throws IOException {
+      endNanos = Objects.requireNonNullElse(endNanos, System.nanoTime() + PATIENCE.toNanos());
+      over = System.nanoTime() - endNanos > 0;
+      return !over && trial.take(some);
+    }
   }
 
   @Override
@@ -62,11 +89,24 @@ record CapturedSamples(Store store, History history) implements StateMeaningChec
             .count();
   }
 
-  private void read(Plan plan, TaskLog log, List<DryRun.Sample> samples) throws IOException {
+  /** Returns whether the trial wants more. */
+  private boolean read(Plan plan, TaskLog log, StateMeaningCheck.Trial trial) throws IOException {
     var reader = new LogReader(new StoredLog(store, log, 1));
     if (!(reader.next() instanceof LogEntry.Header start)) {
-      return;
+      return true;
     }
+    while (true) {
+      DryRun.Sample sample = next(plan, start.header(), reader);
+      if (sample.causes().isEmpty()) {
+        return true;
+      } else if (!trial.take(List.of(sample))) {
+        return false;
+      }
+    }
+  }
+
+  private static DryRun.Sample next(Plan plan, LogHeader header, LogReader reader)
+      throws IOException {
     List<LogEntry.Cause> causes = new ArrayList<>();
     long bytes = 0;
     Map<OutsideReadings.Question, OutsideReadings.Answer> answers = new HashMap<>();
@@ -78,18 +118,12 @@ record CapturedSamples(Store store, History history) implements StateMeaningChec
         OutsideReadings.decode(result.readings())
             .asked()
             .forEach(it -> answers.put(it.question(), it.answer()));
-        if (bytes >= ENOUGH_BYTES / 4) {
+        if (bytes >= SAMPLE_BYTES) {
           break;
         }
       }
     }
-    if (!causes.isEmpty()) {
-      samples.add(new DryRun.Sample(plan, start.header(), causes, answers));
-    }
-  }
-
-  private static long bytes(List<DryRun.Sample> samples) {
-    return samples.stream().flatMap(it -> it.causes().stream()).mapToLong(it -> bytes(it)).sum();
+    return new DryRun.Sample(plan, header, causes, answers);
   }
 
   private static long bytes(LogEntry.Cause cause) {

@@ -54,6 +54,7 @@ import org.slf4j.LoggerFactory;
 public final class ClusterClient implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterClient.class);
   private static final long MAX_JAR_BYTES = 512 << 20;
+  private static final int UPGRADE_TRIES = 4;
   private static final int MAX_DEFAULT_PARALLELISM = 8;
 
   private final Store store;
@@ -154,13 +155,39 @@ public final class ClusterClient implements AutoCloseable {
 
   /** Returns once the new version has started, or at once if the pipeline is stopped. */
   public PipelineStatus upgrade(String name, Upgrade change) throws IOException {
-    return new Upgrader(this, store, history(name), name, change).run();
+    return untilCurrent(() -> new Upgrader(this, store, history(name), name, change).run());
+  }
+
+  private interface Preparation {
+    PipelineStatus run() throws IOException;
+  }
+
+  private static PipelineStatus untilCurrent(Preparation upgrade) throws IOException {
+    for (int tries = 1; ; tries++) {
+      try {
+        return upgrade.run();
+      } catch (Outdated e) {
+        if (tries == UPGRADE_TRIES) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** The leader has turned a request down, because of what happened while it was prepared. */
+  static final class Outdated extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    Outdated(String name, String why) {
+      super("%s changed while the command was on its way (%s); try again".formatted(name, why));
+    }
   }
 
   /** As {@link #upgrade}, with the code and the state that {@code reprise repair} has written. */
   public PipelineStatus upgradeRepaired(String name, Path folder, Upgrade change)
       throws IOException {
-    return new Upgrader(this, store, history(name), name, change).runRepaired(folder);
+    return untilCurrent(
+        () -> new Upgrader(this, store, history(name), name, change).runRepaired(folder));
   }
 
   /** Starts a pipeline called {@code fork} from the state of another. */
@@ -174,6 +201,11 @@ public final class ClusterClient implements AutoCloseable {
   /** Sends the record that a source is stuck at to its dead letters, and then says which it was. */
   public PipelineStatus setAside(String name, Map<String, String> outputs, Consumer<Crash> which)
       throws IOException {
+    return untilCurrent(() -> setAsideOnce(name, outputs, which));
+  }
+
+  private PipelineStatus setAsideOnce(
+      String name, Map<String, String> outputs, Consumer<Crash> which) throws IOException {
     History history = history(name);
     var stuck = StuckRecord.of(store, history);
     var change =
@@ -297,6 +329,7 @@ public final class ClusterClient implements AutoCloseable {
     return switch (reply) {
       case Reply.Done(PipelineStatus status) -> status;
       case Reply.Refused(String why) -> throw new IllegalArgumentException(why);
+      case Reply.Outdated(String why) -> throw new Outdated(name, why);
       case Reply.Unknown() ->
           throw new IllegalArgumentException(
               "no pipeline is called '" + name + "'; `reprise status` lists them");

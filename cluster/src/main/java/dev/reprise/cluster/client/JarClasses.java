@@ -1,6 +1,5 @@
 package dev.reprise.cluster.client;
 
-import dev.reprise.api.PipelineDefinition;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -11,12 +10,9 @@ import java.util.zip.ZipFile;
 
 /** Tells a jar that was merely built again from one with other code. */
 final class JarClasses {
-  private static final String DEFINITION =
-      "META-INF/services/" + PipelineDefinition.class.getName();
-
   private JarClasses() {}
 
-  /** Whether both have the same classes, and name the same one as their pipeline. */
+  /** Whether both have the same classes and resources. */
   static boolean areSame(Path one, Path other) throws IOException {
     try (var first = new ZipFile(one.toFile());
         var second = new ZipFile(other.toFile())) {
@@ -36,7 +32,11 @@ final class JarClasses {
   private static List<String> names(ZipFile jar) {
     return jar.stream()
         .map(ZipEntry::getName)
-        .filter(name -> name.endsWith(".class") || name.equals(DEFINITION))
+        .filter(name -> !name.endsWith("/"))
+        .filter(name ->
+            !name.startsWith("META-INF/")
+                || name.startsWith("META-INF/services/")
+                || name.endsWith(".class"))
         .sorted()
         .toList();
   }

@@ -13,6 +13,7 @@ import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.Version;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -108,6 +109,7 @@ final class Upgrader {
     StoredObject code = sameJar ? current.submission().code() : client.storeJar(job, "-" + id);
     boolean rewinds = forks || change.fromEpoch() > 0;
     Request.OfPipeline request;
+    Request.Origin origin;
     try {
       Plan plan = client.plan(job, job.parallelism(), () -> code, knownPartitions(job, start));
       Submission submission =
@@ -124,10 +126,10 @@ final class Upgrader {
       StartingPoint other = repaired != null ? repaired : rewinds ? start : null;
       other = other == null ? null : other.readingAgain(store, history);
       if (keepsOldState) {
-        checkMeanings(start, jar, dataflow, submission, plan);
+        checkMeanings(start, jar, submission, plan);
       }
       FolderCheck.claim(job, store, url -> forks || !hasWrittenTo(url));
-      Request.Origin origin =
+      origin =
           other == null
               ? null
               : repair == null ? other.copy(store, name, id) : repair.copy(other, store, id);
@@ -135,14 +137,32 @@ final class Upgrader {
           forks
               ? new Request.Submit(id, submission, plan, origin)
               : new Request.Upgrade(
-                  id, current.request(), submission, plan, change.dropped(), origin);
+                  id,
+                  Request.Seen.in(history, change.kept()),
+                  submission,
+                  plan,
+                  change.dropped(),
+                  origin);
     } catch (IOException | IllegalArgumentException e) {
       if (!sameJar) {
         store.delete(code.name());
       }
       throw e;
     }
-    return client.ask(request);
+    try {
+      return client.ask(request);
+    } catch (IllegalArgumentException refused) {
+      if (!sameJar) {
+        store.delete(code.name());
+      }
+      // Any other refusal may be that of a late repeat, whose copies the pipeline now runs on.
+      if (origin != null && refused instanceof ClusterClient.Outdated) {
+        for (StoredObject copy : TaskSnapshot.runs(origin.snapshots())) {
+          store.delete(copy.name());
+        }
+      }
+      throw refused;
+    }
   }
 
   private void checkState(@Nullable StartingPoint start, Submission submission, Plan plan) {
@@ -156,17 +176,14 @@ final class Upgrader {
     }
   }
 
-  private void checkMeanings(
-      StartingPoint start, Path jar, Dataflow dataflow, Submission submission, Plan plan)
+  private void checkMeanings(StartingPoint start, Path jar, Submission submission, Plan plan)
       throws IOException {
-    Submission was = start.version().submission();
     if (start.snapshots().isEmpty()
-        || (was.code().equals(submission.code())
-            && was.parameters().equals(submission.parameters()))) {
+        || UpgradeCheck.isSameCode(start.version().submission(), submission)) {
       return;
     }
     CapturedMeanings.check(
-        store, history, start, jar, dataflow, submission.parameters(), plan, change.kept());
+        store, history, start, jar, submission.parameters(), plan, change.kept(), repair != null);
   }
 
   private Job job(Path jar, Map<String, String> parameters, Plan shape, Version start) {
@@ -210,7 +227,9 @@ final class Upgrader {
           .submission()
           .inputs()
           .forEach((input, url) -> {
+            // The version of a restored epoch may name inputs that only the next one's plan has.
             if (job.inputs().containsKey(input)
+                && version.plan().operators().stream().anyMatch(it -> it.name().equals(input))
                 && UpgradeCheck.isSameInput(url, Objects.requireNonNull(job.inputs().get(input)))) {
               known.put(input, version.plan().operator(input).partitions());
             }

@@ -32,7 +32,7 @@ final class Upgrades {
     if ((history.ended() || history.drained()) && !redirects) {
       return upgrade.pipeline() + " has ended; `reprise fork` starts another from its epochs";
     }
-    if (!history.version().request().equals(upgrade.replaces())) {
+    if (!history.version().request().equals(upgrade.seen().version())) {
       return upgrade.pipeline() + " was upgraded by someone else meanwhile; look, and try again";
     }
     Long after = upgrade.origin() == null ? null : upgrade.origin().afterEpoch();
@@ -47,6 +47,32 @@ final class Upgrades {
             upgrade.submission(),
             upgrade.plan(),
             upgrade.dropped());
+  }
+
+  /** What has happened that the client's plan and its trial of the state took no account of. */
+  static @Nullable String news(Request.Upgrade upgrade, History history) {
+    Request.Seen seen = upgrade.seen();
+    Version current = history.version();
+    if (made(upgrade.id(), history)) {
+      return null;
+    } else if (current.width() != seen.width()) {
+      return "it was rescaled";
+    } else if (seen.attempt() < current.firstAttempt()
+        && current.firstAttempt() <= history.attempt()
+        && upgrade.submission().redirected() != null) {
+      return "a version has started whose output it would not redirect";
+    } else if (upgrade.origin() != null
+        || history.snapshots().isEmpty()
+        || UpgradeCheck.isSameCode(history.committed().submission(), upgrade.submission())) {
+      return null;
+    } else if (!history.committed().request().equals(seen.committed())) {
+      return "another version has committed";
+    }
+    return Request.Seen.withState(history)
+        .filter(name -> !seen.judged().contains(name))
+        .map(name -> name + " has gained state")
+        .findFirst()
+        .orElse(null);
   }
 
   /**

@@ -139,6 +139,10 @@ final class WaitingRequests {
           case Request.Purge purge -> held(purge, history);
           default -> null;
         };
+    if (why == null && question.request() instanceof Request.Upgrade upgrade) {
+      String news = Upgrades.news(upgrade, history);
+      return news == null ? null : new Reply.Outdated(news);
+    }
     return why == null ? null : new Reply.Refused(why);
   }
 

@@ -42,6 +42,9 @@ public sealed interface Reply {
   /** Roles are changing hands: pause briefly, look up the controller again, and repeat. */
   record Retry(String why) implements Reply {}
 
+  /** The pipeline has moved on from what the client saw. Nothing was done; prepare it again. */
+  record Outdated(String why) implements Reply {}
+
   /** No pipeline has that name. */
   record Unknown() implements Reply {}
 

@@ -1,10 +1,12 @@
 package dev.reprise.cluster.protocol;
 
+import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,13 +68,12 @@ public sealed interface Request {
    * Replaces the code, which commits nothing more. Done once an attempt has started with the new,
    * or at once if the pipeline is stopped.
    *
-   * @param replaces the id of the request that made the version which the client saw
    * @param dropped the operators whose state may be lost
    * @param origin null to carry on from the last committed epoch
    */
   record Upgrade(
       String id,
-      String replaces,
+      Seen seen,
       Submission submission,
       Plan plan,
       List<String> dropped,
@@ -81,6 +82,31 @@ public sealed interface Request {
     @Override
     public String pipeline() {
       return submission.name();
+    }
+  }
+
+  /**
+   * What the client of an {@link Upgrade} went by.
+   *
+   * @param version the id of the request that made the newest version
+   * @param committed likewise, of the version whose state it tried the new code against
+   * @param judged the operators whose state it tried, or was told to keep
+   */
+  record Seen(String version, int width, long attempt, String committed, List<String> judged) {
+    public static Seen in(History history, List<String> kept) {
+      return new Seen(
+          history.version().request(),
+          history.version().width(),
+          history.attempt(),
+          history.committed().request(),
+          Stream.concat(withState(history), kept.stream()).toList());
+    }
+
+    public static Stream<String> withState(History history) {
+      return history.snapshots().stream()
+          .filter(task -> !task.runs().isEmpty())
+          .map(TaskSnapshot::operator)
+          .distinct();
     }
   }
 

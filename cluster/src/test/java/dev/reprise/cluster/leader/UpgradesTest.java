@@ -9,7 +9,9 @@ import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Fence;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -34,11 +36,74 @@ class UpgradesTest {
     history = after(history, new Entry.AttemptStarted(1, List.of("node"), ""));
     history = after(history, new Entry.EpochCommitted(1, 1, 0, List.of()));
     var origin = new Request.Origin("a repair", PLAN, List.of(), 1L);
-    var upgrade = new Request.Upgrade("second", "first", SUBMISSION, PLAN, List.of(), origin);
+    var upgrade =
+        new Request.Upgrade(
+            "second", Request.Seen.in(history, List.of()), SUBMISSION, PLAN, List.of(), origin);
 
     assertThat(Upgrades.refusal(upgrade, history)).isNull();
     assertThat(
             Upgrades.refusal(upgrade, after(history, new Entry.EpochCommitted(1, 2, 0, List.of()))))
         .contains("has committed epoch 2 since");
+  }
+
+  private static final History STARTED =
+      after(
+          after(History.EMPTY, new Entry.Submitted("first", SUBMISSION, PLAN)),
+          new Entry.AttemptStarted(1, List.of("node"), ""));
+
+  private static Submission otherCode(Map<String, String> inputs) {
+    return new Submission(
+        "p", new StoredObject("other", 0, 0), Map.of(), inputs, Map.of(), 1, List.of());
+  }
+
+  private static Request.Upgrade upgrade(History seen, Submission to, String... kept) {
+    return new Request.Upgrade(
+        "next", Request.Seen.in(seen, List.of(kept)), to, PLAN, List.of(), null);
+  }
+
+  private static History withState(History history) {
+    var run = new Run(new StoredObject("run", 1, 0), 0, 0);
+    var task = new TaskSnapshot("in", 0, 0, List.of(), List.of(run), List.of(), 1, 0, false);
+    return after(
+        history,
+        new Entry.EpochCommitted(history.attempt(), history.lastEpoch() + 1, 0, List.of(task)));
+  }
+
+  @Test
+  void stateThatTheClientNeverSawMustBeTriedFirst() {
+    History now = withState(STARTED);
+    Submission other = otherCode(Map.of());
+
+    assertThat(Upgrades.news(upgrade(STARTED, other), now)).isEqualTo("in has gained state");
+    assertThat(Upgrades.news(upgrade(STARTED, other, "in"), now)).isNull();
+    assertThat(Upgrades.news(upgrade(STARTED, SUBMISSION), now)).isNull();
+    assertThat(Upgrades.news(upgrade(now, other), withState(now))).isNull();
+  }
+
+  @Test
+  void anUpgradeIsNotUndoneUntriedOnceItHasCommitted() {
+    History seen =
+        after(withState(STARTED), new Entry.Upgraded("second", otherCode(Map.of()), PLAN));
+    History now = withState(after(seen, new Entry.AttemptStarted(2, List.of("node"), "")));
+
+    assertThat(Upgrades.news(upgrade(seen, SUBMISSION), seen)).isNull();
+    assertThat(Upgrades.news(upgrade(seen, SUBMISSION), now)).contains("another version");
+  }
+
+  @Test
+  void anUpgradeDoesNotUndoARescale() {
+    var wide = new Plan.Operator("in", Plan.Kind.SOURCE, 2, "", null, null, List.of(), List.of());
+    History now =
+        after(STARTED, new Entry.Submitted("first", SUBMISSION, new Plan(2, List.of(wide))));
+
+    assertThat(Upgrades.news(upgrade(STARTED, SUBMISSION), now)).isEqualTo("it was rescaled");
+  }
+
+  @Test
+  void aPositionWhosePlaceIsNotKnownIsNotCarriedToAnInputOfTheSameName() {
+    History now = withState(STARTED);
+
+    assertThat(Upgrades.refusal(upgrade(now, otherCode(Map.of("in", "/tuesday"))), now))
+        .contains("from before it was dropped");
   }
 }

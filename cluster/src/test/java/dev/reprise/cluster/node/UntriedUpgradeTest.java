@@ -13,6 +13,9 @@ import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -38,7 +41,7 @@ class UntriedUpgradeTest {
   }
 
   @Test
-  void withoutCapturesOnlyTheSameClassesAreTakenOnTrust() throws Exception {
+  void withoutCapturesOnlyTheSameCodeAndParametersAreTakenOnTrust() throws Exception {
     run(List.of());
     Path rewritten = cluster.jar(Measuring.Rewritten.class);
     assertThatIllegalArgumentException()
@@ -50,19 +53,49 @@ class UntriedUpgradeTest {
         .isThrownBy(() -> cluster.client.fork("words", "copy", elsewhere))
         .withMessageContaining("--keep-state one");
 
-    Path notes = Files.createDirectory(dir.resolve("notes"));
-    Files.writeString(notes.resolve("build.txt"), "built again");
+    var parameter = Upgrade.of(null, Map.of("by", "other"), Map.of());
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> cluster.client.upgrade("words", parameter))
+        .withMessageContaining("--keep-state one");
+
+    Path notes = dir.resolve("notes");
+    Files.writeString(
+        Files.createDirectories(notes.resolve("META-INF")).resolve("build.txt"), "built again");
     upgrade(PipelineJar.of(dir, Measuring.class, notes));
+    Files.writeString(notes.resolve("keys.properties"), "by=other");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> upgrade(PipelineJar.of(dir, Measuring.class, notes)))
+        .withMessageContaining("--keep-state one");
     upgrade(rewritten, "one", "two");
   }
 
   @Test
-  void aWindowNeedsACaptureOfItsOwnOnlyIfItsAggregatesCouldChangePlaces() throws Exception {
+  void aWindowNeedsACaptureOfItsOwn() throws Exception {
     run(List.of("words"));
     assertThatIllegalArgumentException()
         .isThrownBy(() -> upgrade(cluster.jar(Measuring.Rewritten.class)))
         .withMessageContaining("two (no listed capture has a record of two)")
-        .withMessageEndingWith("add --keep-state two");
+        .withMessageEndingWith("add --keep-state one --keep-state two");
+  }
+
+  @Test
+  void aKeyThatOnlyTheEndOfALongCaptureHasIsTriedToo() throws Exception {
+    Path in = Files.createDirectory(dir.resolve("long"));
+    var lines = new ArrayList<>(Collections.nCopies(30_000, "{\"word\":\"Word\"}"));
+    lines.add("{\"word\":\"word\"}");
+    Files.write(in.resolve("0.jsonl"), lines);
+    Job job = cluster.job("words", cluster.jar(Measuring.class), 1, 0, 1);
+    var inputs = Map.of("words", in + "?follow=true");
+    cluster.client.submit(
+        new Job("words", job.jar(), Map.of(), inputs, job.outputs(), 1, Duration.ofHours(1), null));
+    eventually(() ->
+        cluster.client.status("words").operators().stream()
+            .anyMatch(it -> it.operator().equals("words") && it.events() >= lines.size()));
+    cluster.client.stop("words");
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> upgrade(cluster.jar(Measuring.Capitalized.class)))
+        .withMessageContaining("\"word\" now has \"Word\"");
   }
 
   @Test

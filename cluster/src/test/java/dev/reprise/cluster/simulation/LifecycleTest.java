@@ -70,7 +70,7 @@ class LifecycleTest {
     assertThat(
             refusal(
                 new Request.Upgrade(
-                    back.id(), back.replaces(), back.submission(), back.plan(), List.of(), null)))
+                    back.id(), back.seen(), back.submission(), back.plan(), List.of(), null)))
         .contains("--drop extra");
     assertThat(ledger.history().attempt()).isEqualTo(attempt);
     assertThat(rig.status("p").state()).isEqualTo(State.RUNNING);

@@ -67,7 +67,7 @@ final class Versions {
             was.retention());
     return new Request.Upgrade(
         id,
-        seen.version().request(),
+        Request.Seen.in(seen, List.of()),
         submission,
         new Plan(plan.keyGroups(), operators),
         List.of(EXTRA),

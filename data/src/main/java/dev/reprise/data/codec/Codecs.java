@@ -83,12 +83,21 @@ public final class Codecs {
 
   /**
    * Refuses what {@link #upgrade} would take for one field removed and another added, but may be a
-   * field that has changed both its name and its type.
+   * field that has changed both its name and its type. Also refuses a map whose keys may merge.
    *
    * @throws IllegalArgumentException naming the field
    */
   public static void refuseRenames(Schema was, Schema now) {
     Resolver.refuseRenames(Shape.of(was), Shape.of(now), now.getName());
+  }
+
+  /**
+   * Refuses what {@link #upgrade} would convert, but not exactly.
+   *
+   * @throws IllegalArgumentException naming the field
+   */
+  public static void refuseRounding(Schema was, Schema now) {
+    Resolver.refuseRounding(Shape.of(was), Shape.of(now), now.getName());
   }
 
   /** Most keys are strings. */

@@ -81,8 +81,14 @@ public final class StateUpgrade implements UnaryOperator<Cell> {
    * replay as they ran.
    */
   public void refuseRenames() {
-    trees.refuseRenames();
+    trees.forEachType(Codecs::refuseRenames);
     Codecs.refuseRenames(valueWas, valueNow);
+  }
+
+  /** Likewise, {@link Codecs#refuseRounding}. */
+  public void refuseRounding() {
+    trees.forEachType(Codecs::refuseRounding);
+    Codecs.refuseRounding(valueWas, valueNow);
   }
 
   public static Schema parse(@Nullable String schema) {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -132,9 +133,9 @@ public final class TreeUpgrade {
     return new Schema.Parser().parse(schema);
   }
 
-  /** See {@link Codecs#refuseRenames}. */
-  public void refuseRenames() {
-    trees.values().forEach(all -> all.forEach(it -> Codecs.refuseRenames(it.was, it.now)));
+  /** Gives the old and the new schema of each tree's values, if they are rewritten. */
+  public void forEachType(BiConsumer<Schema, Schema> action) {
+    trees.values().forEach(all -> all.forEach(it -> action.accept(it.was, it.now)));
   }
 
   /** Whether every tree that stays keeps its bytes. */
