@@ -1,6 +1,6 @@
 # A copy of the store passed for the store
 
-This also covers `command-on-a-backup-hits-production` and `refused-node-locks-out-old-release`.
+This also covers `command-on-a-backup-hits-production`, `old-release-deletes-unshown-files` and `refused-node-locks-out-old-release`.
 
 **Found by** the independent checks of the operator's tools (`admin/`) and of restores (`restores/`), both models.
 
@@ -13,11 +13,11 @@ them, and lost them with the backup. `purge` and `cancel` with `--store COPY` er
 The controller writes and the other side reads, so that `status` still needs no right to write. A node that finds itself on a copy stops, since a cluster of its own would publish to production's outputs.
 A full store takes no pulse, and must still be purged. There the last pulse must match, and the asker's own store must refuse a write too.
 
-A node also refuses to start beside a controller of an earlier release, before it writes anything (`EarlierRelease`). It goes by that controller's pulse, and by whether its port still takes connections, as a paused process's does.
+A node also waits for the end of a controller of an earlier release, before it writes anything (`EarlierRelease`). It goes by that controller's pulse, and by whether its port still takes connections, as a paused process's does.
 
 **Tests.** `CopiedStoreTest`. We wrote it with the fix, and saw the bug only by the scripts' earlier runs.
 
-**What failed on the way.** Comparing the regular pulse alone was dropped on paper: a copy that is under a second old would pass. The extra messages shifted the simulation's timing, and
+**What failed on the way.** At first a node refused to start beside an earlier release, which left no node once that had been stopped. Comparing the regular pulse alone was dropped on paper: a copy that is under a second old would pass. The extra messages shifted the simulation's timing, and
 `StorageTest.capturesAreNotAllDeletedForRoomThatNeverComes` failed. That showed two faults in `EvictionBrake`, which were mended; our first guess found only one.
 
 **What remains.** A node that starts on a copy while production can't be reached makes a cluster of its own. A paused node of an earlier release that is not the controller goes unseen.

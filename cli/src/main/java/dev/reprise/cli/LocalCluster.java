@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.NoCluster;
+import dev.reprise.cluster.node.EarlierRelease;
 import dev.reprise.cluster.protocol.Member;
 import dev.reprise.store.Json;
 import dev.reprise.store.Store;
@@ -88,6 +89,7 @@ final class LocalCluster implements AutoCloseable {
 
   /** Starts the nodes that are not running, and returns them once all have joined the cluster. */
   List<LocalNode> up(Settings settings, Store store) throws IOException, InterruptedException {
+    EarlierRelease.refuseIfRunning(store);
     Files.write(dir.resolve(SETTINGS), Json.bytes(settings));
     List<LocalNode> nodes = nodes(settings.nodes());
     Map<LocalNode, Process> started = new LinkedHashMap<>();
@@ -116,6 +118,7 @@ final class LocalCluster implements AutoCloseable {
   /** A node that is asked to stop drains itself first. */
   void restart(LocalNode node, Settings settings, Store store)
       throws IOException, InterruptedException {
+    EarlierRelease.refuseIfRunning(store);
     stop(List.of(node), DRAIN_LIMIT);
     up(settings, store);
   }

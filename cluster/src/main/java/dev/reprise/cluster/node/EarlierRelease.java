@@ -10,12 +10,17 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a node from starting on a store whose cluster is of an earlier release. The two can't talk,
  * so the node would take office at that cluster's first stall, and both would publish.
  */
-final class EarlierRelease {
+public final class EarlierRelease {
+  private static final Logger LOG = LoggerFactory.getLogger(EarlierRelease.class);
+
   /** By then its controller would have written a pulse, or another node would have replaced it. */
   private static final Duration STILL = Duration.ofMillis(Context.SILENCE_MILLIS + 1_500);
 
@@ -27,13 +32,31 @@ final class EarlierRelease {
 
   private EarlierRelease() {}
 
-  /** Writes nothing. It may block for some seconds, if that cluster has only just stopped. */
-  static void refuseIfRunning(Store store) throws IOException {
+  /** Writes nothing, so that the earlier release can go on if this node is taken away again. */
+  static void awaitEnd(Store store) throws IOException {
+    String obstacle = obstacle(store);
+    if (obstacle != null) {
+      LOG.warn("Waiting, because {}", obstacle);
+    }
+    while (obstacle != null) {
+      obstacle = obstacle(store);
+    }
+  }
+
+  public static void refuseIfRunning(Store store) throws IOException {
+    String obstacle = obstacle(store);
+    if (obstacle != null) {
+      throw new IOException(obstacle);
+    }
+  }
+
+  /** It may block for some seconds, if that cluster has only just stopped. */
+  private static @Nullable String obstacle(Store store) throws IOException {
     Term first = earlierTerm(store).orElse(null);
     long ageMillis =
         first == null ? Long.MAX_VALUE : System.currentTimeMillis() - first.pulseMillis();
     if (ageMillis > LONGEST_STALL.toMillis()) {
-      return;
+      return null;
     }
     long endNanos = System.nanoTime() + STILL.minusMillis(Math.max(0, ageMillis)).toNanos();
     while (true) {
@@ -43,12 +66,11 @@ final class EarlierRelease {
       pause(stalled ? POLL.multipliedBy(8) : POLL);
       Term now = earlierTerm(store).orElse(null);
       if (now != null && (stalled || !now.equals(first))) {
-        throw new IOException(
-            "a cluster of an earlier release is running on %s, with its controller at %s; stop all of its nodes before you start one of this release"
-                .formatted(store.url(), now.controller()));
+        return "a cluster of an earlier release is running on %s, with its controller at %s; stop all of its nodes first"
+            .formatted(store.url(), now.controller());
       }
       if (now == null || last) {
-        return;
+        return null;
       }
     }
   }

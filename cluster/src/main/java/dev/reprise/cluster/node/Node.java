@@ -123,7 +123,7 @@ public final class Node implements AutoCloseable {
     Worker.Limits limits = NodeBudget.of(options);
     lock(dir);
     Store opened = own(Stores.open(options.store()));
-    EarlierRelease.refuseIfRunning(opened);
+    EarlierRelease.awaitEnd(opened);
     Store store = Anchors.tie(opened);
     Stores.probe(store);
     Secret secret = Secret.readOrCreate(store);

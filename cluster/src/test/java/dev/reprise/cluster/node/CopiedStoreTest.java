@@ -18,6 +18,7 @@ import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,18 +67,24 @@ class CopiedStoreTest {
   }
 
   @Test
-  void aNodeDoesNotStartBesideAnEarlierReleaseThatHasStalled() throws Exception {
+  void aNodeWaitsForAnEarlierReleaseThatHasStalled() throws Exception {
     InetAddress loopback = InetAddress.getLoopbackAddress();
-    try (Store store = Stores.open(dir.resolve("store").toString());
-        var stalled = new ServerSocket(0, 1, loopback)) {
+    var stalled = new ServerSocket(0, 1, loopback);
+    try (Store store = Stores.open(dir.resolve("store").toString())) {
       var old = new Member("old", loopback.getHostAddress(), stalled.getLocalPort(), 1);
       var term = new Term(1, old, System.currentTimeMillis() - 60_000, 0);
       store.create(term.name(), VersionedJson.seal(term));
 
-      assertThatIOException()
-          .isThrownBy(() -> start(store).close())
-          .withMessageContaining("an earlier release is running");
+      var starting = new FutureTask<>(() -> start(store));
+      Thread.startVirtualThread(starting);
+
+      stalled.accept().close();
+      stalled.accept().close(); // It has found the controller there, and looks again.
       assertThat(store.list("", "")).extracting(Store.Listed::name).containsExactly(term.name());
+      stalled.close();
+      starting.get().close();
+    } finally {
+      stalled.close();
     }
   }
 
