@@ -1,9 +1,9 @@
 # Upgrades that misread state were accepted
 
 This also covers `rare-keys-pass-upgrade`, `changed-aggregate-mixes-totals`, `widening-rounds-state`, `upgrade-merges-map-keys`,
-`upgrade-without-timer-function`, `class-state-hides-missing-timer-function` and `spreading-keys-upgrade-refused`.
+`upgrade-without-timer-function` and `spreading-keys-upgrade-refused`.
 
-**Found by** the project's own documents (`known/`), which admitted the first four, and by the independent checks of operators (`operators/`) and timers (`timers/`), both models.
+**Found by** the project's own documents (`known/`), which admitted the first four, and by the independent check of operators (`operators/`), a model.
 
 | How it showed | Cause | Fix |
 |---|---|---|

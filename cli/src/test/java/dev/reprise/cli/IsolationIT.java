@@ -6,7 +6,6 @@ import dev.reprise.api.connect.Connector;
 import dev.reprise.cli.unruly.Unruly;
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.Job;
-import dev.reprise.cluster.client.Upgrade;
 import dev.reprise.cluster.protocol.Member;
 import dev.reprise.cluster.protocol.PipelineStatus;
 import dev.reprise.fixtures.PipelineJar;
@@ -92,7 +91,8 @@ class IsolationIT {
     for (String bug : List.of("hoard", "leak")) {
       submit(bug, 2, 2_000, "out");
       awaitProblem(bug, "filled its node's heap");
-      long epoch = client.upgrade(bug, Upgrade.of(null, Map.of("bug", "none"), Map.of())).epoch();
+      shell.ok("upgrade", bug, "--set", "bug=none", "--keep-state", "count");
+      long epoch = client.status(bug).epoch();
       await(
           bug,
           mended -> {

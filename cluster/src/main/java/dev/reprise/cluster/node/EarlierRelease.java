@@ -53,8 +53,10 @@ public final class EarlierRelease {
   /** It may block for some seconds, if that cluster has only just stopped. */
   private static @Nullable String obstacle(Store store) throws IOException {
     Term first = earlierTerm(store).orElse(null);
-    long ageMillis =
-        first == null ? Long.MAX_VALUE : System.currentTimeMillis() - first.pulseMillis();
+    if (first == null) {
+      return null;
+    }
+    long ageMillis = System.currentTimeMillis() - first.pulseMillis();
     if (ageMillis > LONGEST_STALL.toMillis()) {
       return null;
     }
