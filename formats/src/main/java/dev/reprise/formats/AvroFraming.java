@@ -99,6 +99,21 @@ final class AvroFraming implements Framing {
     return from - bytes.from();
   }
 
+  @Override
+  public long lengthOfFirst(Bytes start) throws IOException {
+    var in = new ByteReader().reset(start.array(), start.from(), start.to());
+    try {
+      long count = in.readZigzag();
+      long length = in.readZigzag() + SYNC_SIZE + in.position() - start.from();
+      if (count >= 0 && length > start.length()) {
+        return length;
+      }
+    } catch (Malformed _) {
+      // It states no length.
+    }
+    return Framing.super.lengthOfFirst(start);
+  }
+
   private void writeBlock(Schema type, Bytes block, long offset, ByteWriter lines) {
     int before = lines.size();
     try {

@@ -19,8 +19,8 @@ final class DelimitedFraming implements Framing {
     int used = 0;
     for (int count = 0; count < limit && in.remaining() > 0; count++) {
       long length = length(in);
-      // Nothing marks where the next record starts, so this one can't be passed over.
-      if (count == 0 && (length < 0 || length > Records.MAX_BYTES)) {
+      // With no length to go by, nothing marks where the next record starts.
+      if (count == 0 && (length < 0 || (length > Records.MAX_BYTES && last))) {
         throw new IOException(
             "the record at byte %d is longer than the limit of %d bytes, or the file is not records that each follow their length"
                 .formatted(offset, Records.MAX_BYTES));
@@ -36,6 +36,12 @@ final class DelimitedFraming implements Framing {
       return bytes.length();
     }
     return used;
+  }
+
+  @Override
+  public long lengthOfFirst(Bytes start) {
+    var in = new ByteReader().reset(start.array(), start.from(), start.to());
+    return Math.min(length(in), Long.MAX_VALUE / 2) + in.position() - start.from();
   }
 
   /** A length that is cut short counts as one that more bytes could satisfy. */

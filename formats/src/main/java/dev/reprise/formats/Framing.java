@@ -41,6 +41,11 @@ public interface Framing {
    */
   int cut(Bytes bytes, long offset, boolean last, int limit, ByteWriter lines) throws IOException;
 
+  /** The stated length of the record or block that these bytes are the start of, if it has one. */
+  default long lengthOfFirst(Bytes start) throws IOException {
+    throw new IOException("a record is longer than the limit, and does not say how long");
+  }
+
   /** Whether a record starts after any line feed, so that one which is too long can be passed. */
   default boolean isLines() {
     return false;

@@ -2,7 +2,6 @@ package dev.reprise.formats;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import dev.reprise.data.bytes.Bytes;
 import java.io.IOException;
 import java.io.InputStream;
@@ -57,7 +56,7 @@ public enum InputCompression {
               .setInputStream(file)
               .setDecompressConcatenated(true)
               .get();
-      case ZSTD -> new ZstdInputStreamNoFinalizer(file);
+      case ZSTD -> new ZstdFrames(file);
       case BZIP2 -> new BZip2CompressorInputStream(file, true);
     };
   }

@@ -9,6 +9,8 @@ import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.task.SourceTask;
 import dev.reprise.engine.task.Task;
 import dev.reprise.formats.SchemaRegistry;
+import dev.reprise.runtime.connect.Connectors;
+import dev.reprise.runtime.connect.FolderUrl;
 import dev.reprise.runtime.connect.InputUrl;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.source.FolderSource;
@@ -47,6 +49,9 @@ final class SourceRunner extends TaskRunner {
   private static final long BRIEF_BACKLOG_NANOS = 20_000_000_000L;
   private static final long DISCOVERY_NANOS = 250_000_000;
 
+  /** Any lock that the task waits for may use up the wake-up that came with a barrier. */
+  private static final long ENDED_POLL_NANOS = 500_000_000;
+
   private final Queue<Barrier> barriers = new ConcurrentLinkedQueue<>();
   private final int rank;
   private final String url;
@@ -62,8 +67,11 @@ final class SourceRunner extends TaskRunner {
   private final NavigableMap<Long, Map<String, Source.Cursor>> closed = new TreeMap<>();
 
   private volatile long committedBefore;
-  private @Nullable Source source;
-  private volatile @Nullable FolderSource followed;
+  private volatile @Nullable Source source;
+
+  /** What a connector last said, since only the task's thread may call it. */
+  private volatile @Nullable String held;
+
   private final SeenFiles seenFiles;
   private volatile boolean bounded;
 
@@ -95,7 +103,11 @@ final class SourceRunner extends TaskRunner {
         Objects.requireNonNull(owner.assignment.submission().inputs().get(self.operator().name()));
     this.input = InputUrl.parse(url);
     this.seenFiles =
-        new SeenFiles(self.operator().name(), owner.uploads, () -> objectName(Layout.Kind.SEEN));
+        new SeenFiles(
+            self.operator().name(),
+            Connectors.isFolder(url) ? FolderUrl.parse(url).folder() : "",
+            owner.uploads,
+            () -> objectName(Layout.Kind.SEEN));
     this.lead = new SourceLeadLimit(owner.assignment.tasksOf(self.operator()));
     this.hasPartitions = self.index() < self.operator().partitions().size();
   }
@@ -109,7 +121,6 @@ final class SourceRunner extends TaskRunner {
       seenFiles.recall(
           owner.worker.store, owner.pipeline(), from.restoredAttempt(), from.firstEpoch());
       folder.noteIn(seenFiles);
-      followed = folder;
     }
     patient =
         bounded
@@ -117,6 +128,9 @@ final class SourceRunner extends TaskRunner {
                 .noneMatch(
                     it -> it.logic() instanceof Logic.Source<?> in && in.eventTime() == null);
     intake = new SourceIntake(source, self, restored(), input.idle(), causes());
+    if (!intake.restoredCursors().isEmpty()) {
+      source.committed(intake.restoredCursors());
+    }
     shareRate();
     long watermark = bounded && intake.start().isEmpty() ? Long.MAX_VALUE : Long.MIN_VALUE;
     LogHeader start = header(watermark, watermark, intake.start());
@@ -175,23 +189,30 @@ final class SourceRunner extends TaskRunner {
   @Override
   long step(long now) throws IOException {
     seenFiles.write(now);
-    // A commit stands in for earlier attempts' sightings, so their files must be opened first.
-    // And consumers take a task's first word for whether it has a partition.
+    // Consumers take a task's first word for whether it has a partition.
     Barrier barrier = !bounded && !discovered ? null : barriers.poll();
-    tellCommitted(barrier == null ? committedBefore : barrier.epoch());
+    // A connector that blocks uses up wake-ups, so the task must look for a barrier again.
+    if (tellCommitted(barrier == null ? committedBefore : barrier.epoch()) && barrier == null) {
+      return 0;
+    }
     if (barrier != null) {
+      intake.beforeBarrier();
       closed.put(barrier.epoch(), intake.cursors());
       seenFiles.endEpoch();
       endEpoch(barrier);
       return 0;
     }
     if (task.watermark() == Long.MAX_VALUE) {
-      return Long.MAX_VALUE;
+      held = null;
+      return ENDED_POLL_NANOS;
     }
-    if (!bounded && now - nextDiscoveryAt >= 0) {
-      intake.discover();
-      shareRate();
-      discovered = true;
+    if (now - nextDiscoveryAt >= 0) {
+      if (!bounded) {
+        intake.discover();
+        shareRate();
+        discovered = true;
+      }
+      held = Objects.requireNonNull(source).holdUp().orElse(null);
       nextDiscoveryAt = now + DISCOVERY_NANOS;
     }
     if (behind()) {
@@ -224,12 +245,14 @@ final class SourceRunner extends TaskRunner {
     return wait == 0 ? schedule.end(now) : wait;
   }
 
-  private void tellCommitted(long beforeEpoch) throws IOException {
+  /** Returns whether there was anything to tell. */
+  private boolean tellCommitted(long beforeEpoch) throws IOException {
     var last = closed.lowerEntry(beforeEpoch);
     if (last != null) {
       Objects.requireNonNull(source).committed(last.getValue());
       closed.headMap(beforeEpoch).clear();
     }
+    return last != null;
   }
 
   /** Returns false if no partition has more for now. */
@@ -244,7 +267,7 @@ final class SourceRunner extends TaskRunner {
     }
     for (Position position : task.active()) {
       if (!schedule.isDone(position.partition())) {
-        read(position.partition(), limit, now);
+        read(intake.turnOf(position.partition()), limit, now);
         return true;
       }
     }
@@ -280,8 +303,7 @@ final class SourceRunner extends TaskRunner {
 
   /** As {@link OperatorGauge#held}. Any thread may ask. */
   @Nullable String held() {
-    FolderSource folder = followed;
-    return folder == null ? null : folder.held();
+    return source instanceof FolderSource folder ? folder.holdUp().orElse(null) : held;
   }
 
   @Override
@@ -307,10 +329,12 @@ final class SourceRunner extends TaskRunner {
   @Override
   void release() {
     if (source != null) {
-      Thread.interrupted();
-      try {
-        source.close();
-      } catch (IOException e) {
+      synchronized (owner) { // Closing interrupts the tasks while it holds this.
+        Thread.interrupted();
+      }
+      try (var _ = source) {
+        tellCommitted(committedBefore);
+      } catch (IOException | RuntimeException e) {
         LOG.warn("The source of {} did not close", self, e);
       }
     }

@@ -309,7 +309,9 @@ class ChangedInputTest {
         while (positions(run).size() > 600 * round) {
           run.commit();
         }
-        assertThat(run.snapshots.getFirst().deleted()).hasSize(round == 0 ? 600 : 500);
+        assertThat(run.snapshots.getFirst().deleted())
+            .filteredOn(file -> !file.standsForForgotten())
+            .hasSize(round == 0 ? 600 : 500);
       }
     }
   }

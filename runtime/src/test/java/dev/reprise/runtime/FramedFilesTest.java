@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
 import org.apache.avro.file.CodecFactory;
@@ -106,6 +107,27 @@ class FramedFilesTest {
           .asString()
           .contains("\"position\":2,", "longer than the limit")
           .hasSizeLessThan(2 << 20);
+    }
+  }
+
+  @Test
+  void fewCompressedFilesAreOpenAtOnce() throws Exception {
+    for (int file = 0; file < 40; file++) {
+      try (var out = new GZIPOutputStream(Files.newOutputStream(in.resolve(file + ".gz")))) {
+        for (int line = 0; line < 30; line++) {
+          out.write((" ".repeat(10_000) + (line * 40 + file) + "\n").getBytes(UTF_8));
+        }
+      }
+    }
+    PipelineDefinition copy = it -> it.read("in", Long.class).untimed().writeTo("out");
+    try (var run = new LocalPipeline(copy, in.toString())) {
+      List<String> out = run.start(1).finish().committed.get("out");
+      assertThat(out).doesNotHaveDuplicates().hasSize(40 * 30);
+      // Read in turns, every file would be past its middle before the first had ended.
+      List<Integer> lines = out.stream().map(it -> Integer.parseInt(it) / 40).toList();
+      assertThat(lines.subList(0, lines.indexOf(29)))
+          .filteredOn(it -> it == 15)
+          .hasSizeLessThan(18);
     }
   }
 

@@ -37,6 +37,7 @@ final class LocalPipeline implements AutoCloseable {
   String input;
   final Map<String, String> otherInputs = new HashMap<>();
   Interlude oncePlanned = () -> {};
+  Interlude onceInjected = () -> {};
 
   private final Worker worker;
   private final PipelineDefinition definition;
@@ -104,6 +105,7 @@ final class LocalPipeline implements AutoCloseable {
   /** Ends an epoch, and returns whether it was the last. */
   boolean commit() throws Exception {
     deployment.inject(new Barrier(epoch++, capture));
+    onceInjected.run();
     snapshots = await(Report.Checkpointed.class).snapshots();
     committedAttempt = attempt;
     for (TaskSnapshot snapshot : snapshots) {
@@ -117,6 +119,16 @@ final class LocalPipeline implements AutoCloseable {
       }
     }
     return snapshots.stream().allMatch(TaskSnapshot::drained);
+  }
+
+  void announceCommit() {
+    deployment.committedBefore(epoch);
+  }
+
+  /** Ends the attempt as a worker does when it is told to stop. */
+  void stopAtTheCommit() {
+    announceCommit();
+    deployment.close();
   }
 
   LocalPipeline finish() throws Exception {

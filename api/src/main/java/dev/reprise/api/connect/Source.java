@@ -5,6 +5,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Named partitions, each of which can be read again from any cursor that it has given.
@@ -91,7 +92,19 @@ public interface Source extends Closeable {
    */
   Reader open(Partition partition, Cursor from) throws IOException;
 
-  /** Says that the pipeline will never again read these partitions from before these cursors. */
+  /**
+   * What keeps records from being read, if that has lasted long enough to tell an operator. Each
+   * task asks a few times a second, and {@code reprise status} shows the answer as a problem.
+   */
+  default Optional<String> holdUp() {
+    return Optional.empty();
+  }
+
+  /**
+   * Says that what comes before these cursors is committed, so only a step back or an attempt that
+   * has been replaced reads it again. A task tells of the last commit as it starts and before it
+   * closes, so a commit may be told of twice.
+   */
   default void committed(Map<String, Cursor> cursors) throws IOException {}
 
   @Override

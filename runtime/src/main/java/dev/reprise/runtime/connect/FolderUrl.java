@@ -7,9 +7,11 @@ import java.net.URLDecoder;
 import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Stream;
 
@@ -19,6 +21,9 @@ import java.util.stream.Stream;
  * @param follow {@code follow=true}: keep reading as files grow and appear, and never end
  */
 public record FolderUrl(String folder, boolean follow) {
+  private static final Pattern ANY_FOLDERS = Pattern.compile("(?<=^|[/{,])\\*\\*/");
+  private static final int MOST_PIECES = 8;
+
   public static FolderUrl parse(String inputUrl) {
     var options = new Options(InputUrl.parse(inputUrl).url());
     boolean follow = "true".equals(options.take("follow", "true|false", "true or false"));
@@ -41,16 +46,37 @@ public record FolderUrl(String folder, boolean follow) {
     if (pattern.isEmpty()) {
       return _ -> true;
     }
-    PathMatcher glob;
+    List<PathMatcher> globs;
     try {
-      glob = FileSystems.getDefault().getPathMatcher("glob:" + pattern);
+      globs =
+          withoutFolders(pattern)
+              .map(each -> FileSystems.getDefault().getPathMatcher("glob:" + each))
+              .toList();
     } catch (PatternSyntaxException e) {
       throw new IllegalArgumentException(
           "files=%s is a bad option: %s".formatted(pattern, e.getDescription()), e);
     }
-    return name ->
-        glob.matches(
-            Path.of(pattern.contains("/") ? name : name.substring(name.lastIndexOf('/') + 1)));
+    return name -> {
+      Path path = Path.of(pattern.contains("/") ? name : name.substring(name.lastIndexOf('/') + 1));
+      return globs.stream().anyMatch(glob -> glob.matches(path));
+    };
+  }
+
+  /**
+   * The pattern with and without each of its parts that stand for any folders. In Java's globs such
+   * a part needs at least one, and in everyone else's it does not.
+   */
+  private static Stream<String> withoutFolders(String pattern) {
+    List<String> forms = List.of("");
+    String[] pieces = ANY_FOLDERS.split(pattern, -1);
+    if (pieces.length > MOST_PIECES) {
+      throw new IllegalArgumentException("files=" + pattern + " has too many **/");
+    }
+    for (int i = 0; i < pieces.length - 1; i++) {
+      String piece = pieces[i];
+      forms = forms.stream().flatMap(it -> Stream.of(it + piece, it + piece + "**/")).toList();
+    }
+    return forms.stream().map(it -> it + pieces[pieces.length - 1]);
   }
 
   /** Empty if there is none. */

@@ -9,30 +9,31 @@ import dev.reprise.data.record.Records;
 import dev.reprise.data.record.SourceLines;
 import dev.reprise.formats.Framing;
 import dev.reprise.formats.InputCompression;
-import java.io.BufferedInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.InterruptedIOException;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads a compressed file of a bounded folder. A cursor counts the expanded bytes, and notes their
  * checksum. After a restart they are expanded again up to there, a piece at a time.
  */
 final class CompressedFileReader implements Source.Reader {
+  private static final Logger LOG = LoggerFactory.getLogger(CompressedFileReader.class);
   private static final int READ_BYTES = 64 << 10;
   private static final int SKIPPED_AT_ONCE = 8 << 20;
 
   private final FolderSource source;
-  private final Source.Partition file;
-  private final InputCompression compression;
+  private final String name;
+  private final CompressedFile file;
   private final @Nullable Framing framing;
-  private final Cursor start;
+
+  /** Where to go on, once the file has been expanded up to there. */
+  private Cursor start;
+
   private final CRC32C crc = new CRC32C();
-  private @Nullable InputStream expanded;
   private boolean headerRead;
   private boolean last;
   private long offset;
@@ -46,10 +47,11 @@ final class CompressedFileReader implements Source.Reader {
   CompressedFileReader(
       FolderSource source, Source.Partition file, InputCompression compression, Cursor start) {
     this.source = source;
-    this.file = file;
-    this.compression = compression;
+    this.name = file.name();
+    this.file = new CompressedFile(source, file, compression);
     this.framing = source.framing();
     this.start = start;
+    source.decompressors.added();
   }
 
   @Override
@@ -57,22 +59,61 @@ final class CompressedFileReader implements Source.Reader {
     return offset < start.offset() ? start : new Cursor(offset, Long.toString(crc.getValue()));
   }
 
+  /** Whether it would hold a decompressor only as far as its first records. */
+  boolean isAtItsStart() {
+    return cursor().offset() == 0;
+  }
+
   @Override
   public Status read(int limit, Source.Receiver into) throws IOException {
     try {
+      if (!file.isChecked()) {
+        return Status.MORE;
+      }
       while (framing != null && !headerRead) {
         expandMore();
-        headerRead = framing.readHeader(waiting(), last);
+        headerRead = framing.readHeader(waiting(), last || isFull());
       }
-      return offset < start.offset() ? skip() : readRecords(limit, into);
-    } catch (InterruptedIOException e) {
-      throw e;
+      boolean first = isAtItsStart();
+      Status status = offset < start.offset() ? skip() : readRecords(limit, into);
+      if (first && status == Status.MORE && source.decompressors.areScarce()) {
+        putAside();
+      }
+      return status;
     } catch (IOException e) {
-      throw new IOException(
+      if (file.unreachable) {
+        throw e;
+      }
+      String problem =
           "can't read %s in %s as %s after %d records: %s"
-              .formatted(file.name(), source.folder.url(), compression, into.recordsBefore(), e),
-          e);
+              .formatted(name, source.folder.url(), file.compression, into.recordsBefore(), e);
+      if (!source.lost.contains(name)) {
+        throw new IOException(
+            "%s. Put a sound copy in its place. To go on without the rest of it, add %s"
+                .formatted(problem, FolderSource.lostOption(name)),
+            e);
+      }
+      LOG.warn("Going on, though it {}", problem);
+      return end();
     }
+  }
+
+  /** Its first records have shown where it is in time, and others may have to be read before it. */
+  private void putAside() throws IOException {
+    start = cursor();
+    offset = from = to = 0;
+    last = false;
+    crc.reset();
+    buffer = new byte[0];
+    file.close();
+  }
+
+  private Status end() throws IOException {
+    buffer = new byte[0];
+    file.close();
+    source.decompressors.ended();
+    source.ended();
+    return Status.ENDED;
   }
 
   private Status skip() throws IOException {
@@ -84,8 +125,7 @@ final class CompressedFileReader implements Source.Reader {
       pass((int) Math.min(to - from, until - offset));
     }
     if (offset < until || (offset == start.offset() && !cursor().equals(start))) {
-      throw new IOException(
-          "it has changed since those were read. Put it back, or cancel the pipeline");
+      throw new IOException("it has changed since those were read");
     }
     return Status.MORE;
   }
@@ -100,11 +140,30 @@ final class CompressedFileReader implements Source.Reader {
         pass(used);
         return Status.MORE;
       }
+      if (isFull()) {
+        passLongRecord(into);
+        return Status.MORE;
+      }
       expandMore();
     }
-    close();
-    source.ended();
-    return Status.ENDED;
+    return end();
+  }
+
+  private void passLongRecord(Source.Receiver into) throws IOException {
+    var record = new LongRecord(framing, waiting());
+    pass(record.take(waiting()));
+    while (!record.ended() && !last) {
+      expandMore();
+      pass(record.take(waiting()));
+    }
+    if (framing != null) {
+      into.context(framing.context());
+    }
+    record.passTo(into);
+  }
+
+  private boolean isFull() {
+    return to - from >= Records.MAX_BYTES;
   }
 
   private int cutLines(int limit, Source.Receiver into) {
@@ -141,57 +200,15 @@ final class CompressedFileReader implements Source.Reader {
   }
 
   private void expandMore() throws IOException {
-    if (to - from > Records.MAX_BYTES) {
-      throw new IOException(
-          "a record is longer than "
-              + Records.MAX_BYTES
-              + " bytes; expand the file to set it aside");
-    }
-    if (expanded == null) {
-      expanded = compression.expand(new BufferedInputStream(new Stored(), READ_BYTES));
-    }
     int kept = to - from;
-    int room = kept + Math.max(kept, READ_BYTES);
+    int room = Math.min(kept + Math.max(kept, READ_BYTES), Records.MAX_BYTES);
     if (buffer.length < room) {
       buffer = Arrays.copyOfRange(buffer, from, from + room + READ_BYTES / 2);
     } else {
       System.arraycopy(buffer, from, buffer, 0, kept);
     }
     from = 0;
-    to = kept + expanded.readNBytes(buffer, kept, room - kept);
+    to = kept + file.read(buffer, kept, room - kept);
     last = to < room;
-  }
-
-  void close() throws IOException {
-    buffer = new byte[0];
-    if (expanded != null) {
-      expanded.close();
-    }
-  }
-
-  /** The file, up to the length that it had when the pipeline was submitted. */
-  private final class Stored extends InputStream {
-    private final Lookahead ahead = new Lookahead(source.folder, file.name());
-    private long at;
-
-    @Override
-    public int read() throws IOException {
-      var one = new byte[1];
-      return read(one, 0, 1) < 0 ? -1 : one[0] & 0xFF;
-    }
-
-    @Override
-    public int read(byte[] into, int first, int length) throws IOException {
-      if (at == file.end()) {
-        return -1;
-      }
-      var room = ByteBuffer.wrap(into, first, (int) Math.min(length, file.end() - at));
-      int got = ahead.read(at, room, source.pieceBytes());
-      if (got == 0 && length > 0) {
-        throw new IOException("it is shorter than when the pipeline was submitted");
-      }
-      at += got;
-      return got;
-    }
   }
 }

@@ -1,66 +1,104 @@
 package dev.reprise.runtime.source;
 
-import dev.reprise.store.Store;
+import static java.util.Objects.requireNonNull;
+
+import dev.reprise.runtime.source.FolderListing.Entry;
 import dev.reprise.store.manifest.FileRead;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The followed files of one task that were read and then went missing. A mount that drops or a file
- * that is moved away looks just like a deletion, so one that comes back under its name, starting
- * with the bytes that were read, is read on from there.
+ * The followed files that were read and then went missing. A mount that drops or a file that is
+ * moved away looks just like a deletion, so one that comes back under its name, starting with the
+ * bytes that were read, is read on from there.
  *
- * <p>Every commit holds them, so their number is bounded. One is forgotten only to make room for a
- * new file, which a folder that is away can't have.
+ * <p>Every commit holds them, so their number is bounded. A task keeps its own for as long as they
+ * are among the whole input's last, and one is forgotten only to make room for a new file. An
+ * unknown file that is no newer than a forgotten one could be that one, and waits.
  */
 final class DeletedFiles {
+  static final int KEPT_BY_AN_INPUT = 500;
+
   private static final Logger LOG = LoggerFactory.getLogger(DeletedFiles.class);
-  private static final int KEPT_BY_AN_INPUT = 500;
-  private static final int LEAST_KEPT_BY_A_TASK = 8;
+
+  /** How long a file that was read on in doubt is named. */
+  private static final long NAMED_NANOS = Duration.ofMinutes(10).toNanos();
+
+  private record Judged(ReturnedFile kind, long version, long nanos) {}
 
   private final FolderSource source;
-  private final int kept;
 
-  /** Oldest first. */
-  private final Map<String, FileRead> files = new LinkedHashMap<>();
+  /** The names of all tasks, oldest first. */
+  private final Set<String> order = new LinkedHashSet<>();
+
+  private final Map<String, FileRead> own = new HashMap<>();
 
   /** Those that no snapshot has yet. A step back finds each file in one. */
   private final Set<String> unsaved = new HashSet<>();
 
-  /** The version of each file that came back as a copy of itself, and is not read. */
-  private final Map<String, String> copies = new HashMap<>();
+  /** The files that came back, and that are not read or are in doubt. */
+  private final Map<String, Judged> returned = new HashMap<>();
 
-  DeletedFiles(FolderSource source, int parallelism, Stream<FileRead> restored) {
+  private final Set<String> tooOld = new HashSet<>();
+
+  /** Of the files that were forgotten, the latest times at which one was written and went. */
+  private long forgottenModified;
+
+  private long forgottenGone;
+
+  /** The new files for which no room has been made. */
+  private int arrivals;
+
+  DeletedFiles(FolderSource source, Predicate<String> owns, List<FileRead> restored) {
     this.source = source;
-    this.kept = keptByEachOf(parallelism);
-    restored
-        .sorted(Comparator.comparingLong(FileRead::goneMillis))
-        .forEach(file -> files.put(file.name(), file));
+    List<FileRead> files = new ArrayList<>();
+    for (FileRead file : restored) {
+      if (file.standsForForgotten()) {
+        forgottenModified = Math.max(forgottenModified, Long.parseLong(file.note()));
+        forgottenGone = Math.max(forgottenGone, file.goneMillis());
+      } else {
+        files.add(file);
+      }
+    }
+    files.sort(Comparator.comparingLong(FileRead::goneMillis));
+    for (FileRead file : files) {
+      order.add(file.name());
+      if (owns.test(file.name())) {
+        own.put(file.name(), file);
+      }
+    }
   }
 
-  /** A task that remembers fewer than this has forgotten none. */
-  static int keptByEachOf(int tasks) {
-    return Math.max(LEAST_KEPT_BY_A_TASK, KEPT_BY_AN_INPUT / tasks);
+  boolean has(String name) {
+    return order.contains(name);
   }
 
-  void add(String name, ReadSoFar read, long lines) {
+  @Nullable ReadSoFar readOf(String name) {
+    FileRead file = own.get(name);
+    return file == null ? null : ReadSoFar.of(file);
+  }
+
+  /** A file of any task has left the folder. */
+  void left(String name) {
+    order.add(name);
+  }
+
+  void add(String name, ReadSoFar read, long lines, long nowMillis) {
     if (read.offset() > 0) {
-      files.put(
-          name,
-          new FileRead(
-              name, read.offset(), read.cursor().note(), lines, System.currentTimeMillis()));
+      order.add(name);
+      own.put(name, new FileRead(name, read.offset(), read.cursor().note(), lines, nowMillis));
       unsaved.add(name);
     }
   }
@@ -68,80 +106,119 @@ final class DeletedFiles {
   /** What the next snapshot holds. */
   List<FileRead> save() {
     unsaved.clear();
-    return List.copyOf(files.values());
+    List<FileRead> files = new ArrayList<>();
+    if (forgottenGone > 0) {
+      files.add(FileRead.forgotten(forgottenModified, forgottenGone));
+    }
+    order.stream().filter(own::containsKey).forEach(name -> files.add(own.get(name)));
+    return files;
   }
 
-  /** Says no more of copies that have left the folder. */
-  void listed(Set<String> names) {
-    for (String copy : List.copyOf(copies.keySet())) {
-      if (!names.contains(copy)) {
-        settle(copy);
+  /** Takes a listing, in which some names are new. */
+  void listed(FolderListing listing, Predicate<String> isNew) {
+    returned.keySet().retainAll(listing.inputs.keySet());
+    tooOld.clear();
+    listing.inputs.forEach((name, entry) -> {
+      if (!own.containsKey(name) && !order.remove(name) && isNew.test(name) && !isTooOld(entry)) {
+        arrivals++;
       }
+    });
+  }
+
+  /**
+   * Call it once the listing's files are admitted, since they are none of those that it forgets.
+   */
+  void makeRoom(FolderListing listing) {
+    var names = order.iterator();
+    while (arrivals > 0 && order.size() > KEPT_BY_AN_INPUT && names.hasNext()) {
+      String name = names.next();
+      if (!unsaved.contains(name) && listing.entry(name) == null && !listing.hides(name)) {
+        names.remove();
+        arrivals--;
+        FileRead file = own.remove(name);
+        if (file != null) {
+          forget(file);
+        }
+      }
+    }
+    arrivals = 0;
+  }
+
+  private boolean isTooOld(Entry entry) {
+    return forgottenModified > 0 && entry.modifiedMillis() <= forgottenModified;
+  }
+
+  private void forget(FileRead file) {
+    forgottenGone = Math.max(forgottenGone, file.goneMillis());
+    if (!source.remote) {
+      long modified = ReadSoFar.of(file).traits().modifiedMillis();
+      long latest = modified == 0 ? file.goneMillis() : Math.min(modified, file.goneMillis());
+      forgottenModified = Math.max(forgottenModified, latest);
     }
   }
 
   /** Where to open a file that has been found, or null if it is not to be opened yet. */
-  @Nullable FileRead startOf(String name) throws IOException {
+  @Nullable FileRead startOf(String name, Entry entry) throws IOException {
     var start = new FileRead(name, 0, "", 0, 0);
-    FileRead was = files.get(name);
+    FileRead was = own.get(name);
     if (was == null) {
-      makeRoom();
+      if (isTooOld(entry) && entry.length() > 0) {
+        tooOld.add(name);
+        return null;
+      }
       return start;
     }
-    FileRead found;
-    try {
-      found = compare(was, start);
-    } catch (NoSuchFileException _) {
-      found = null;
-    }
-    if (found == null && !source.seenFiles().rolledBack().contains(name)) {
+    long version = source.version(name);
+    Judged last = returned.get(name);
+    if (last != null && last.version == version && last.kind != ReturnedFile.LONGER_COPY) {
       return null;
     }
-    files.remove(name);
-    settle(name);
-    return found != null ? found : was;
-  }
-
-  private @Nullable FileRead compare(FileRead was, FileRead start) throws IOException {
-    Store folder = source.folder;
-    String name = was.name();
-    String version = folder.version(name);
-    if (version.equals(copies.get(name)) || !reaches(name, 1)) {
+    ReturnedFile kind = ReturnedFile.of(source, was, entry);
+    returned.put(name, new Judged(kind, version, System.nanoTime()));
+    if (kind.doubt != null && (last == null || last.kind != kind)) {
+      LOG.warn("{} in {} {}", name, source.folder.url(), kind.doubt);
+    }
+    if (kind == ReturnedFile.EMPTY || kind == ReturnedFile.PART || kind == ReturnedFile.COPY) {
       return null;
     }
-    ReadSoFar read = ReadSoFar.of(was);
-    if (!read.endsIn(folder, name) || !read.isStillIn(folder, name, 0)) {
-      return start;
+    if (kind != ReturnedFile.LONGER_COPY) {
+      returned.remove(name);
     }
-    if (reaches(name, was.offset() + 1) || folder.modifiedMillis(name) < was.goneMillis()) {
-      LOG.info("{} is back in {}, and is read on after line {}", name, folder.url(), was.lines());
-      return was;
-    }
-    String doubt =
-        "%s in %s was read, deleted and written again with the same bytes, so it is not read. If its records are new, give it another name; if not, delete it"
-            .formatted(name, folder.url());
-    LOG.warn("{}", doubt);
-    copies.put(name, version);
-    source.holdUps.put(name, doubt);
-    return null;
+    own.remove(name);
+    order.remove(name);
+    return kind == ReturnedFile.NEW ? start : was;
   }
 
-  private boolean reaches(String name, long length) throws IOException {
-    return source.folder.read(name, length - 1, ByteBuffer.allocate(1)) == 1;
-  }
-
-  private void settle(String name) {
-    if (copies.remove(name) != null) {
-      source.holdUps.remove(name);
+  /** Adds a sentence for each file that the operator should look at. */
+  void addNotices(FolderListing listing, Map<String, String> notices) throws IOException {
+    String in = " in " + source.folder.url() + " ";
+    long now = System.nanoTime();
+    returned.forEach((name, it) -> {
+      if (it.kind.doubt != null
+          && (it.kind != ReturnedFile.LONGER_COPY || now - it.nanos < NAMED_NANOS)) {
+        notices.put(name, name + in + it.kind.doubt);
+      }
+    });
+    for (String name : tooOld) {
+      notices.put(
+          name,
+          "%s%sis not read, as it is no newer than deleted files that were read and have been forgotten; %d such files wait. If its records are new, touch it; if not, delete it"
+              .formatted(name, in, tooOld.size()));
     }
-  }
-
-  private void makeRoom() {
-    if (files.size() > kept) {
-      files.keySet().stream()
-          .filter(name -> !unsaved.contains(name) && !copies.containsKey(name))
-          .findFirst()
-          .ifPresent(files::remove);
+    for (FileRead file : listing.others.isEmpty() ? List.<FileRead>of() : own.values()) {
+      ReadSoFar read = ReadSoFar.of(file);
+      for (String other : listing.withInodeOf(read.traits().id())) {
+        if (!other.equals(file.name())
+            && !listing.inputs.containsKey(other)
+            && requireNonNull(listing.entry(other)).length() > file.offset()
+            && !source.lost.contains(file.name())
+            && read.isLastIn(source.folder, other)) {
+          notices.put(
+              other,
+              "%s%swas renamed %s, which is not input, and has grown since: rename it back to have the rest read"
+                  .formatted(file.name(), in, other));
+        }
+      }
     }
   }
 }

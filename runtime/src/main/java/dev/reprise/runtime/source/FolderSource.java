@@ -1,47 +1,46 @@
 package dev.reprise.runtime.source;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import dev.reprise.api.connect.Source;
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.record.Keys;
 import dev.reprise.formats.Framing;
 import dev.reprise.formats.InputCompression;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.OpenFiles;
+import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.FileRead;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.Queue;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A folder, in which each file is a partition, unless its name or its folder's starts with {@code
  * .} or {@code _}.
  */
 public final class FolderSource implements Source {
+  private static final Logger LOG = LoggerFactory.getLogger(FolderSource.class);
   private static final int MAX_FILES = 10_000;
   private static final int LOOKAHEAD_BYTES = 32 << 20;
   private static final int MAX_PIECE_BYTES = 4 << 20;
-  private static final Pattern HIDDEN = Pattern.compile("(^|/)[._]");
 
   final Store folder;
-  final boolean follow;
+  final FolderLister lister;
+  private final boolean follow;
   final boolean remote;
 
   /** Not for followed files, each read of which must show what has the name now. */
@@ -53,27 +52,15 @@ public final class FolderSource implements Source {
   final NavigableMap<String, String> holdUps = new ConcurrentSkipListMap<>();
 
   private @Nullable SeenFiles seenFiles;
-  private @Nullable DeletedFiles deleted;
-
-  /** Which directory had the folder's name when it last held a file. */
-  private volatile @Nullable Object directory;
-
+  private volatile @Nullable FolderLedger ledger;
   private final @Nullable Encoding encoding;
   final ByteWriter framedLines = new ByteWriter();
-  private final Predicate<String> isInput;
-  private final List<CompressedFileReader> compressed = new ArrayList<>();
+  final Decompressors decompressors = new Decompressors();
 
   /** Shared by the files, of which one is read at a time. */
   private byte[] buffer = new byte[0];
 
-  private final Queue<FileReader> toPatrol = new ConcurrentLinkedQueue<>();
-  private final RepeatedWork lister = new RepeatedWork(this::list, 30);
-  private final RepeatedWork patrol = new RepeatedWork(this::patrol, 0);
-  private volatile @Nullable Listing listing;
   private int unfinished;
-
-  /** The files' lengths by name, as they were at {@code nanos} or later. */
-  record Listing(long nanos, Map<String, Long> lengths) {}
 
   /** The source closes the folder, and reads the files whose names pass {@code isInput}. */
   public FolderSource(
@@ -82,7 +69,7 @@ public final class FolderSource implements Source {
       Set<String> lost,
       Predicate<String> isInput,
       @Nullable Encoding encoding) {
-    this.isInput = isInput;
+    this.lister = new FolderLister(folder, isInput);
     this.lost = lost;
     this.encoding = encoding;
     this.folder = folder;
@@ -96,44 +83,19 @@ public final class FolderSource implements Source {
     seenFiles = seen;
   }
 
-  SeenFiles seenFiles() {
-    return Objects.requireNonNull(seenFiles);
+  /** Starts to keep account of a followed folder. See {@link FolderLedger#FolderLedger}. */
+  FolderLedger follow(Predicate<String> owns, List<FileRead> positions, List<FileRead> deleted) {
+    var made = new FolderLedger(this, requireNonNull(seenFiles), owns, positions, deleted);
+    ledger = made;
+    return made;
   }
 
-  /** Starts from the deleted files that a snapshot remembers for this task. */
-  DeletedFiles remember(int parallelism, Stream<FileRead> files) {
-    deleted = new DeletedFiles(this, parallelism, files);
-    return deleted;
-  }
-
-  DeletedFiles deleted() {
-    return Objects.requireNonNull(deleted);
-  }
-
-  /**
-   * Whether the directory is missing, or an empty one is in its place, as under a mount that has
-   * dropped. Its files are then not deleted, and still hold the watermark.
-   */
-  boolean isAway() throws IOException {
-    if (remote) {
-      return false;
-    }
-    Object now = directoryNow();
-    return now == null || (directory != null && !now.equals(directory) && list().lengths.isEmpty());
-  }
-
-  private @Nullable Object directoryNow() throws IOException {
-    try {
-      return Files.readAttributes(Path.of(folder.url()), BasicFileAttributes.class).fileKey();
-    } catch (NoSuchFileException _) {
-      return null;
-    }
-  }
-
-  /** Names a file whose records wait behind one that does not end. Any thread may ask. */
-  public @Nullable String held() {
+  @Override
+  public Optional<String> holdUp() {
+    FolderLedger account = ledger;
+    String notice = account == null ? null : account.notice();
     var first = holdUps.firstEntry();
-    return first == null ? null : first.getValue();
+    return Optional.ofNullable(first == null ? notice : first.getValue());
   }
 
   @Override
@@ -143,89 +105,110 @@ public final class FolderSource implements Source {
 
   @Override
   public List<Partition> plan() throws IOException {
-    Map<String, Long> files = list().lengths();
+    FolderListing listing = lister.list();
+    if (!remote && listing.directory == null) {
+      refuseIfNoFolder();
+    }
+    if (!listing.unusable.isEmpty()) {
+      throw new IllegalArgumentException(listing.unusable.firstEntry().getValue());
+    }
+    var files = listing.inputs;
     if ((files.isEmpty() && !follow) || files.size() > MAX_FILES) {
       throw new IllegalArgumentException(
           "an input must be a folder of 1 to %d files, but %s has %d to read"
               .formatted(MAX_FILES, folder.url(), files.size()));
     }
+    if (!follow) {
+      return Parallel.map(
+          Thread::startVirtualThread,
+          List.copyOf(files.entrySet()),
+          file -> PlannedEnd.plan(folder, file.getKey(), file.getValue().length()));
+    }
     for (String name : files.keySet()) {
       refuseIfFollowedAndCompressed(name);
     }
     return files.entrySet().stream()
-        .map(file -> new Partition(file.getKey(), Cursor.START, file.getValue()))
+        .map(file -> new Partition(file.getKey(), Cursor.START, file.getValue().length()))
         .toList();
   }
 
-  @Override
-  public List<String> discover() throws IOException {
-    Listing last = listing;
-    if (last == null) {
-      last = list();
-      lister.start();
-      patrol.start();
-      var names = new TreeSet<>(last.lengths().keySet());
-      names.addAll(seenFiles().rolledBack());
-      return List.copyOf(names);
+  /** A followed folder may be made later, but not under these names. */
+  private void refuseIfNoFolder() {
+    Path path = Path.of(folder.url());
+    String name = String.valueOf(path.getFileName());
+    if (Files.isRegularFile(path) || name.contains("*")) {
+      throw new IllegalArgumentException(
+          "%s is %s, and an input must be a folder: give %s?files=%s"
+              .formatted(
+                  path, name.contains("*") ? "a pattern" : "a file", path.getParent(), name));
     }
-    lister.rethrow();
-    patrol.rethrow();
-    deleted().listed(last.lengths().keySet());
-    return List.copyOf(last.lengths().keySet());
-  }
-
-  Listing list() throws IOException {
-    long nanos = System.nanoTime();
-    Object listed = remote ? null : directoryNow();
-    Map<String, Long> lengths = new TreeMap<>();
-    for (Store.Listed file : folder.list("", "")) {
-      if (!HIDDEN.matcher(file.name()).find() && isInput.test(file.name())) {
-        lengths.put(file.name(), file.length());
-      }
-    }
-    if (!lengths.isEmpty()) {
-      directory = listed;
-    }
-    var made = new Listing(nanos, lengths);
-    listing = made;
-    return made;
-  }
-
-  @Nullable Listing listing() {
-    return listing;
-  }
-
-  /** Checks the followed file that has gone longest without. */
-  private void patrol() throws IOException {
-    FileReader file = toPatrol.poll();
-    if (file != null && file.patrol()) {
-      toPatrol.add(file);
+    if (name.matches(".*[?&][\\w.]+=.*")) {
+      throw new IllegalArgumentException(
+          "%s is not an option of an input folder; give follow, files, lost, rate or idle"
+              .formatted(name.substring(name.indexOf('?') + 1)));
     }
   }
 
   @Override
   public Reader open(Partition partition, Cursor from) throws IOException {
     unfinished++;
-    InputCompression compression = InputCompression.ofName(partition.name());
-    refuseIfFollowedAndCompressed(partition.name());
-    if (compression != null) {
-      compressed.add(new CompressedFileReader(this, partition, compression, from));
-      return compressed.getLast();
-    }
-    var file = new FileReader(this, partition, from);
     if (follow) {
-      file.takeUp(from.equals(Cursor.START));
-      toPatrol.add(file);
+      refuseIfFollowedAndCompressed(partition.name());
+      return requireNonNull(ledger).open(partition.name(), from);
     }
-    return file;
+    // The planned start's note is about the file's end.
+    Cursor start = from.offset() == 0 ? Cursor.START : from;
+    InputCompression compression = InputCompression.ofName(partition.name());
+    if (compression == null) {
+      return new BoundedFile(this, partition, start);
+    }
+    return new CompressedFileReader(this, partition, compression, start);
   }
 
   private void refuseIfFollowedAndCompressed(String name) throws IOException {
-    if (follow && InputCompression.ofName(name) != null) {
+    if (InputCompression.ofName(name) != null && lister.isInput(name)) {
       throw new IOException(
           "%s in %s is compressed, and a followed folder's files can't be. Expand it, or leave it out with the option files=PATTERN"
               .formatted(name, folder.url()));
     }
+  }
+
+  /** Returns only if the operator has given up the rest of that file. */
+  void goOnWithout(String name, String how) throws IOException {
+    if (!lost.contains(name)) {
+      throw missing(name, how);
+    }
+    LOG.warn("Going on, though {} in {} {}", name, folder.url(), how);
+  }
+
+  IOException missing(String name, String how) {
+    return new IOException(
+        "%s in %s %s: put it back. To go on without those records, add %s"
+            .formatted(name, folder.url(), how, lostOption(name)));
+  }
+
+  static String lostOption(String name) {
+    return "lost=%s to the input's options with `reprise upgrade --in`"
+        .formatted(URLEncoder.encode(name, UTF_8));
+  }
+
+  /** A hash of what differs once the file has been written to. */
+  long version(String name) throws IOException {
+    byte[] version = folder.version(name).getBytes(UTF_8);
+    return Keys.hash(version, 0, version.length);
+  }
+
+  FileId objectId(String name, long length) throws IOException {
+    return new FileId(version(name), Long.hashCode(length));
+  }
+
+  boolean hasHeaders() {
+    return encoding instanceof Encoding.Csv csv && csv.header() != null;
+  }
+
+  boolean isText() {
+    Framing framing = framing();
+    return framing == null || framing.isLines();
   }
 
   /** Null for JSON Lines, which tasks take as it is. */
@@ -265,12 +248,12 @@ public final class FolderSource implements Source {
 
   @Override
   public void close() throws IOException {
-    lister.stop();
-    patrol.stop();
+    FolderLedger account = ledger;
+    if (account != null) {
+      account.close();
+    }
     closeFiles();
     folder.close();
-    for (CompressedFileReader file : compressed) {
-      file.close();
-    }
+    decompressors.close();
   }
 }

@@ -39,7 +39,9 @@ public final class ReadSince {
   private ReadSince(String input, List<TaskSnapshot> start) {
     this.input = input;
     for (TaskSnapshot task : tasks(start, input)) {
-      task.deleted().forEach(file -> atStart.add(place(file)));
+      task.deleted().stream()
+          .filter(file -> file.offset() > 0)
+          .forEach(file -> atStart.add(place(file)));
       partitions(task).forEach(file -> atStart.add(place(file)));
     }
   }
@@ -143,13 +145,22 @@ public final class ReadSince {
   private void checkNoneForgotten(List<TaskSnapshot> snapshots, Epoch before) {
     List<TaskSnapshot> tasks = tasks(snapshots, input);
     for (TaskSnapshot task : tasks) {
-      if (task.deleted().size() >= DeletedFiles.keptByEachOf(tasks.size())
+      if (!task.deleted().isEmpty()
+          && mayHaveForgotten(task.deleted(), tasks.size())
           && task.deleted().getFirst().goneMillis() > before.commitMillis()) {
         throw new IllegalArgumentException(
             "input '%s' read and lost more files just after epoch %d than are remembered; start from a later epoch"
                 .formatted(input, before.number()));
       }
     }
+  }
+
+  /** Up to release 0.3.0, a task said nothing of it, and forgot none until it had its share. */
+  private static boolean mayHaveForgotten(List<FileRead> deleted, int tasks) {
+    FileRead first = deleted.getFirst();
+    return first.standsForForgotten()
+        || (ReadSoFar.of(first).traits().equals(FileTraits.NONE)
+            && deleted.size() >= Math.max(8, DeletedFiles.KEPT_BY_AN_INPUT / tasks));
   }
 
   /** A partition leaves the snapshots only when its source says that it was deleted. */

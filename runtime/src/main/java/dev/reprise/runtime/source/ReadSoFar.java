@@ -6,6 +6,7 @@ import dev.reprise.store.Store;
 import dev.reprise.store.manifest.FileRead;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.concurrent.locks.LockSupport;
 import java.util.zip.CRC32C;
@@ -20,14 +21,21 @@ import java.util.zip.CRC32C;
  * @param all whether a followed file had no more when it was last looked at
  */
 record ReadSoFar(
-    long offset, long from, int crc32c, int tailBytes, int tailCrc32c, long version, boolean all) {
+    long offset,
+    long from,
+    int crc32c,
+    int tailBytes,
+    int tailCrc32c,
+    long version,
+    boolean all,
+    FileTraits traits) {
   static final int MAX_TAIL_BYTES = 256;
 
   private static final int PIECE_BYTES = 1 << 20;
 
   static ReadSoFar of(Cursor cursor) {
     if (cursor.note().isEmpty()) {
-      return new ReadSoFar(cursor.offset(), cursor.offset(), 0, 0, 0, 0, false);
+      return new ReadSoFar(cursor.offset(), cursor.offset(), 0, 0, 0, 0, false, FileTraits.NONE);
     }
     long[] note = Arrays.stream(cursor.note().split(" ")).mapToLong(Long::parseLong).toArray();
     return new ReadSoFar(
@@ -37,7 +45,8 @@ record ReadSoFar(
         (int) note[2],
         (int) note[3],
         note[4],
-        note[5] != 0);
+        note[5] != 0,
+        FileTraits.of(note, 6));
   }
 
   static ReadSoFar of(FileRead file) {
@@ -45,22 +54,19 @@ record ReadSoFar(
   }
 
   Cursor cursor() {
-    return new Cursor(
-        offset,
-        from
-            + " "
-            + crc32c
-            + " "
-            + tailBytes
-            + " "
-            + tailCrc32c
-            + " "
-            + version
-            + (all ? " 1" : " 0"));
+    var note = new StringBuilder();
+    note.append(from).append(' ').append(crc32c).append(' ').append(tailBytes).append(' ');
+    note.append(tailCrc32c).append(' ').append(version).append(all ? " 1" : " 0");
+    traits.appendTo(note);
+    return new Cursor(offset, note.toString());
   }
 
   ReadSoFar with(long newVersion, boolean newAll) {
-    return new ReadSoFar(offset, from, crc32c, tailBytes, tailCrc32c, newVersion, newAll);
+    return new ReadSoFar(offset, from, crc32c, tailBytes, tailCrc32c, newVersion, newAll, traits);
+  }
+
+  ReadSoFar with(FileTraits newTraits) {
+    return new ReadSoFar(offset, from, crc32c, tailBytes, tailCrc32c, version, all, newTraits);
   }
 
   /** Moves on over bytes that follow this place's tail in the array. */
@@ -73,7 +79,8 @@ record ReadSoFar(
         tail,
         Checked.crc32c(array, start + length - tail, tail),
         version,
-        false);
+        false,
+        traits);
   }
 
   /** Whether a file has the bytes that came last before this place. */
@@ -81,6 +88,24 @@ record ReadSoFar(
     var tail = ByteBuffer.allocate(tailBytes);
     return folder.read(file, offset - tailBytes, tail) == tailBytes
         && Checked.crc32c(tail.array()) == tailCrc32c;
+  }
+
+  /** The same, and false if the file is missing. */
+  boolean isLastIn(Store folder, String file) throws IOException {
+    try {
+      return endsIn(folder, file);
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  /** Whether a file is there, and starts with all that was read. */
+  boolean startsFile(Store folder, String file) throws IOException {
+    try {
+      return endsIn(folder, file) && isStillIn(folder, file, 0);
+    } catch (NoSuchFileException _) {
+      return false;
+    }
   }
 
   /** Reads it all again, with a pause after each megabyte. */

@@ -13,10 +13,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one task has seen of a followed folder that no commit covers yet. It is noted in the store,
@@ -30,9 +32,11 @@ public final class SeenFiles {
 
   private record Sighting(String file, Cursor reached) {}
 
-  private record Note(String input, List<Sighting> sightings) {}
+  /** Releases up to 0.3.0 did not note the {@code folder}. */
+  private record Note(String input, @Nullable String folder, List<Sighting> sightings) {}
 
   private final String input;
+  private final String folder;
   private final Uploads uploads;
   private final Supplier<String> names;
   private final Map<String, List<ReadSoFar>> rolledBack = new HashMap<>();
@@ -45,8 +49,9 @@ public final class SeenFiles {
   private long nextWriteAt = System.nanoTime();
 
   /** {@code names} gives a new name for a note of the open epoch. */
-  public SeenFiles(String input, Uploads uploads, Supplier<String> names) {
+  public SeenFiles(String input, String folder, Uploads uploads, Supplier<String> names) {
     this.input = input;
+    this.folder = folder;
     this.uploads = uploads;
     this.names = names;
   }
@@ -59,7 +64,10 @@ public final class SeenFiles {
         continue;
       }
       Note note = Json.parse(store.read(object.name()), Note.class);
-      for (Sighting each : note.input.equals(input) ? note.sightings : List.<Sighting>of()) {
+      // Until an input has been committed, an upgrade may give it another folder.
+      boolean ours =
+          note.input.equals(input) && (note.folder == null || note.folder.equals(folder));
+      for (Sighting each : ours ? note.sightings : List.<Sighting>of()) {
         expect(new FileRead(each.file, each.reached.offset(), each.reached.note(), 0, 0));
         noted.merge(each.file, each.reached.offset() > 0, Boolean::logicalOr);
       }
@@ -71,15 +79,17 @@ public final class SeenFiles {
     rolledBack.computeIfAbsent(file.name(), _ -> new ArrayList<>()).add(ReadSoFar.of(file));
   }
 
-  /** The files that attempts which were rolled back saw, less those that have been claimed. */
-  Set<String> rolledBack() {
-    return rolledBack.keySet();
+  /** Whether attempts that were rolled back saw any of these files. */
+  boolean expectsAny(Predicate<String> files) {
+    return rolledBack.keySet().stream().anyMatch(files);
   }
 
-  /** How far those attempts got in a file. It is given once. */
-  List<ReadSoFar> claim(String file) {
-    List<ReadSoFar> reached = rolledBack.remove(file);
-    return reached == null ? List.of() : reached;
+  /** How far those attempts got in each of these files. It is given once. */
+  Map<String, List<ReadSoFar>> claim(Predicate<String> files) {
+    Map<String, List<ReadSoFar>> reached = new TreeMap<>(rolledBack);
+    reached.keySet().removeIf(files.negate());
+    rolledBack.clear();
+    return reached;
   }
 
   void saw(String file, ReadSoFar reached) {
@@ -105,7 +115,7 @@ public final class SeenFiles {
 
   private void write() {
     if (!unwritten.isEmpty()) {
-      var note = ByteBuffer.wrap(Json.bytes(new Note(input, unwritten)));
+      var note = ByteBuffer.wrap(Json.bytes(new Note(input, folder, unwritten)));
       unwritten.clear();
       written =
           CompletableFuture.allOf(

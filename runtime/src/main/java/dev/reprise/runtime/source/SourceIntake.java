@@ -65,7 +65,8 @@ public final class SourceIntake {
   private final Set<String> own = new HashSet<>();
   private final List<Position> start = new ArrayList<>();
   private final Chunk chunk = new Chunk();
-  private final @Nullable DeletedFiles deleted;
+  private final @Nullable FolderLedger ledger;
+  private final Map<String, Cursor> restoredCursors = new HashMap<>();
   private int nextNumber;
   private int everyones;
   private int idleLanes;
@@ -91,17 +92,6 @@ public final class SourceIntake {
     List<Plan.Partition> plan = self.operator().partitions();
     plan.forEach(partition -> planned.put(partition.name(), planned.size()));
     nextNumber = everyones = plan.size();
-    if (!bounded && source instanceof FolderSource folder) {
-      deleted =
-          folder.remember(
-              self.operator().parallelism(),
-              restored.stream()
-                  .flatMap(task -> task.deleted().stream())
-                  .filter(file -> owns(file.name())));
-      restored.forEach(task -> task.readAgain().forEach(folder.seenFiles()::expect));
-    } else {
-      deleted = null;
-    }
     Map<String, Position> saved = new TreeMap<>();
     // Once an unbounded source has run, a planned partition that has no position is gone.
     if (bounded || restored.isEmpty()) {
@@ -113,11 +103,32 @@ public final class SourceIntake {
     }
     restored.forEach(
         task -> task.positions().forEach(at -> saved.put(at.nameIn(self.operator()), at)));
+    ledger =
+        !bounded && source instanceof FolderSource folder ? follow(folder, saved, restored) : null;
     for (var each : saved.entrySet()) {
       if (owns(each.getKey())) {
-        resume(each.getKey(), each.getValue());
+        Position at = each.getValue();
+        resume(each.getKey(), at);
+        if (!restored.isEmpty()) {
+          restoredCursors.put(each.getKey(), cursor(at.offset(), at.note()));
+        }
       }
     }
+  }
+
+  private FolderLedger follow(
+      FolderSource folder, Map<String, Position> saved, List<TaskSnapshot> restored) {
+    List<FileRead> known = new ArrayList<>();
+    saved.forEach((name, at) -> {
+      if (at.offset() > 0 || planned.containsKey(name)) {
+        known.add(new FileRead(name, at.offset(), cursor(0, at.note()).note(), at.lines(), 0));
+      }
+    });
+    var made =
+        folder.follow(
+            this::owns, known, restored.stream().flatMap(task -> task.deleted().stream()).toList());
+    restored.forEach(task -> task.readAgain().forEach(made.seen::expect));
+    return made;
   }
 
   private boolean owns(String name) {
@@ -133,7 +144,7 @@ public final class SourceIntake {
         new Position(number, name, at.offset(), at.note(), at.lines(), at.watermark(), false));
     if (!at.ended()) {
       Lane lane = open(number, name, cursor(at.offset(), at.note()));
-      lane.lines = at.lines();
+      counted(number, at.lines());
       lane.patience = at.idle() ? grace() : idleNanos;
     }
   }
@@ -171,22 +182,64 @@ public final class SourceIntake {
     return start;
   }
 
+  /** Where the last commit left the task's partitions, by name. Empty if there was none. */
+  public Map<String, Cursor> restoredCursors() {
+    return restoredCursors;
+  }
+
   /** Opens the task's new partitions, which hold the watermark until they are read. */
   public void discover() throws IOException {
+    if (ledger != null) {
+      ledger.update();
+      settle(ledger);
+      return;
+    }
     List<String> names = source.discover();
     everyones = names.isEmpty() ? everyones : names.size();
     for (String name : names) {
       if (!own.contains(name) && owns(name)) {
-        FileRead from = deleted == null ? new FileRead(name, 0, "", 0, 0) : deleted.startOf(name);
-        if (from != null) {
-          wakeIfAllIdle();
-          own.add(name);
-          Lane lane = open(number(name), name, new Cursor(from.offset(), from.note()));
-          lane.lines = from.lines();
-          note(lane, Then.MORE);
-        }
+        add(name, Cursor.START, 0);
       }
     }
+  }
+
+  /** Throws if a commit of the present positions could double or lose a followed file's records. */
+  public void beforeBarrier() throws IOException {
+    if (ledger != null) {
+      ledger.beforeBarrier();
+      settle(ledger);
+    }
+  }
+
+  /** New files are opened first, so that they hold the watermark in place of those that went. */
+  private void settle(FolderLedger folder) throws IOException {
+    Set<String> gone = folder.takeGone();
+    List<Lane> leaving =
+        gone.isEmpty()
+            ? List.of()
+            : lanes.values().stream().filter(lane -> gone.contains(lane.name)).toList();
+    List<FileRead> found = folder.admit();
+    for (FileRead file : found) {
+      if (!gone.contains(file.name())) {
+        add(file.name(), new Cursor(file.offset(), file.note()), file.lines());
+      }
+    }
+    leaving.forEach(lane -> note(lane, Then.GONE));
+    for (FileRead file : found) {
+      if (gone.contains(file.name())) {
+        add(file.name(), new Cursor(file.offset(), file.note()), file.lines());
+      }
+    }
+    int files = folder.listing().inputs.size();
+    everyones = files == 0 ? everyones : files;
+  }
+
+  private void add(String name, Cursor from, long lines) throws IOException {
+    wakeIfAllIdle();
+    own.add(name);
+    Lane lane = open(number(name), name, from);
+    counted(lane.number, lines);
+    note(lane, Then.MORE);
   }
 
   /** This task's part of all the partitions, from 0 to 1. */
@@ -206,12 +259,26 @@ public final class SourceIntake {
         : lanes.values().stream().filter(lane -> lane.idle).map(lane -> lane.number).toList();
   }
 
+  /** The partition to read so that this one gets on, which is another if it waits for memory. */
+  public int turnOf(int partition) {
+    Lane lane = lanes.get(partition);
+    return lane != null
+            && lane.reader instanceof CompressedFileReader file
+            && !file.isAtItsStart()
+            && source instanceof FolderSource folder
+        ? number(folder.decompressors.turnOf(lane.name))
+        : partition;
+  }
+
   /** What a read gave. */
   public record Read(int bytes, Status status) {}
 
   /** Reads on in a partition, and passes on whatever came of it. */
   public Read read(int partition, int limit, long now) throws IOException {
-    Lane lane = Objects.requireNonNull(lanes.get(partition));
+    Lane lane = lanes.get(partition);
+    if (lane == null) {
+      return new Read(0, Status.GONE);
+    }
     long offset = lane.reader.cursor().offset();
     Status status = lane.reader.read(limit, chunk.reset(lane.lines));
     Bytes lines = chunk.lines();
@@ -226,10 +293,10 @@ public final class SourceIntake {
       lane.quietSince = now;
     }
     Then then = Then.MORE;
-    if (status == Status.GONE) {
-      then = Then.GONE;
-    } else if (status == Status.ENDED && bounded) {
+    if (bounded && (status == Status.ENDED || status == Status.GONE)) {
       then = Then.ENDED;
+    } else if (status == Status.GONE) {
+      then = Then.GONE;
     } else if (quiet && (status == Status.ENDED || now - lane.quietSince >= lane.patience)) {
       then = Then.IDLE;
     }
@@ -244,6 +311,9 @@ public final class SourceIntake {
     Lane lane = lanes.get(partition);
     if (lane != null) {
       lane.lines += records;
+      if (lane.reader instanceof FollowedFile file) {
+        file.linesRead = lane.lines;
+      }
     }
   }
 
@@ -298,7 +368,7 @@ public final class SourceIntake {
 
   /** The deleted files that the epoch's snapshot is to remember. */
   public List<FileRead> deletedFiles() {
-    return deleted == null ? List.of() : deleted.save();
+    return ledger == null ? List.of() : ledger.save();
   }
 
   /** Where each partition stands now, by name. */

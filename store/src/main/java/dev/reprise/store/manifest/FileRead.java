@@ -6,4 +6,16 @@ package dev.reprise.store.manifest;
  * @param offset with {@code note}, the reader's cursor
  * @param goneMillis when it was found to be gone, or 0
  */
-public record FileRead(String name, long offset, String note, long lines, long goneMillis) {}
+public record FileRead(String name, long offset, String note, long lines, long goneMillis) {
+  /**
+   * Stands among a task's deleted files for all that it has forgotten. It has no name, and its note
+   * is the latest time at which one of them was written.
+   */
+  public static FileRead forgotten(long modifiedMillis, long goneMillis) {
+    return new FileRead("", 0, Long.toString(modifiedMillis), 0, goneMillis);
+  }
+
+  public boolean standsForForgotten() {
+    return name.isEmpty();
+  }
+}

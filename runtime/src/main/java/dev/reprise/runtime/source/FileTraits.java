@@ -1,0 +1,51 @@
+package dev.reprise.runtime.source;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a cursor notes of a followed file, so that it is known under another name, or in part.
+ * Releases up to 0.3.0 noted none of it.
+ *
+ * @param directory the inode of the input's folder, by which an empty mount point is told from it
+ * @param starts checksums of the file up to the ends of its first lines
+ */
+record FileTraits(FileId id, long modifiedMillis, long directory, List<Start> starts) {
+  static final FileTraits NONE = new FileTraits(FileId.UNKNOWN, 0, 0, List.of());
+
+  /** A header, and a row that other files are not likely to share. */
+  static final int STARTS = 2;
+
+  record Start(int length, int crc32c) {}
+
+  static FileTraits of(long[] note, int from) {
+    if (note.length == from) {
+      return NONE;
+    }
+    List<Start> starts = new ArrayList<>();
+    for (int at = from + 4; at < note.length; at += 2) {
+      starts.add(new Start((int) note[at], (int) note[at + 1]));
+    }
+    var id = new FileId(note[from], (int) note[from + 1]);
+    return new FileTraits(id, note[from + 2], note[from + 3], starts);
+  }
+
+  void appendTo(StringBuilder note) {
+    if (!equals(NONE)) {
+      note.append(' ').append(id.number()).append(' ').append(id.stamp());
+      note.append(' ').append(modifiedMillis).append(' ').append(directory);
+      starts.forEach(it -> note.append(' ').append(it.length).append(' ').append(it.crc32c));
+    }
+  }
+
+  /** How much of the file the starts cover. */
+  int startsEnd() {
+    return starts.isEmpty() ? 0 : starts.getLast().length;
+  }
+
+  FileTraits plus(Start start) {
+    List<Start> more = new ArrayList<>(starts);
+    more.add(start);
+    return new FileTraits(id, modifiedMillis, directory, more);
+  }
+}

@@ -1,0 +1,326 @@
+package dev.reprise.runtime.source;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.reprise.api.connect.Source.Cursor;
+import dev.reprise.runtime.source.FolderListing.Directory;
+import dev.reprise.runtime.source.FolderListing.Entry;
+import dev.reprise.store.manifest.FileRead;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One task's account of a followed folder. It compares each listing with the last, so that a file
+ * is judged whether or not its reader gets a turn, and a new name before it is opened.
+ *
+ * <p>Tasks don't talk, so each keeps account of all the names. Two checks keep a renamed file from
+ * being read twice: the task of the new name knows the file by its id, and the task of the old name
+ * lists the folder afresh before it lets a barrier pass.
+ */
+final class FolderLedger {
+  /** An input, and the round in which its name came to be this file's. */
+  private record Listed(Entry entry, long since) {}
+
+  final SeenFiles seen;
+  private final FolderSource source;
+  private final Predicate<String> owns;
+  private final DeletedFiles deleted;
+  private final FormerNames formerNames;
+  private final Map<String, FollowedFile> open = new TreeMap<>();
+  private final List<String> gone = new ArrayList<>();
+  private final Queue<FollowedFile> toPatrol = new ConcurrentLinkedQueue<>();
+  private final RepeatedWork lister = new RepeatedWork(this::listInBackground, 30);
+  private final RepeatedWork patrol = new RepeatedWork(this::patrol, 0);
+
+  /** Sentences about files that are not read as they stand, by name. */
+  private final Map<String, String> notices = new TreeMap<>();
+
+  private volatile @Nullable String notice;
+  private volatile @Nullable FolderListing newest;
+  private FolderListing listing = new FolderListing();
+  private Map<String, Listed> inputs = new HashMap<>();
+
+  /** Which directory had the folder's name when it last held a file. */
+  private @Nullable Directory directory;
+
+  private boolean started;
+  private boolean away;
+  private boolean admitted = true;
+  private long round;
+  private long roundAtBarrier;
+
+  /**
+   * @param positions those of all the input's tasks, for the files that were planned or begun
+   * @param goneBefore the deleted files of all its tasks
+   */
+  FolderLedger(
+      FolderSource source,
+      SeenFiles seen,
+      Predicate<String> owns,
+      List<FileRead> positions,
+      List<FileRead> goneBefore) {
+    this.source = source;
+    this.seen = seen;
+    this.owns = owns;
+    this.deleted = new DeletedFiles(source, owns, goneBefore);
+    this.formerNames = new FormerNames(source, owns, this::readOf);
+    goneBefore.forEach(formerNames::restore);
+    for (FileRead file : positions) {
+      formerNames.restore(file);
+      FileTraits traits = ReadSoFar.of(file).traits();
+      var entry = new Entry(file.offset(), traits.id(), traits.modifiedMillis());
+      inputs.put(file.name(), new Listed(entry, 0));
+      directory = traits.directory() == 0 ? directory : new Directory(traits.directory(), null);
+    }
+  }
+
+  private @Nullable ReadSoFar readOf(String name) {
+    FollowedFile file = open.get(name);
+    return file != null ? file.read : deleted.readOf(name);
+  }
+
+  FolderListing listing() {
+    return listing;
+  }
+
+  /** Any thread may ask. */
+  @Nullable String notice() {
+    return notice;
+  }
+
+  /** Whether a file can't be looked at. It is then not deleted, and still holds the watermark. */
+  boolean waitsFor(String name) {
+    return away || (!listing.unusable.isEmpty() && listing.hides(name));
+  }
+
+  FollowedFile open(String name, Cursor from) {
+    var file = new FollowedFile(source, this, name, from);
+    file.listedInRound = round;
+    open.put(name, file);
+    toPatrol.add(file);
+    if (started && from.offset() == 0) {
+      seen.saw(name, file.read);
+    }
+    return file;
+  }
+
+  /** Judges the newest listing that was made in the background, or else the first. */
+  void update() throws IOException {
+    lister.rethrow();
+    FolderListing made = newest;
+    if (!started) {
+      lookNow();
+    } else if (made != null && made.nanos - listing.nanos > 0) {
+      judge(made);
+    }
+    patrol.rethrow();
+  }
+
+  void lookNow() throws IOException {
+    judge(source.lister.list());
+  }
+
+  /** What has happened to the files by now must be known before their positions are committed. */
+  void beforeBarrier() throws IOException {
+    lookNow();
+    roundAtBarrier = round;
+  }
+
+  private void judge(FolderListing made) throws IOException {
+    // A listing that a rename overtakes may have neither name.
+    boolean again = !isAway(made) && !made.inputs.keySet().containsAll(open.keySet());
+    listing = again ? source.lister.list() : made;
+    away = isAway(listing);
+    if (away) {
+      notice =
+          "the input folder %s %s"
+              .formatted(
+                  source.folder.url(),
+                  inputs.isEmpty() ? "is not there" : "has gone; its files wait for it");
+      if (!started && seen.expectsAny(owns)) {
+        throw new IOException(notice);
+      }
+    } else {
+      try {
+        compare();
+      } catch (IOException e) {
+        seen.await(); // So that the failure does not outrun the note of its cause.
+        throw e;
+      }
+    }
+    if (!started) {
+      started = true;
+      lister.start();
+      patrol.start();
+    }
+  }
+
+  /** Whether the directory is missing, or an empty one is in its place, as under a mount. */
+  private boolean isAway(FolderListing made) {
+    Directory now = made.directory;
+    return !source.remote
+        && (now == null
+            || (made.inputs.isEmpty()
+                && !inputs.isEmpty()
+                && directory != null
+                && !directory.isSameAs(now)));
+  }
+
+  private void compare() throws IOException {
+    round++;
+    admitted = false;
+    directory = listing.inputs.isEmpty() ? directory : listing.directory;
+    Map<String, Listed> before = inputs;
+    inputs = new HashMap<>();
+    List<String> recent = new ArrayList<>();
+    listing.inputs.forEach((name, entry) -> {
+      Listed was = before.get(name);
+      boolean same =
+          was != null
+              && (was.entry.id().number() == entry.id().number()
+                  || !was.entry.id().isKnown()
+                  || source.remote);
+      inputs.put(name, new Listed(entry, same ? requireNonNull(was).since : round));
+      if (requireNonNull(inputs.get(name)).since > roundAtBarrier) {
+        recent.add(name);
+      }
+    });
+    before.entrySet().stream()
+        .filter(it -> it.getValue().entry.length() > 0 && !inputs.containsKey(it.getKey()))
+        .sorted(Comparator.comparingLong(it -> it.getValue().entry.modifiedMillis()))
+        .forEach(it -> deleted.left(it.getKey()));
+    long now = System.currentTimeMillis();
+    for (FollowedFile file : List.copyOf(open.values())) {
+      if (!waitsFor(file.name) && !stays(file, recent)) {
+        file.gone = true;
+        open.remove(file.name);
+        gone.add(file.name);
+        seen.gone(file.name);
+        deleted.add(file.name, file.read, file.linesRead, now);
+        source.holdUps.remove(file.name);
+        source.ended();
+      }
+    }
+    if (!started) {
+      new OwedFiles(source, listing, open).check(seen.claim(owns));
+    }
+    for (FollowedFile file : round == 1 ? open.values() : List.<FollowedFile>of()) {
+      // It may have been opened at a barrier, by a task that had never listed its former name.
+      if (file.read.offset() == 0 && file.listed != null) {
+        var _ = formerNames.check(file.name, file.listed, listing);
+      }
+    }
+    deleted.listed(listing, name -> !before.containsKey(name));
+  }
+
+  private boolean stays(FollowedFile file, List<String> recent) throws IOException {
+    Entry now = listing.inputs.get(file.name);
+    if (now == null || !now.equals(file.listed)) {
+      // Whoever renames an object has both names for a moment.
+      long after =
+          source.remote ? Math.min(file.listedInRound, roundAtBarrier) : file.listedInRound;
+      Predicate<String> cameSince = other -> requireNonNull(inputs.get(other)).since > after;
+      if (!new FileFate(file, listing, recent, cameSince).stays()) {
+        return false;
+      }
+      file.listed = now;
+      file.read = described(file.read, requireNonNull(now), source.remote ? file.id() : now.id());
+    }
+    file.listedInRound = round;
+    return true;
+  }
+
+  private ReadSoFar described(ReadSoFar read, Entry entry, FileId id) {
+    long inode = directory == null ? 0 : directory.inode();
+    return read.with(new FileTraits(id, entry.modifiedMillis(), inode, read.traits().starts()));
+  }
+
+  /** The task's files that have gone since the last call. */
+  Set<String> takeGone() {
+    Set<String> names = Set.copyOf(gone);
+    gone.clear();
+    return names;
+  }
+
+  /** The task's new files, each with the place at which the caller must now open it. */
+  List<FileRead> admit() throws IOException {
+    List<FileRead> found = new ArrayList<>();
+    if (admitted || away) {
+      return found;
+    }
+    admitted = true;
+    notices.clear();
+    notices.putAll(listing.unusable);
+    formerNames.learn(listing);
+    for (var each : listing.inputs.entrySet()) {
+      String name = each.getKey();
+      if (!open.containsKey(name) && owns.test(name)) {
+        try {
+          admit(name, each.getValue(), found);
+        } catch (NoSuchFileException _) {
+          // It has gone since it was listed.
+        }
+      }
+    }
+    deleted.makeRoom(listing);
+    formerNames.settle(listing, deleted::has);
+    deleted.addNotices(listing, notices);
+    notice = notices.values().stream().findFirst().orElse(null);
+    return found;
+  }
+
+  private void admit(String name, Entry entry, List<FileRead> found) throws IOException {
+    String twin = formerNames.check(name, entry, listing);
+    if (twin != null) {
+      notices.put(
+          name,
+          "%s in %s is another name of %s, so it is not read. Remove it, or make it a copy"
+              .formatted(name, source.folder.url(), twin));
+      return;
+    }
+    FileId id = source.remote ? source.objectId(name, entry.length()) : entry.id();
+    FileRead from = deleted.startOf(name, entry);
+    if (from != null) {
+      ReadSoFar read = described(ReadSoFar.of(from), entry, id);
+      String note = read.with(0, entry.length() == from.offset()).cursor().note();
+      found.add(new FileRead(name, from.offset(), note, from.lines(), 0));
+      if (from.offset() > 0 && entry.length() > from.offset()) {
+        seen.saw(name, read);
+      }
+    }
+  }
+
+  /** The deleted files that the next snapshot is to remember. */
+  List<FileRead> save() {
+    return deleted.save();
+  }
+
+  private void listInBackground() throws IOException {
+    newest = source.lister.list();
+  }
+
+  /** Checks the file that has gone longest without. */
+  private void patrol() throws IOException {
+    toPatrol.removeIf(file -> file.gone);
+    FollowedFile file = toPatrol.poll();
+    if (file != null && file.patrol()) {
+      toPatrol.add(file);
+    }
+  }
+
+  void close() {
+    lister.stop();
+    patrol.stop();
+  }
+}

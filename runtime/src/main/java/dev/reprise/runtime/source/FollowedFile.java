@@ -1,0 +1,191 @@
+package dev.reprise.runtime.source;
+
+import dev.reprise.api.connect.Source;
+import dev.reprise.api.connect.Source.Cursor;
+import dev.reprise.api.connect.Source.Status;
+import dev.reprise.runtime.source.FolderListing.Entry;
+import dev.reprise.store.Checked;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
+
+/** A file that may grow. What has become of it is for the {@link FolderLedger} to say. */
+final class FollowedFile extends FileReader {
+  /**
+   * A file that is remote, or has been quiet this long, is read only when the listing shows a
+   * change.
+   */
+  private static final long QUIET_NANOS = 10_000_000_000L;
+
+  /** The oldest evidence that a file is caught up. It is less than an idle partition's grace. */
+  private static final long FRESH_NANOS = 3_000_000_000L;
+
+  /** Holds the reading of followed files for a second time to 10 MB a second for each task. */
+  private static final long PATROL_PAUSE_NANOS = 100_000_000;
+
+  /** How long the file may end inside a quote, or inside any record, before it is named. */
+  private static final long OPEN_QUOTE_NANOS = 5_000_000_000L;
+
+  private static final long HALF_RECORD_NANOS = 60_000_000_000L;
+
+  /** In a file that has no lines, this much stands for its start. */
+  private static final int BINARY_START_BYTES = 4096;
+
+  private final FolderLedger ledger;
+  volatile boolean gone;
+
+  /** How the file was last listed, and in which of the ledger's rounds. */
+  @Nullable Entry listed;
+
+  long listedInRound;
+
+  private long grewAt = System.nanoTime();
+  private long lookedAt;
+
+  /** When the file last gave a record, or had no part of one left. */
+  private long wholeAt = System.nanoTime();
+
+  FollowedFile(FolderSource source, FolderLedger ledger, String name, Cursor from) {
+    super(source, name, from);
+    this.ledger = ledger;
+  }
+
+  FileId id() {
+    return read.traits().id();
+  }
+
+  /** Whether more than a header has been read, which any number of files may share. */
+  boolean gaveRecords() {
+    return linesRead > (source.hasHeaders() ? 1 : 0);
+  }
+
+  /** Notes that the file has bytes that have not been read, so that it may not go. */
+  void owe() {
+    if (read.all()) {
+      read = read.with(0, false);
+      ledger.seen.saw(name, read);
+    }
+  }
+
+  @Override
+  public Status read(int maxLines, Source.Receiver into) throws IOException {
+    long now = System.nanoTime();
+    if (gone || ledger.waitsFor(name)) {
+      return absent();
+    }
+    if ((source.remote || now - grewAt > QUIET_NANOS) && lengthSeen >= 0 && seemsUnchanged(now)) {
+      return noteHoldUp(Status.CAUGHT_UP, now);
+    }
+    lookedAt = now;
+    ReadSoFar before = read;
+    Status status;
+    try {
+      status = readLines(maxLines, into);
+    } catch (NoSuchFileException _) {
+      ledger.lookNow();
+      return absent();
+    } catch (IOException e) {
+      ledger.lookNow(); // It may know where the file went.
+      if (gone) {
+        return Status.GONE;
+      }
+      throw e;
+    }
+    read = read.with(0, lengthSeen == read.offset());
+    if (read.offset() > before.offset()) {
+      grewAt = wholeAt = now;
+    }
+    if (read.offset() > before.offset() || (before.all() && !read.all())) {
+      ledger.seen.saw(name, read);
+    }
+    return noteHoldUp(status, now);
+  }
+
+  private Status absent() {
+    lengthSeen = -1;
+    return gone ? Status.GONE : Status.WAITING;
+  }
+
+  @Override
+  long left(int ask) {
+    return Long.MAX_VALUE;
+  }
+
+  /** An object appears whole, so its last line needs no line feed. */
+  @Override
+  int take(byte[] buffer, int got, boolean toTheEnd, int maxLines, Source.Receiver into)
+      throws IOException {
+    if (isText() && read.tailBytes() > 0 && buffer[START - 1] != '\n') {
+      return passEndOfLine(buffer, got);
+    }
+    long from = read.offset();
+    int before = read.crc32c();
+    int end = pass(buffer, got, toTheEnd && source.remote && isText(), maxLines, into);
+    FileTraits traits = read.traits();
+    for (int lines = 1;
+        end > 0 && traits.starts().size() < FileTraits.STARTS && from == read.traits().startsEnd();
+        lines++) {
+      int length = isText() ? endOfLines(buffer, end, lines) : Math.min(end, BINARY_START_BYTES);
+      if (length == 0 || from + length == traits.startsEnd()) {
+        break;
+      }
+      int crc = Checked.concatenate(before, Checked.crc32c(buffer, START, length), length);
+      traits = traits.plus(new FileTraits.Start((int) from + length, crc));
+    }
+    read = read.with(traits);
+    return end;
+  }
+
+  /** A later version of an object must end the line that was its last, and not continue it. */
+  private int passEndOfLine(byte[] buffer, int got) throws IOException {
+    int end = endOfLines(buffer, got, 1);
+    if (end != (buffer[START] == '\r' ? 2 : 1) && !(got == 1 && buffer[START] == '\r')) {
+      source.goOnWithout(
+          name,
+          "has changed: line %d was its last and was read, and now goes on".formatted(linesRead));
+    }
+    read = read.plus(buffer, START, end > 0 ? end : got);
+    return end > 0 ? end : got;
+  }
+
+  /** Rows that wait behind an open quote are a backlog, so their file must not become idle. */
+  private Status noteHoldUp(Status status, long now) {
+    boolean half = status == Status.CAUGHT_UP && lengthSeen > read.offset();
+    wholeAt = half ? wholeAt : now;
+    if (now - wholeAt < (inQuote ? OPEN_QUOTE_NANOS : HALF_RECORD_NANOS)) {
+      source.holdUps.remove(name);
+    } else {
+      String what =
+          inQuote
+              ? "has a quote in line %d that is not closed, and the rows after it wait. Close it,"
+                  + " or after 16 MiB that line is a bad record"
+              : "ends in the middle of record %d, which is read once it is whole. A line needs its"
+                  + " line feed";
+      source.holdUps.put(name, name + " in " + folder.url() + " " + what.formatted(linesRead + 1));
+    }
+    return half && inQuote ? Status.WAITING : status;
+  }
+
+  /** Goes by the last look or the last listing, whichever is later, if that is recent. */
+  private boolean seemsUnchanged(long now) {
+    FolderListing listing = ledger.listing();
+    if (listing.nanos - lookedAt < 0) {
+      return now - lookedAt < FRESH_NANOS;
+    }
+    Entry entry = listing.inputs.get(name);
+    return now - listing.nanos < FRESH_NANOS && entry != null && entry.length() == lengthSeen;
+  }
+
+  /** Checks the file from another thread, and returns whether it is still followed. */
+  boolean patrol() throws IOException {
+    try {
+      checkAll(PATROL_PAUSE_NANOS);
+    } catch (IOException e) {
+      // The ledger deals with a missing file, and another may since have taken its name.
+      if (!gone && !(e instanceof NoSuchFileException)) {
+        throw e;
+      }
+    }
+    return !gone;
+  }
+}

@@ -1,0 +1,99 @@
+package dev.reprise.runtime.source;
+
+import dev.reprise.runtime.source.FolderListing.Entry;
+import dev.reprise.store.manifest.FileRead;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The name under which any task may have read each file of a followed directory.
+ *
+ * <p>A task does not know how far the others have read since the attempt began. So when one of
+ * their files turns up under a name of its own, it fails. The next attempt knows every committed
+ * position, and goes on if none of that file was committed.
+ */
+final class FormerNames {
+  /** {@code committed} is null unless some of the file had been when the attempt began. */
+  private record Former(String name, @Nullable ReadSoFar committed) {}
+
+  private final FolderSource source;
+  private final Predicate<String> owns;
+  private final Function<String, @Nullable ReadSoFar> ownReading;
+  private final Map<FileId, Former> byId = new HashMap<>();
+
+  FormerNames(
+      FolderSource source,
+      Predicate<String> owns,
+      Function<String, @Nullable ReadSoFar> ownReading) {
+    this.source = source;
+    this.owns = owns;
+    this.ownReading = ownReading;
+  }
+
+  void restore(FileRead file) {
+    if (file.offset() > 0 && !source.remote) {
+      ReadSoFar read = ReadSoFar.of(file);
+      if (read.traits().id().isKnown()) {
+        byId.put(read.traits().id(), new Former(file.name(), read));
+      }
+    }
+  }
+
+  /** Takes the files that are new. */
+  void learn(FolderListing listing) {
+    listing.inputs.forEach((name, entry) -> {
+      if (entry.id().isKnown() && entry.length() > 0) {
+        byId.computeIfAbsent(entry.id(), _ -> new Former(name, null));
+      }
+    });
+  }
+
+  /**
+   * Throws if a new name is that of a file that was read under another.
+   *
+   * @return the other name if the file still has that too, and otherwise null
+   */
+  @Nullable String check(String name, Entry entry, FolderListing listing) throws IOException {
+    Former former = byId.get(entry.id());
+    if (former == null || former.name.equals(name)) {
+      return null;
+    }
+    if (stillHas(former, entry.id(), listing)) {
+      return source.lister.areOneFile(name, former.name) ? former.name : null;
+    }
+    ReadSoFar read = owns.test(former.name) ? ownReading.apply(former.name) : former.committed;
+    boolean wasRead =
+        read == null
+            ? !owns.test(former.name)
+            : read.offset() > 0
+                && read.traits().id().equals(entry.id())
+                && read.startsFile(source.folder, name);
+    if (wasRead && !source.lost.contains(former.name)) {
+      throw FileFate.renamed(source, former.name, name);
+    }
+    return null;
+  }
+
+  /** Follows the renames that did no harm, and forgets the files that nobody remembers. */
+  void settle(FolderListing listing, Predicate<String> isRemembered) {
+    listing.inputs.forEach((name, entry) -> {
+      Former former = byId.get(entry.id());
+      if (former != null && !stillHas(former, entry.id(), listing)) {
+        byId.put(entry.id(), new Former(name, null));
+      }
+    });
+    byId.entrySet()
+        .removeIf(it ->
+            !stillHas(it.getValue(), it.getKey(), listing)
+                && !isRemembered.test(it.getValue().name));
+  }
+
+  private static boolean stillHas(Former former, FileId id, FolderListing listing) {
+    Entry entry = listing.inputs.get(former.name);
+    return entry != null && entry.id().equals(id);
+  }
+}

@@ -1,0 +1,79 @@
+package dev.reprise.runtime.source;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.reprise.runtime.source.FolderListing.Entry;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that a folder still has what was read of it before a rollback or a step back. */
+final class OwedFiles {
+  private final FolderSource source;
+  private final FolderListing listing;
+  private final Map<String, FollowedFile> open;
+
+  OwedFiles(FolderSource source, FolderListing listing, Map<String, FollowedFile> open) {
+    this.source = source;
+    this.listing = listing;
+    this.open = open;
+  }
+
+  void check(Map<String, List<ReadSoFar>> owed) throws IOException {
+    for (var each : owed.entrySet()) {
+      String name = each.getKey();
+      if (source.lister.isInput(name)
+          && !source.lost.contains(name)
+          && !listing.aliases.contains(name)) {
+        for (ReadSoFar reached : each.getValue()) {
+          check(name, reached);
+        }
+      }
+    }
+  }
+
+  private void check(String name, ReadSoFar reached) throws IOException {
+    Entry entry = listing.inputs.get(name);
+    FileId id = reached.traits().id();
+    if (entry != null && reached.isLastIn(source.folder, name)) {
+      // Where nothing was read, the bytes can't show that the name is now another file's.
+      String other = reached.offset() > 0 || entry.id().equals(id) ? null : nameOf(id);
+      if (other != null && !listing.inputs.containsKey(other)) {
+        throw FileFate.renamedAway(source, name, other);
+      }
+      FollowedFile file = open.get(name);
+      if (file != null) {
+        file.owe();
+      }
+      return;
+    }
+    // What was read is read again under the name that it has now, which may be its old one.
+    String other = nameOf(id);
+    if (other != null && !listing.inputs.containsKey(other)) {
+      throw FileFate.renamedAway(source, name, other);
+    }
+    if (other == null || !reached.isLastIn(source.folder, other)) {
+      throw source.missing(
+          name, "was deleted or replaced, and what was read of it must be read again");
+    }
+  }
+
+  /** Inputs come first. */
+  private @Nullable String nameOf(FileId id) throws IOException {
+    if (source.remote) {
+      for (var each : listing.inputs.entrySet()) {
+        long length = each.getValue().length();
+        if (id.isKnown()
+            && Long.hashCode(length) == id.stamp()
+            && source.objectId(each.getKey(), length).equals(id)) {
+          return each.getKey();
+        }
+      }
+    }
+    return listing.withInodeOf(id).stream()
+        .filter(other -> requireNonNull(listing.entry(other)).id().equals(id))
+        .findFirst()
+        .orElse(null);
+  }
+}

@@ -1,0 +1,84 @@
+package dev.reprise.runtime.source;
+
+import dev.reprise.runtime.source.FolderListing.Entry;
+import dev.reprise.store.Checked;
+import dev.reprise.store.manifest.FileRead;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** What a file is that has the name of one which was read and then went missing. */
+enum ReturnedFile {
+  NEW(null),
+  SAME(null),
+
+  /** It has too little to tell. */
+  EMPTY(null),
+
+  /** It may still be on its way back, or be a new file that starts like the old. */
+  PART(
+      "is shorter than the file of that name that was read and deleted, but starts like it, so it"
+          + " is not read. If it is being put back, it is read on once it is whole; if its records"
+          + " are new, give it another name"),
+  COPY(
+      "was read, deleted and written again with the same bytes, so it is not read. If its records"
+          + " are new, give it another name; if not, delete it"),
+  LONGER_COPY(
+      "was read, deleted and written again with more after the same bytes, so it is read on from"
+          + " where it was left. If its first records are new too, put them in a file of another"
+          + " name");
+
+  /** What the operator is told. */
+  final @Nullable String doubt;
+
+  ReturnedFile(@Nullable String doubt) {
+    this.doubt = doubt;
+  }
+
+  static ReturnedFile of(FolderSource source, FileRead was, Entry entry) throws IOException {
+    ReadSoFar read = ReadSoFar.of(was);
+    long length = source.lister.length(was.name());
+    if (length < was.offset()) {
+      return ofShorter(source, was.name(), read.traits(), length);
+    }
+    if (!read.endsIn(source.folder, was.name()) || !read.isStillIn(source.folder, was.name(), 0)) {
+      return NEW;
+    }
+    boolean longer = length > was.offset();
+    boolean sameFile = entry.id().isKnown() && entry.id().equals(read.traits().id());
+    boolean onlyHeader = source.hasHeaders() && was.lines() <= 1;
+    if ((sameFile && (longer || entry.modifiedMillis() == read.traits().modifiedMillis()))
+        || onlyHeader
+        || source.folder.modifiedMillis(was.name()) < was.goneMillis()) {
+      return SAME;
+    }
+    return longer ? LONGER_COPY : COPY;
+  }
+
+  private static ReturnedFile ofShorter(
+      FolderSource source, String name, FileTraits traits, long length) throws IOException {
+    if (length == 0) {
+      return EMPTY;
+    }
+    var start = ByteBuffer.allocate((int) Math.min(length, traits.startsEnd()));
+    int got = source.folder.read(name, 0, start);
+    int same = 0;
+    for (FileTraits.Start each : traits.starts()) {
+      if (each.length() <= got) {
+        if (Checked.crc32c(start.array(), 0, each.length()) != each.crc32c()) {
+          return NEW;
+        }
+        same = each.length();
+      }
+    }
+    if (traits.starts().isEmpty() || (same < got && (source.remote || !source.isText()))) {
+      return same > 0 && !source.isText() ? PART : NEW;
+    }
+    for (int at = same; at < got; at++) {
+      if (start.get(at) == '\n') {
+        return NEW; // The old file's line did not end there.
+      }
+    }
+    return same > 0 ? PART : EMPTY;
+  }
+}

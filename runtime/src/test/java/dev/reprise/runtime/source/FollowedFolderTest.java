@@ -1,0 +1,272 @@
+package dev.reprise.runtime.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.reprise.store.MemoryStore;
+import dev.reprise.store.Store;
+import dev.reprise.store.manifest.Encoding;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What happens to a followed file is judged whether or not its reader gets a turn. */
+class FollowedFolderTest {
+  @TempDir Path root;
+  private Path in;
+  private Followers run;
+  private final MemoryStore bucket = new MemoryStore();
+
+  @BeforeEach
+  void follow() throws IOException {
+    in = Files.createDirectory(root.resolve("in"));
+    run = new Followers(in + "?follow=true");
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    run.close();
+  }
+
+  private static List<String> lines(int first, int count) {
+    return IntStream.range(first, first + count).mapToObj(n -> "" + n).toList();
+  }
+
+  @Test
+  void aRenamedFileIsNotCommittedTwiceAndGoesOnOnceItIsRenamedBack() throws IOException {
+    Path file = Files.write(in.resolve("a"), lines(0, 3));
+    run.start(2).readAll().commit();
+    // The task of the old name has had the barrier, so only that of the new name can tell.
+    run.tasks.get("a".hashCode() % 2).barrier();
+    Files.move(file, in.resolve("b"));
+    assertThatThrownBy(run.tasks.get("b".hashCode() % 2)::look).hasMessageContaining("renamed b");
+    assertThatThrownBy(run.start(2)::readAll).hasMessageContaining("renamed b");
+
+    Files.write(Files.move(in.resolve("b"), file), lines(3, 1), APPEND);
+    assertThat(run.start(3).readAll().commit().committed).isEqualTo(lines(0, 4));
+  }
+
+  @Test
+  void aFileThatIsRenamedBeforeAnyOfItIsCommittedIsReadUnderItsNewName() throws IOException {
+    Path file = Files.write(in.resolve("a.tmp"), lines(0, 3));
+    run.start(2).readAll();
+    Files.move(file, in.resolve("a"));
+    assertThatThrownBy(run::commit).hasMessageContaining("renamed");
+    assertThat(run.start(2).readAll().commit().committed).isEqualTo(lines(0, 3));
+  }
+
+  @Test
+  void linesThatAreOlderThanTheLastCommitAreOwedThoughTheirReaderHadNoTurn() throws IOException {
+    Path file = Files.write(in.resolve("live"), lines(0, 3));
+    run.start(1).readAll();
+    Files.write(file, lines(3, 1), APPEND);
+    run.commit();
+    Files.delete(file);
+    assertThatThrownBy(run::commit).hasMessageContaining("deleted before all of it");
+    assertThatThrownBy(run.start(1)::commit).hasMessageContaining("deleted before all of it");
+  }
+
+  @Test
+  void aFileThatIsRotatedOutOfThePatternKeepsItsLastLines() throws IOException {
+    run.url += "&files=*.log";
+    Path file = Files.write(in.resolve("a.log"), lines(0, 3));
+    run.start(1).readAll().commit();
+    Path done = Files.move(Files.write(file, lines(3, 1), APPEND), in.resolve("a.done"));
+    assertThatThrownBy(run::commit).hasMessageContaining("renamed a.done");
+
+    Files.move(done, file);
+    run.start(1).readAll().commit();
+    Files.move(file, done);
+    assertThat(run.commit().problem()).isEmpty();
+    Files.write(done, lines(4, 1), APPEND);
+    assertThat(run.commit().problem()).contains("a.done", "has grown");
+    Files.move(done, file);
+    assertThat(run.readAll().commit().committed).isEqualTo(lines(0, 5));
+  }
+
+  @Test
+  void filesWithEqualBytesAreNotTakenForOneAnother() throws IOException {
+    run.encoding = new Encoding.Csv(',', "n");
+    Files.write(in.resolve("1"), List.of("n"));
+    Files.write(in.resolve("2"), List.of("n", "7"));
+    Files.write(in.resolve("3"), List.of("n", "7"));
+    run.start(2).readAll().commit();
+    Files.write(in.resolve("4"), List.of("n"));
+    Files.delete(in.resolve("1"));
+    Files.delete(in.resolve("2"));
+    assertThat(run.readAll().commit().committed).hasSize(6);
+  }
+
+  @Test
+  void aCopyThatTakesAFilesPlaceStopsTheInputUntilItIsCalledAnotherFile() throws IOException {
+    Path file = Files.write(in.resolve("a"), lines(0, 3));
+    run.start(2).readAll().commit();
+    Files.copy(file, in.resolve("b"));
+    Files.delete(file);
+    assertThatThrownBy(run::commit).hasMessageContainingAll("renamed b", "lost=a");
+    run.url += "&lost=a";
+    assertThat(run.start(2).readAll().commit().committed).hasSize(6);
+  }
+
+  @Test
+  void aMountThatIsMissingAtARestartIsWaitedFor() throws IOException {
+    Files.write(in.resolve("a"), lines(0, 3));
+    run.start(1).readAll().commit();
+    Path away = Files.move(in, root.resolve("away"));
+    Files.createDirectory(in);
+    run.start(2).readAll().commit();
+    assertThat(run.problem()).contains("has gone");
+    assertThat(run.snapshots).flatMap(task -> task.positions()).hasSize(1);
+    Files.move(away, in, ATOMIC_MOVE);
+    assertThat(run.readAll().commit().committed).isEqualTo(lines(0, 3));
+    assertThat(run.problem()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {480, 700})
+  void filesThatWereAwayWhileOthersCameAreNotReadAgain(int count) throws IOException {
+    Path depot = Files.createDirectory(in.resolve("a"));
+    for (int file = 0; file < count; file++) {
+      // Their names all go to one task.
+      Path path = Files.write(depot.resolve(nameOfTaskZero("a/", file)), lines(file, 1));
+      Files.setLastModifiedTime(path, FileTime.fromMillis(1_000_000 + file));
+    }
+    run.start(8).readAll().commit();
+    Path away = Files.move(depot, root.resolve("away"));
+    run.commit().commit();
+    for (int file = count; file < count + 100; file++) {
+      Files.write(in.resolve(nameOfTaskZero("", file)), lines(file, 1));
+    }
+    run.readAll().commit();
+    Files.move(away, depot);
+    run.start(3).readAll().commit();
+
+    assertThat(run.committed).containsExactlyInAnyOrderElementsOf(lines(0, count + 100));
+    assertThat(run.problem()).matches(count < 500 ? "" : ".*have been forgotten.*touch it.*");
+  }
+
+  private static String nameOfTaskZero(String folder, int file) {
+    return IntStream.range(0, 8)
+        .mapToObj(n -> file + "-" + n)
+        .filter(name -> Math.floorMod((folder + name).hashCode(), 8) == 0)
+        .findAny()
+        .orElseThrow();
+  }
+
+  @Test
+  void aFileThatIsSlowlyPutBackWaitsAndAShorterOneWithOtherLinesDoesNot() throws IOException {
+    Path file = Files.write(in.resolve("a"), lines(100, 10));
+    run.start(1).readAll().commit();
+    Files.delete(file);
+    run.commit();
+    for (String piece : List.of("", "10", "0\n", "101\n102", "\n103\n")) {
+      Files.writeString(file, Files.exists(file) ? Files.readString(file) + piece : piece);
+      assertThat(run.start(1).readAll().commit().committed).hasSize(10);
+    }
+    assertThat(run.problem()).contains("a in " + in, "starts like it");
+    Files.write(file, lines(104, 7), APPEND);
+    Files.setLastModifiedTime(file, FileTime.from(Instant.now().plusSeconds(9)));
+    assertThat(run.readAll().commit().committed).isEqualTo(lines(100, 11));
+    assertThat(run.problem()).contains("a in " + in, "read on from where it was left");
+
+    Files.delete(file);
+    run.commit();
+    Files.write(file, List.of("100", "7"));
+    assertThat(run.readAll().commit().committed).endsWith("110", "100", "7");
+  }
+
+  @Test
+  void aSecondNameOfAFileIsNotRead() throws IOException {
+    Path file = Files.write(in.resolve("log-1"), lines(0, 3));
+    Files.createSymbolicLink(in.resolve("current"), file.getFileName());
+    Files.createSymbolicLink(in.resolve("all"), Path.of("."));
+    run.start(2).readAll().commit();
+    assertThat(run.problem()).isEmpty();
+    Files.createLink(in.resolve("hard"), file);
+    assertThat(run.readAll().commit().committed).isEqualTo(lines(0, 3));
+    assertThat(run.problem()).contains("another name of log-1");
+  }
+
+  @Test
+  void whatIsNotInputIsNeverInTheWay() throws IOException {
+    Files.createSymbolicLink(in.resolve(".#a.log"), Path.of("nowhere"));
+    Path notes = Files.write(in.resolve("notes"), lines(7, 1));
+    run.start(1).commit();
+    run.url += "&files=*.log";
+    Files.write(in.resolve("a.log"), lines(0, 3));
+    assertThat(run.start(1).readAll().commit().committed).isEqualTo(lines(0, 3));
+    Files.delete(notes);
+    assertThat(run.commit().problem()).isEmpty();
+  }
+
+  @Test
+  void theFilesOfAnotherFolderAreNotDemanded() throws IOException {
+    Files.write(in.resolve("wrong"), lines(7, 1));
+    run.start(1).readAll();
+    run.url = root.resolve("right") + "?follow=true";
+    assertThat(run.start(1).commit().problem()).contains("right is not there");
+    Files.write(Files.createDirectory(root.resolve("right")).resolve("a"), lines(0, 3));
+    assertThat(run.readAll().commit().committed).isEqualTo(lines(0, 3));
+  }
+
+  @Test
+  void anObjectsLastLineNeedsNoLineFeedAndMayNotGoOn() throws IOException {
+    put("a", "0\n1");
+    assertThat(run.start(1).readAll().commit().committed).isEqualTo(lines(0, 2));
+    put("a", "0\n1\n2");
+    assertThat(run.start(1).readAll().commit().committed).isEqualTo(lines(0, 3));
+    put("a", "0\n1\n23\n");
+    assertThatThrownBy(run.start(1)::readAll).hasMessageContaining("line 3 was its last");
+  }
+
+  @Test
+  void aRenamedObjectStopsTheInputOnlyUntilItIsRenamedBack() throws IOException {
+    put("a", "0\n1\n");
+    run.start(2).readAll().commit();
+    put("b", "0\n1\n");
+    bucket.delete("a");
+    Followers.Task other = run.tasks.get("b".hashCode() % 2);
+    other.look();
+    other.read(other.partitions().iterator().next(), 10);
+    assertThatThrownBy(run::commit).hasMessageContaining("renamed b");
+    put("a", "0\n1\n");
+    bucket.delete("b");
+    assertThat(run.start(2).readAll().commit().committed).isEqualTo(lines(0, 2));
+  }
+
+  /** Makes the input a bucket, in which an object's version goes by its bytes, as on S3. */
+  private void put(String name, String text) throws IOException {
+    bucket.put(name, ByteBuffer.wrap(text.getBytes(UTF_8)));
+    run.objects =
+        () ->
+            (Store)
+                Proxy.newProxyInstance(
+                    Store.class.getClassLoader(),
+                    new Class<?>[] {Store.class},
+                    (_, method, arguments) -> {
+                      try {
+                        return method.getName().equals("version")
+                            ? new String(bucket.read((String) arguments[0]), UTF_8)
+                            : method.invoke(bucket, arguments);
+                      } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                      }
+                    });
+  }
+}

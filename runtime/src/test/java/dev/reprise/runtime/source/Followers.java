@@ -1,0 +1,190 @@
+package dev.reprise.runtime.source;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.api.connect.Source;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.runtime.connect.Connectors;
+import dev.reprise.runtime.connect.FolderUrl;
+import dev.reprise.store.MemoryStore;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Encoding;
+import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Position;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** The tasks that follow one folder, each of which takes a step only when a test says so. */
+final class Followers implements AutoCloseable {
+  final List<String> committed = new ArrayList<>();
+  final List<Task> tasks = new ArrayList<>();
+  List<TaskSnapshot> snapshots = List.of();
+  String url;
+  Encoding encoding;
+
+  /** Stands for the folder if it is set. */
+  Supplier<Store> objects;
+
+  private final Store store = new MemoryStore();
+  private long attempt;
+  private long committedAttempt;
+  private long epoch = 1;
+  private int notes;
+
+  Followers(String url) {
+    this.url = url;
+  }
+
+  /** Starts an attempt from the last commit, in which no task has looked at the folder yet. */
+  Followers start(int parallelism) throws IOException {
+    close();
+    attempt++;
+    Plan plan =
+        Dataflow.of(it -> it.read("in", Long.class).untimed().writeTo("out"), Map.of())
+            .plan(parallelism, Map.of("in", List.of()));
+    for (Plan.Task self : plan.tasks()) {
+      tasks.add(new Task(self));
+    }
+    return this;
+  }
+
+  /** Has each task look at the folder, and read all that it has. */
+  Followers readAll() throws IOException {
+    for (Task task : tasks) {
+      task.look();
+      for (int partition : task.partitions()) {
+        while (task.read(partition, 1_000) == Source.Status.MORE) {}
+      }
+    }
+    return this;
+  }
+
+  /** Passes a barrier to the tasks that have not had it, and commits. */
+  Followers commit() throws IOException {
+    for (Task task : tasks) {
+      task.barrier();
+    }
+    snapshots = tasks.stream().map(task -> task.snapshot).toList();
+    for (Task task : tasks) {
+      committed.addAll(task.closed);
+      task.snapshot = null;
+    }
+    committedAttempt = attempt;
+    epoch++;
+    return this;
+  }
+
+  /** What `status` would show. */
+  String problem() {
+    return tasks.stream().flatMap(task -> task.source.holdUp().stream()).findFirst().orElse("");
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Task task : tasks) {
+      task.source.close();
+    }
+    tasks.clear();
+  }
+
+  final class Task {
+    private final int index;
+    private final FolderSource source;
+    private final SeenFiles seen;
+    private final SourceIntake intake;
+    private final Map<Integer, Position> positions = new TreeMap<>();
+    private List<String> output = new ArrayList<>();
+    private List<String> closed;
+    private TaskSnapshot snapshot;
+    boolean hasLooked;
+
+    Task(Plan.Task self) throws IOException {
+      index = self.index();
+      source =
+          objects != null
+              ? new FolderSource(objects.get(), true, FolderUrl.lost(url), _ -> true, encoding)
+              : (FolderSource) new Connectors("p", null).source("in", url, encoding);
+      seen =
+          new SeenFiles(
+              "in",
+              FolderUrl.parse(url).folder(),
+              (_, name, content) -> put(name, content),
+              () ->
+                  Layout.data(
+                      "p",
+                      attempt,
+                      epoch + (snapshot == null ? 0 : 1),
+                      Layout.Kind.SEEN,
+                      "" + notes++));
+      seen.recall(store, "p", committedAttempt, epoch);
+      source.noteIn(seen);
+      intake = new SourceIntake(source, self, snapshots, null, this::apply);
+      intake.start().forEach(at -> positions.put(at.partition(), at));
+    }
+
+    private CompletableFuture<StoredObject> put(String name, ByteBuffer... content) {
+      try {
+        store.put(name, content);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      return CompletableFuture.completedFuture(new StoredObject(name, 0, 0));
+    }
+
+    private void apply(LogEntry.Lines cause) {
+      List<String> lines = new String(cause.lines().toArray(), UTF_8).lines().toList();
+      output.addAll(lines);
+      long count = cause.firstLine() - 1 + lines.size();
+      positions.put(
+          cause.partition(),
+          new Position(cause.partition(), cause.name(), 0, null, count, 0, false));
+      if (cause.then() == LogEntry.Lines.Then.GONE) {
+        positions.remove(cause.partition());
+      }
+    }
+
+    Set<Integer> partitions() {
+      return new TreeMap<>(positions).keySet();
+    }
+
+    void look() throws IOException {
+      hasLooked = true;
+      intake.beforeBarrier();
+      seen.await();
+    }
+
+    Source.Status read(int partition, int limit) throws IOException {
+      int before = output.size();
+      Source.Status status = intake.read(partition, limit, System.nanoTime()).status();
+      intake.counted(partition, output.size() - before);
+      seen.await();
+      return status;
+    }
+
+    /** Does nothing if it has had this epoch's barrier. */
+    void barrier() throws IOException {
+      if (snapshot == null) {
+        look();
+        seen.endEpoch();
+        List<Position> at = intake.withCursors(List.copyOf(positions.values()));
+        snapshot =
+            new TaskSnapshot("in", index, 0, at, List.of(), List.of(), 0, 0, false)
+                .withFiles(intake.deletedFiles(), List.of());
+        closed = output;
+        output = new ArrayList<>();
+      }
+    }
+  }
+}
