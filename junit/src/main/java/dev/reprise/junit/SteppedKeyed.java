@@ -101,7 +101,7 @@ final class SteppedKeyed extends SteppedTask {
 
   private void applyOther() {
     if (task.timersDue()) {
-      task.fireSlice(1 + stepper.random.nextInt(64));
+      task.fireSlice(pacer.tellsEachWatermark() ? 1 : 1 + stepper.random.nextInt(64));
       indexClockTimers();
       return;
     }
@@ -111,6 +111,9 @@ final class SteppedKeyed extends SteppedTask {
     for (LogEntry.Cause next; (next = pacer.next(task, false)) != null; ) {
       task.apply(next);
       indexClockTimers();
+      if (pacer.tellsEachWatermark()) {
+        return;
+      }
     }
   }
 

@@ -47,6 +47,7 @@ final class KeyedRunner extends TaskRunner {
   /** What the task's own timers owe, if that has been asked since the last cause. */
   private @Nullable Long owedAfter;
 
+  private long told = Long.MIN_VALUE;
   private Runnable restoreCalls = () -> {};
 
   @SuppressWarnings("NullAway.Init") // The task's own thread sets it first.
@@ -169,9 +170,10 @@ final class KeyedRunner extends TaskRunner {
   }
 
   private void fireSlice() {
-    taskEffects.prepareTimers(TIMERS_A_SLICE);
+    int limit = pacer.tellsEachWatermark() ? 1 : TIMERS_A_SLICE;
+    taskEffects.prepareTimers(limit);
     taskEffects.outside.enter();
-    applied(task.fireSlice(TIMERS_A_SLICE));
+    applied(task.fireSlice(limit));
     afterCause();
   }
 
@@ -190,6 +192,10 @@ final class KeyedRunner extends TaskRunner {
 
   private void afterCause() {
     owedAfter = null;
+    if (pacer.tellsEachWatermark() && task.emittedWatermark() > told) {
+      told = task.emittedWatermark();
+      shipper.flush(System.nanoTime());
+    }
     if (clockTimerIndex != null) {
       clockTimerIndex.update(task);
     }

@@ -77,6 +77,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private long eventsBefore;
   private boolean drained;
   private final long restoredLastWatermark;
+  private final long droppedBefore;
 
   TaskRunner(RunningTasks owner, Plan.Task self) {
     this.owner = owner;
@@ -88,6 +89,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
             .map(TaskSnapshot::lastWatermark)
             .filter(Objects::nonNull)
             .reduce(Long.MIN_VALUE, Math::max);
+    this.droppedBefore =
+        self.index() == 0 ? restored().stream().mapToLong(TaskSnapshot::droppedTimers).sum() : 0;
     this.thread =
         Carriers.virtual()
             .name(owner.assignment.submission().name() + "/" + self)
@@ -291,7 +294,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     long watermark = task.recordedWatermark();
     Long last =
         task instanceof SourceTask && lastWatermark() != Long.MIN_VALUE ? lastWatermark() : null;
-    long dropped = task.outbox().droppedTimers();
+    long dropped = droppedBefore + task.outbox().droppedTimers();
     List<Position> positions = positions();
     List<FileRead> deleted = deletedFiles();
     long handled = task.outbox().events();
@@ -349,7 +352,10 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   /** As {@link Task#lastWatermark}, with the partitions that ended in earlier attempts. */
   final long lastWatermark() {
-    return Math.max(task.lastWatermark(), restoredLastWatermark);
+    // A task with no partition must say nothing but its end, or it would seem to have input.
+    return positions().isEmpty()
+        ? task.lastWatermark()
+        : Math.max(task.lastWatermark(), restoredLastWatermark);
   }
 
   /** The followed files that the epoch's snapshot is to remember. */

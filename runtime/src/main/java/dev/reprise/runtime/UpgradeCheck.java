@@ -3,6 +3,7 @@ package dev.reprise.runtime;
 import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.PipelineChoice;
 import dev.reprise.engine.graph.ZoneHistory;
+import dev.reprise.engine.upgrade.Lifetimes;
 import dev.reprise.engine.upgrade.StateUpgrade;
 import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.runtime.connect.FolderUrl;
@@ -61,6 +62,7 @@ public final class UpgradeCheck {
           check(before, after);
           checkInput(read.get(name), reads.get(name));
           checkTime(after, plan, snapshots);
+          Lifetimes.checkAsNew(before, after, snapshots);
         }
       } catch (IllegalArgumentException e) {
         return "%s can't carry on from its snapshot: %s. To start it afresh instead, give it a new name and add --drop %s"

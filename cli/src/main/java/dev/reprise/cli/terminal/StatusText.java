@@ -62,6 +62,13 @@ final class StatusText {
                   + " with lateTo",
               status.lateRecords()));
     }
+    if (status.droppedTimers() > 0) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "timers    %,d on the clock were set after the input had ended, and never fired",
+              status.droppedTimers()));
+    }
     if (!status.shed().isEmpty()) {
       lines.add(
           "shed      "

@@ -19,6 +19,7 @@ import dev.reprise.store.manifest.Fence;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Position;
+import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -463,6 +464,7 @@ public final class Leader {
             .mapToLong(Position::lines)
             .sum(),
         now.lateRecords(),
+        now.snapshots().stream().mapToLong(TaskSnapshot::droppedTimers).sum(),
         now.epochs().stream().filter(epoch -> epoch.status() == Epoch.Status.LISTED).count(),
         now.epochs().stream().filter(epoch -> epoch.status() == Epoch.Status.GAP).count(),
         pending.size(),

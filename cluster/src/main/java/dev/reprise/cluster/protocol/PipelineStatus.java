@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param inputPerSecond the rate of its sources together
  * @param sourceRecords the lines of input in committed epochs
  * @param lateRecords those that missed a window in committed epochs
+ * @param droppedTimers the clock timers that the end of input left unfired
  * @param listed the retained epochs that have a capture
  * @param gaps the retained epochs that have none
  * @param pending the committed epochs whose logs have yet to reach the store
@@ -46,6 +47,7 @@ public record PipelineStatus(
     double inputPerSecond,
     long sourceRecords,
     long lateRecords,
+    long droppedTimers,
     long listed,
     long gaps,
     long pending,

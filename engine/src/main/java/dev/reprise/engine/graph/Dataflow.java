@@ -6,6 +6,7 @@ import dev.reprise.formats.ForeignAnnotations;
 import dev.reprise.store.manifest.Plan;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** What one call of a pipeline's {@code define} built: its stages, with their functions. */
 public final class Dataflow {
@@ -74,20 +75,37 @@ public final class Dataflow {
     RevisionCheck.check(this);
     Plan plan = plan(1, Map.of());
     for (Stage stage : stages) {
-      if (stage.logic() instanceof Logic.Processed<?, ?, ?, ?> it
-          && it.lifetimeMillis() != 0
-          && !hasEventTime(plan, stage.name())) {
-        throw new IllegalArgumentException(
-            "the state of %s would never expire, since expireAfter goes by event time and its input is untimed. Give the input an eventTime, or remove the state from a clock timer"
-                .formatted(stage.name()));
+      if (stage.logic() instanceof Logic.Processed<?, ?, ?, ?> it && it.lifetimeMillis() != 0) {
+        checkTimed(stage.name(), sources(plan, stage.name()).distinct().toList());
       }
     }
   }
 
-  private boolean hasEventTime(Plan plan, String operator) {
-    return stage(operator).logic() instanceof Logic.Source<?> source
-        ? source.eventTime() != null
-        : plan.feeding(operator).stream().anyMatch(it -> hasEventTime(plan, it.name()));
+  /** What an untimed record writes has the time 0, and would expire never or at once. */
+  private void checkTimed(String operator, List<String> sources) {
+    List<String> untimed =
+        sources.stream()
+            .filter(
+                name -> stage(name).logic() instanceof Logic.Source<?> it && it.eventTime() == null)
+            .toList();
+    if (untimed.equals(sources)) {
+      throw new IllegalArgumentException(
+          "the state of %s would never expire, since expireAfter goes by event time and its input is untimed. Give the input an eventTime, or remove the state from a clock timer"
+              .formatted(operator));
+    } else if (!untimed.isEmpty()) {
+      throw new IllegalArgumentException(
+          "what the records of %s write in %s would expire at once, since expireAfter goes by event time and that input is untimed. Give it an eventTime, read it as a broadcast table, or remove the state from a timer"
+              .formatted(untimed.getFirst(), operator));
+    }
+  }
+
+  /** The inputs whose records reach an operator, other than as a table. */
+  private static Stream<String> sources(Plan plan, String operator) {
+    return plan.isSource(operator)
+        ? Stream.of(operator)
+        : plan.feeding(operator).stream()
+            .filter(it -> it.kind() != Plan.Kind.BROADCAST)
+            .flatMap(it -> sources(plan, it.name()));
   }
 
   /** Gives some operators other names, before any task is made. */

@@ -204,7 +204,7 @@ final class EventModel {
     if (!Formats.isStagedAsJson(sink.format()) || !type.isRecord()) {
       throw new Untranslatable("an output is not of records in JSON");
     }
-    var line = new LineTarget(type, chain.firstRoute(sink.port()));
+    var line = new LineTarget(type, chain.sinkRoute(sink.port()));
     way.add(line, line.valuesOf(interpreter, record));
   }
 }

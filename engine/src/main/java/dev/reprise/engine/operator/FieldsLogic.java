@@ -337,16 +337,21 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
     return Math.ceilDiv(lifetimeMillis, SWEEPS);
   }
 
+  /** When a quiet key is visited to remove what was written at a time. */
+  public static long sweepTime(long written, long lifetimeMillis) {
+    long step = sweepMillis(lifetimeMillis);
+    return Math.ceilDiv(written + lifetimeMillis, step) * step;
+  }
+
   /** When a key that holds state must be visited, though it has asked for nothing. */
   private long ownWake() {
     if (process.lifetimeMillis() == 0) {
       return process.onEnd() != null || (clockTimers != null && clockTimers.any()) ? END : NO_WAKE;
     }
     long earliest = earliestWritten();
-    long step = sweepMillis(process.lifetimeMillis());
     return earliest > Logic.MAX_TIME || endsWithClockTimers()
         ? END
-        : Math.ceilDiv(earliest + process.lifetimeMillis(), step) * step;
+        : sweepTime(earliest, process.lifetimeMillis());
   }
 
   private long earliestWritten() {

@@ -27,6 +27,8 @@ public final class EmitterChain {
   public final Class<?> definition;
   public final int keyGroups;
   private final int taskIndex;
+  private final List<Plan.Port> ports;
+  private final boolean oneRoute;
   private final boolean oldRules;
   private final boolean copies;
   private final @Nullable String recordedState;
@@ -39,6 +41,8 @@ public final class EmitterChain {
     this.definition = dataflow.definedBy();
     this.keyGroups = recorded.keyGroups();
     this.taskIndex = start.task();
+    this.ports = plan.operator(stage.name()).ports();
+    this.oneRoute = start.follows(Rule.ONE_ROUTE);
     this.oldRules = start.hasOldRules();
     this.copies = start.follows(Rule.COPIES);
     this.recordedState = recorded.operator(start.operator()).stateSchema();
@@ -92,7 +96,7 @@ public final class EmitterChain {
         SinkWriter.class,
         oldRules ? ScalarText.withOldRules(writer) : writer,
         outbox,
-        firstRoute(sink.port()));
+        sinkRoute(sink.port()));
   }
 
   /** Gives every record the lowest number that belongs to the consumer with this task's index. */
@@ -122,6 +126,13 @@ public final class EmitterChain {
             consumers(port),
             taskIndex % consumers(port));
     return new FusedStep.Keying<>(byte[].class, key, keying.type(), keying.value());
+  }
+
+  /**
+   * All that a task writes to one output in one encoding takes one route, and so stays in order.
+   */
+  public int sinkRoute(int port) {
+    return firstRoute(oneRoute ? ports.indexOf(ports.get(port)) : port);
   }
 
   public int consumers(int port) {

@@ -112,7 +112,6 @@ public final class Outbox {
     trace.beginEpoch(traced);
     events = 0;
     late = 0;
-    droppedTimers = 0;
     Arrays.fill(outputs, 0);
   }
 
@@ -125,7 +124,7 @@ public final class Outbox {
     return late;
   }
 
-  /** The clock timers that the end of input has left unfired in this epoch. */
+  /** The clock timers that the end of input has left unfired, in all epochs. */
   public long droppedTimers() {
     return droppedTimers;
   }

@@ -51,6 +51,15 @@ public final class InputPacer {
   /** Whether its results are the ordered input of another process, which sees all keys' order. */
   private final boolean keepsOrder;
 
+  /** Whether it has one task, whose results another process takes. */
+  private final boolean chained;
+
+  /** Whether the times of its results don't say which watermark each came at. */
+  private final boolean mixesTimes;
+
+  /** Whether the last batch that was not a table's was cut. */
+  private boolean ordered = true;
+
   private boolean cutting;
   private boolean visited;
   private int from;
@@ -64,10 +73,11 @@ public final class InputPacer {
     this.hasTimers = process != null && process.hasTimerFunction();
     this.lifetime = process == null ? 0 : process.lifetimeMillis();
     long implied = process == null || feeder == null ? NEVER : delayOf(dataflow, plan, feeder);
-    boolean chained = operator.parallelism() == 1 && feedsAProcess(plan, operator);
+    this.chained = operator.parallelism() == 1 && feedsAProcess(plan, operator);
     this.keepsOrder = chained && partitions(plan, operator) <= 1;
     this.everyTime = implied != NEVER && (chained || WatermarkUse.possibleIn(dataflow.definedBy()));
     this.delay = everyTime || hasTimers || lifetime > 0 ? implied : NEVER;
+    this.mixesTimes = delay > 1 && timesAreMixed(dataflow, plan, operator);
     this.source =
         delay != NEVER && feeder != null && feeder.kind() == Plan.Kind.SOURCE
             ? feeder.name()
@@ -94,6 +104,14 @@ public final class InputPacer {
   private static boolean feedsAProcess(Plan plan, Plan.Operator operator) {
     return operator.ports().stream()
         .anyMatch(it -> !it.sink() && plan.operator(it.target()).kind() == Plan.Kind.PROCESS);
+  }
+
+  /** A record's results are the input's lag ahead of the watermark, and a timer's are not. */
+  private static boolean timesAreMixed(Dataflow dataflow, Plan plan, Plan.Operator operator) {
+    Plan.Operator feeder = onlyFeeder(plan, operator);
+    return dataflow.stage(operator.name()).logic() instanceof Logic.Processed<?, ?, ?, ?> it
+        && it.outOfOrder() == null
+        && (it.hasTimerFunction() || (feeder != null && timesAreMixed(dataflow, plan, feeder)));
   }
 
   /** Results of timers come just as the watermark reaches them. */
@@ -129,7 +147,8 @@ public final class InputPacer {
         delay != NEVER
             && !task.tables().isFedBy(next.channel())
             && alone.getAsBoolean()
-            && isOrdered(next);
+            && isOrdered(next, task.watermark());
+    ordered = task.tables().isFedBy(next.channel()) ? ordered : cutting;
     if (cutting) {
       task.prefetch(rows);
     }
@@ -138,25 +157,35 @@ public final class InputPacer {
     from = records.from();
   }
 
-  /** An operator's last timers come after its last watermark, and key by key. */
-  private boolean isOrdered(LogEntry.Input input) {
+  /**
+   * An operator's last timers come after its last watermark, and key by key. One that tells each
+   * watermark has done so before its results.
+   */
+  private boolean isOrdered(LogEntry.Input input, long reached) {
     rows.load(input.records());
     long last = Long.MIN_VALUE;
     for (int row = 0; row < rows.count(); row++) {
       rows.moveTo(row);
       long time = rows.time();
-      if (time < -Logic.MAX_TIME
-          || implied(time) < last
-          || (source != null && time - delay > limit)) {
+      long implied = source == null ? Math.max(implied(time), reached) : implied(time);
+      if (time < -Logic.MAX_TIME || implied < last || (source != null && time - delay > limit)) {
         return false;
       }
-      last = implied(time);
+      last = implied;
     }
     return true;
   }
 
   private long implied(long time) {
     return Math.min(time - delay, limit);
+  }
+
+  /**
+   * Whether the next process can be paced only if it is told each watermark. Timers must then fire
+   * one to a cause, and the task's output must go as soon as a cause has raised its watermark.
+   */
+  public boolean tellsEachWatermark() {
+    return chained && mixesTimes && ordered;
   }
 
   /** Whether some of the batch has yet to be given out. */
@@ -181,7 +210,8 @@ public final class InputPacer {
       return whole;
     }
     Bytes records = whole.records();
-    boolean waits = hasTimers && task.timersDue();
+    // Even a sweep holds back the watermark that the next process goes by.
+    boolean waits = (hasTimers || chained) && task.timersDue();
     if (waits && (!hurried || keepsOrder) && from < records.to()) {
       return null;
     }

@@ -1,7 +1,7 @@
 package dev.reprise.engine.upgrade;
 
+import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.EndOfInput;
-import dev.reprise.engine.graph.Logic;
 import dev.reprise.state.Cell;
 import dev.reprise.state.KeyedState;
 import dev.reprise.state.Runs;
@@ -39,21 +39,25 @@ public record StartingState(int keyGroups, List<Run> runs, @Nullable UnaryOperat
    */
   public static @Nullable UnaryOperator<Cell> rewrite(
       Plan.Operator was, Plan.Operator is, long watermark) {
+    return rewrite(was, is, watermark, is.rules());
+  }
+
+  /** The same, by the version of the {@code rules} under which the upgrade was made. */
+  public static @Nullable UnaryOperator<Cell> rewrite(
+      Plan.Operator was, Plan.Operator is, long watermark, int rules) {
     StateUpgrade types = StateUpgrade.between(was, is, watermark);
-    if (is.kind() != Plan.Kind.PROCESS || lifetime(is) >= lifetime(was)) {
-      return types;
+    UnaryOperator<Cell> timed =
+        Rule.EXPIRY.isIn(rules) ? Lifetimes.around(types, was, is, watermark) : types;
+    if (Lifetimes.of(is) >= Lifetimes.of(was)) {
+      return timed;
     }
     long soon = Math.min(EndOfInput.plain(watermark), KeyedState.NO_WAKE - 2) + 1;
     return stored -> {
-      Cell cell = types == null ? stored : types.apply(stored);
+      Cell cell = timed == null ? stored : timed.apply(stored);
       return cell.value() == null || cell.wake() <= soon
           ? cell
           : new Cell(cell.key(), cell.value(), soon, cell.parts());
     };
-  }
-
-  private static long lifetime(Plan.Operator operator) {
-    return Logic.Processed.lifetimeOf(StateUpgrade.parse(operator.stateSchema()));
   }
 
   public SnapshotReader reader(Store store) {

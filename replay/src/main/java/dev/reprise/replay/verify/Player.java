@@ -145,7 +145,11 @@ public final class Player {
 
   /** What an upgrade does to the state that another player left, or null if it does nothing. */
   @Nullable UnaryOperator<Cell> upgradeFrom(Player before) {
-    return StartingState.rewrite(before.replay.operator(), replay.operator(), task.watermark());
+    return StartingState.rewrite(
+        before.replay.operator(),
+        replay.operator(),
+        task.recordedWatermark(),
+        opening.task().operator().rules());
   }
 
   void rewrite(byte[] key, UnaryOperator<Cell> change) {

@@ -354,6 +354,31 @@ public final class PartTree {
     return kept.toArray();
   }
 
+  /** Gives this time to every entry that has an earlier one. */
+  public void renew(long time) {
+    if (earliestTime() < time) {
+      setRoot(renew(root, time));
+    }
+  }
+
+  private byte[] renew(byte[] node, long time) {
+    var renewed = new ByteWriter(node.length + 16);
+    renewed.writeByte(node[0]);
+    for (var at = new TreeNode(node); at.next(); ) {
+      if (at.time() >= time) {
+        at.copyEntryTo(renewed);
+      } else if (at.height() == 0) {
+        ByteReader value = at.value();
+        byte[] bytes = Arrays.copyOfRange(value.array(), value.position(), value.limit());
+        renewed.write(TreeNode.entry(at.key(), time, bytes));
+      } else {
+        parts.write(at.child(), renew(parts.read(at.child()), time));
+        renewed.write(TreeNode.link(at.key(), time, at.child()));
+      }
+    }
+    return renewed.toArray();
+  }
+
   /** Removes everything, without reading a leaf. */
   public void clear() {
     if (size > 0) {

@@ -92,6 +92,12 @@ public final class TimerSet<I> implements TimerState<I> {
     return tree.size() == 0 ? NONE : TimeOrderedView.time(firstKey(), 1);
   }
 
+  /** The same for a tree that holds timers. */
+  public static long firstOf(PartTree tree) {
+    PartTree.Found first = tree.ceiling(NOTHING);
+    return first == null ? NONE : TimeOrderedView.time(first.key(), 1);
+  }
+
   /** How many timers have been set through this view, for any key. */
   public long everSet() {
     return everSet;

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param deleted the followed files that a source remembers, in case they come back
  * @param readAgain in a snapshot that a pipeline went back to, what the source had read since
  * @param lastWatermark the highest that any of a source's partitions has had short of its end
- * @param droppedTimers the clock timers that the end of input left unfired in this epoch
+ * @param droppedTimers the clock timers that the end of input has left unfired. The first task
+ *     counts those of its operator's earlier attempts too
  */
 public record TaskSnapshot(
     String operator,

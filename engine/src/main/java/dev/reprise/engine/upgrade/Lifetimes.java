@@ -1,0 +1,91 @@
+package dev.reprise.engine.upgrade;
+
+import dev.reprise.engine.graph.EndOfInput;
+import dev.reprise.engine.graph.Logic;
+import dev.reprise.engine.operator.FieldsLogic;
+import dev.reprise.state.Cell;
+import dev.reprise.state.collection.TreeSchemas;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an upgrade that changes a lifetime does to the state of a process. Expiry is lazy, so the
+ * stored bytes may hold what is already gone, and state that never expired has times of any age.
+ */
+public final class Lifetimes {
+  private static final long FOR_EVER = Long.MAX_VALUE;
+
+  private Lifetimes() {}
+
+  static long of(Plan.Operator operator) {
+    return operator.kind() == Plan.Kind.PROCESS
+        ? Logic.Processed.lifetimeOf(StateUpgrade.parse(operator.stateSchema()))
+        : FOR_EVER;
+  }
+
+  /** Refuses to have state begin to expire while there is no time for it to count from. */
+  public static void checkAsNew(Plan.Operator was, Plan.Operator is, List<TaskSnapshot> all) {
+    List<TaskSnapshot> own = all.stream().filter(it -> it.operator().equals(is.name())).toList();
+    if (of(was) == FOR_EVER
+        && of(is) != FOR_EVER
+        && own.stream().anyMatch(it -> !it.runs().isEmpty())
+        && own.stream().allMatch(it -> it.watermark() == Long.MIN_VALUE)) {
+      throw new IllegalArgumentException(
+          "it has no watermark yet, from which expireAfter could count the lifetime of its state."
+              + " Give its inputs an eventTime first, and add expireAfter once status shows a"
+              + " watermark");
+    }
+  }
+
+  /** Adds to the upgrade of a key's {@code types}, which is null if they stay as they are. */
+  static @Nullable UnaryOperator<Cell> around(
+      @Nullable UnaryOperator<Cell> types, Plan.Operator was, Plan.Operator is, long watermark) {
+    long before = of(was);
+    long after = of(is);
+    long now = EndOfInput.last(watermark);
+    if (after == before || (after < before && before != FOR_EVER) || now == Long.MIN_VALUE) {
+      return types;
+    }
+    UnaryOperator<Cell> retype = types == null ? UnaryOperator.identity() : types;
+    Schema from = StateUpgrade.parse(was.stateSchema());
+    Schema to = StateUpgrade.parse(is.stateSchema());
+    if (after > before) {
+      return cell -> retype.apply(withoutExpired(from, cell, now, before));
+    }
+    boolean hadTimes = TreeSchemas.isWithFields(from);
+    return stored -> {
+      Cell cell = retype.apply(stored);
+      if (cell.value() == null
+          || (hadTimes && was.rules() == 0 && isSweptAfter(after, from, stored))) {
+        return cell;
+      }
+      var timed = new TimedCell(to, cell);
+      return (hadTimes ? timed.renew(now) : timed.date(now)).close();
+    };
+  }
+
+  /** Time stands still at a timer that has yet to fire, as it does for the operator. */
+  private static Cell withoutExpired(Schema schema, Cell cell, long now, long lifetime) {
+    if (cell.value() == null) {
+      return cell;
+    }
+    var timed = new TimedCell(schema, cell);
+    return timed
+        .expire(Math.max(Math.min(now, timed.firstDue()), -2 * Logic.MAX_TIME) - lifetime)
+        .close();
+  }
+
+  /**
+   * A plan of release 0.2.0 has no lifetime even where state expired, but a key's timer shows it.
+   */
+  private static boolean isSweptAfter(long lifetime, Schema schema, Cell cell) {
+    var timed = new TimedCell(schema, cell);
+    return cell.wake() < timed.firstDue()
+        && timed.earliestWritten() <= Logic.MAX_TIME
+        && cell.wake() == FieldsLogic.sweepTime(timed.earliestWritten(), lifetime);
+  }
+}
