@@ -7,6 +7,7 @@ import dev.reprise.cluster.node.Node;
 import dev.reprise.console.Console;
 import dev.reprise.console.Tunnel;
 import dev.reprise.console.WebServer;
+import dev.reprise.engine.effects.RecordedDefaults;
 import dev.reprise.store.Store;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -87,6 +88,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    RecordedDefaults.leaveAlone();
     // A task's own lack of heap only fails its pipeline. Without one of its threads, a node is
     // unfit.
     Thread.setDefaultUncaughtExceptionHandler((thread, thrown) -> {

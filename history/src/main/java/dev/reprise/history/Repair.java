@@ -109,6 +109,12 @@ public record Repair(Trial trial, @Nullable String folder, boolean ended) {
           "can't repair with this code: no recorded input reaches %s. Repair with the fix alone, and add the new input in a later upgrade"
               .formatted(String.join(" or ", unfed)));
     }
+    long old = run.flow.lastByOldRules();
+    if (old > 0) {
+      throw new CannotVerify(
+          "can't repair: release 0.2.0 recorded epoch %s, and its log can't show what this release would have written. Repair from epoch %s, which takes the state there as right"
+              .formatted(old, old + 1));
+    }
     return !run.hasStopped();
   }
 

@@ -11,10 +11,14 @@ import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.verify.Verdict;
+import dev.reprise.store.Checked;
+import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,9 +53,13 @@ final class TrialRun implements Closeable {
     this.code = subject.jar() == null ? null : PipelineCode.load(subject.jar());
     this.scratch = new Scratch(archive.store());
     this.lines = new LineChanges(scratch, corrections);
+    StoredObject jar =
+        subject.jar() == null
+            ? null
+            : Checked.describe("code", ByteBuffer.wrap(Files.readAllBytes(subject.jar())));
     this.flow =
         new PipelineRun(
-            new PipelineRun.Candidate(code, subject.answers()), scratch, lines, progress);
+            new PipelineRun.Candidate(code, jar, subject.answers()), scratch, lines, progress);
   }
 
   /** Runs those of some epochs that are listed, which must come after any that it has run. */

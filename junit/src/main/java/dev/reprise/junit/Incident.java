@@ -37,7 +37,7 @@ public final class Incident {
 
   private final Path bundle;
   private final Path resources;
-  private final Answers answers = new Answers();
+  private final Answers answers = new Answers().takingOlderAnswers();
   private final List<String> watched = new ArrayList<>();
 
   private Incident(Path bundle, Path resources) {

@@ -62,6 +62,8 @@ public final class Answers {
   private final Map<String, String> defaults = new HashMap<>();
   private final Map<List<Object>, Answer> known = new HashMap<>();
 
+  private boolean takesOlderAnswers;
+
   /** Those of a file, or with null none. */
   public static Answers of(@Nullable Path file) throws IOException {
     return file == null ? new Answers() : new Answers().read(file);
@@ -79,6 +81,16 @@ public final class Answers {
 
   public Map<String, String> parameters() {
     return Collections.unmodifiableMap(parameters);
+  }
+
+  /** Lets production's answers stand though their type has gained fields, as in a kept test. */
+  public Answers takingOlderAnswers() {
+    takesOlderAnswers = true;
+    return this;
+  }
+
+  public boolean takesOlderAnswers() {
+    return takesOlderAnswers;
   }
 
   /** Gives a parameter where production had none of that name. */

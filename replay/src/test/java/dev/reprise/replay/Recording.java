@@ -73,6 +73,7 @@ public final class Recording implements AutoCloseable {
   private BlockingQueue<Report> reports;
   private Deployment deployment;
   private Set<String> capture;
+  private Map<String, String> parameters = Map.of();
   private long payments;
   private long read;
 
@@ -88,6 +89,12 @@ public final class Recording implements AutoCloseable {
       Files.createFile(partition(partition));
     }
     use(definition, Map.of());
+  }
+
+  /** Gives these to the code that is next {@linkplain #use used}. */
+  public Recording set(Map<String, String> values) {
+    parameters = values;
+    return this;
   }
 
   /** Has the next attempt run this code, with these inputs beside the folder. */
@@ -113,7 +120,7 @@ public final class Recording implements AutoCloseable {
     }
     this.submission =
         new Submission(
-            NAME, Checked.describe(name, bytes), Map.of(), inputs, outputs, 1, List.copyOf(ALL));
+            NAME, Checked.describe(name, bytes), parameters, inputs, outputs, 1, List.copyOf(ALL));
     return this;
   }
 
@@ -154,7 +161,8 @@ public final class Recording implements AutoCloseable {
       deployment.close();
     }
     Plan plan =
-        Planner.plan(code, Map.of(), submission.inputs(), submission.outputs(), parallelism);
+        Planner.plan(
+            code, submission.parameters(), submission.inputs(), submission.outputs(), parallelism);
     long attempt = history.attempt() + 1;
     boolean upgraded = attempt > 1 && !history.version().submission().equals(submission);
     Plan restored = upgraded ? history.committed().plan() : null;
@@ -238,6 +246,16 @@ public final class Recording implements AutoCloseable {
   /** Commits and lists the epoch once the tasks have handled this many more events. */
   public Recording commitAfter(long count) throws Exception {
     return awaitEvents(count).cut();
+  }
+
+  /** Commits epochs until all but the followed folder's source have come to their end. */
+  public Recording commitToTheEnd() throws Exception {
+    do {
+      Thread.sleep(20);
+      cut();
+    } while (history.snapshots().stream()
+        .anyMatch(it -> !it.drained() && !it.operator().equals("in")));
+    return this;
   }
 
   /** Waits until the tasks have handled this many events in the epoch. */

@@ -8,6 +8,8 @@ import dev.reprise.capture.log.OutsideReadings.Question;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.codec.Codecs;
+import dev.reprise.data.codec.Shape;
 import dev.reprise.data.json.JsonLines;
 import dev.reprise.data.json.LineReader;
 import dev.reprise.data.json.LineWriter;
@@ -90,6 +92,7 @@ public final class DeclaredLookup<Q, A> implements Lookup<Q, A> {
 
   private final LineWriter<Q> questions;
   private final LineReader<A> answers;
+  private final Shape answerShape;
   private final ByteWriter out = new ByteWriter();
   private final ByteReader in = new ByteReader();
 
@@ -98,6 +101,7 @@ public final class DeclaredLookup<Q, A> implements Lookup<Q, A> {
     this.opener = opener;
     this.questions = JsonLines.writer(settings.questionType);
     this.answers = JsonLines.reader(settings.answerType);
+    this.answerShape = Shape.of(Codecs.of(settings.answerType).schema());
   }
 
   @Override
@@ -115,6 +119,11 @@ public final class DeclaredLookup<Q, A> implements Lookup<Q, A> {
       results.add(decode(outside.answer(this, question)));
     }
     return results;
+  }
+
+  /** A field of the answer's type that a recorded answer lacks, or null. */
+  @Nullable String missingIn(Answer recorded) {
+    return AnswerFields.missing(answerShape, recorded);
   }
 
   private Outside outside() {

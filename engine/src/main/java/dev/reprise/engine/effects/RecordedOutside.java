@@ -18,10 +18,18 @@ public final class RecordedOutside extends Outside {
   /** Production's clock would have moved long before. */
   private static final long MOST_READS_OF_ONE_TICK = 100_000_000;
 
+  /** Has answers for the questions that production's event did not ask, or not in full. */
+  @FunctionalInterface
+  public interface Supply {
+    /** {@code missing} names a field that the code wants, and that a recorded answer lacks. */
+    @Nullable Answer to(Question question, Function<Answer, @Nullable String> missing);
+  }
+
   private record Place(long event, Question question) {}
 
   private final Map<Place, Answer> answers = new HashMap<>();
-  private Function<Question, @Nullable Answer> supplied = _ -> null;
+  private @Nullable Supply supplied;
+  private boolean takesOlderAnswers;
   private LongSupplier events = () -> -1;
   private OutsideReadings readings = OutsideReadings.NONE;
   private @Nullable UnansweredCall unanswered;
@@ -40,7 +48,19 @@ public final class RecordedOutside extends Outside {
 
   /** Takes answers for questions that production did not ask. */
   public void supply(Function<Question, @Nullable Answer> more) {
+    supplied = (question, _) -> more.apply(question);
+  }
+
+  /** The same, from one that may have only recorded answers itself. */
+  public void supply(Supply more) {
     supplied = more;
+  }
+
+  /**
+   * Lets a recorded answer lack fields if no other is supplied, as a test that was approved may.
+   */
+  public void takeOlderAnswers() {
+    takesOlderAnswers = true;
   }
 
   /**
@@ -95,8 +115,20 @@ public final class RecordedOutside extends Outside {
   @Override
   protected Answer answer(DeclaredLookup<?, ?> lookup, Question question) {
     long event = event();
-    Answer answer = answers.get(new Place(event, question));
-    answer = answer == null ? supplied.apply(question) : answer;
+    Answer recorded = answers.get(new Place(event, question));
+    String missing = recorded == null || supplied == null ? null : lookup.missingIn(recorded);
+    if (recorded != null && missing == null) {
+      return recorded;
+    }
+    Answer answer = supplied == null ? null : supplied.to(question, lookup::missingIn);
+    if (answer == null && recorded != null) {
+      if (takesOlderAnswers) {
+        return recorded;
+      }
+      throw refuse(
+          "asked " + question + ", for an answer with the field " + missing,
+          "got an answer without it");
+    }
     if (answer == null) {
       List<String> others =
           readings.asked().stream()

@@ -136,6 +136,21 @@ public final class InputPacer {
     return source;
   }
 
+  /** Whether it cuts any batch. */
+  public boolean cuts() {
+    return delay != NEVER;
+  }
+
+  /** Whether the pieces that another gave out could be too long for this one's operator. */
+  public boolean cutsFinerThan(InputPacer other) {
+    return cuts()
+        && (delay != other.delay
+            || lifetime != other.lifetime
+            || (hasTimers && !other.hasTimers)
+            || (everyTime && !other.everyTime)
+            || (keepsOrder && !other.keepsOrder));
+  }
+
   /**
    * Takes the next batch, once the last has been given out.
    *

@@ -35,6 +35,9 @@ final class Departures implements Closeable {
     @Nullable ChangedLines lines;
     boolean recorded;
 
+    /** Whether its consumer could tell the watermark between two of the task's records. */
+    boolean followsTimes;
+
     /** What is left of the step's bytes. Production's are there only for a sink. */
     Bytes was = Bytes.EMPTY;
 
@@ -63,16 +66,19 @@ final class Departures implements Closeable {
   private int passed;
 
   private boolean differed;
-  private Stand stand = new Stand(Long.MIN_VALUE, Long.MIN_VALUE, false, Long.MIN_VALUE);
+  private Stand stand = Stand.awake(Long.MIN_VALUE, Long.MIN_VALUE);
 
   /** The task's clock. */
   long clock;
 
-  /** How far a source's watermark is behind its records, or 0. */
+  /** How far the task's watermark is at least behind its records, or 0. */
   long delay;
 
   /** Whether the records' times alone decide that watermark. */
   boolean alone;
+
+  /** The highest watermark that those times can imply. */
+  long reached = Long.MAX_VALUE;
 
   /** Either task is null if only the other side has it. */
   Departures(EpochRun epoch, Plan.@Nullable Task was, Plan.@Nullable Task is) {
@@ -98,6 +104,9 @@ final class Departures implements Closeable {
           way.lines = epoch.lines(is, route.target(), recorded[number], number);
         } else if (wiring.runs(route.consumer().operator())) {
           way.channel = traffic.channel(is, number);
+          way.followsTimes =
+              is.operator().kind() == Plan.Kind.SOURCE
+                  || route.consumer().operator().kind() == Plan.Kind.PROCESS;
         }
       }
     }
@@ -232,22 +241,35 @@ final class Departures implements Closeable {
       way.lines.compare(was, replaced, is, count);
     } else if (way.channel != null) {
       long time = replaced == 0 ? Event.first(is).time() : Long.MAX_VALUE;
-      boolean leads = alone && time - delay > Math.min(stand.was(), stand.is());
+      long lag = way.followsTimes ? delay : 0;
+      boolean leads = alone && (!way.recorded || time - lag > Math.min(stand.was(), stand.is()));
       way.channel.add(
-          new Sent(replaced, count, holder.hold(is), clock, due(time), leads ? delay : 0));
+          new Sent(
+              replaced,
+              count,
+              holder.hold(is),
+              clock,
+              due(time - lag, leads && lag > 0),
+              leads ? lag : 0,
+              reached));
     }
   }
 
   /** Production's watermarks of this step may have been sent before the record, up to its time. */
-  private long due(long time) {
+  private long due(long time, boolean leads) {
     long later = stand.was() == Long.MAX_VALUE ? Long.MAX_VALUE : stand.was() + 1;
-    return Math.max(later, Math.min(step.result().watermark(), time - delay));
+    // A task that fired its timers between added records is ahead of production's step.
+    long ahead = leads && reached != Long.MAX_VALUE ? reached : Long.MIN_VALUE;
+    return Math.max(later, Math.min(Math.max(step.result().watermark(), ahead), time));
   }
 
   /** Tells every channel the watermark that production had emitted by now, and the task's own. */
-  void stand(long was, long is, boolean idle) {
-    if (was != stand.was() || is != stand.is() || idle != stand.idle()) {
-      stand = new Stand(was, is, idle, clock);
+  void stand(Stand next) {
+    if (next.was() != stand.was()
+        || next.is() != stand.is()
+        || next.idle() != stand.idle()
+        || next.owedAfter() != stand.owedAfter()) {
+      stand = next;
       for (Departure way : all) {
         if (way.channel != null) {
           way.channel.add(stand);

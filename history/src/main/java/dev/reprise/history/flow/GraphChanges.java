@@ -1,5 +1,6 @@
 package dev.reprise.history.flow;
 
+import dev.reprise.capture.log.LogHeader;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.upgrade.StateUpgrade;
 import dev.reprise.replay.bundle.Plurals;
@@ -19,6 +20,11 @@ final class GraphChanges {
   private final Set<String> unordered = new TreeSet<>();
   private boolean looksUp;
 
+  /** The last epochs in which other code met a log of release 0.2.0, and one of release 0.3.0. */
+  private long byOldRules;
+
+  private long byNewerRules;
+
   void note(Wiring wiring, Dataflow dataflow) {
     looksUp |= dataflow.hasLookups();
     reformatted.addAll(OutputFormats.changed(wiring.was, wiring.is));
@@ -35,6 +41,19 @@ final class GraphChanges {
         retyped.add(operator.name());
       }
     }
+  }
+
+  /** Other code ran an epoch that production ran by the rules of this log. */
+  void noteRules(long epoch, LogHeader production) {
+    if (production.hasOldRules()) {
+      byOldRules = epoch;
+    } else if (production.rules() < LogHeader.RULES) {
+      byNewerRules = epoch;
+    }
+  }
+
+  long byOldRules() {
+    return byOldRules;
   }
 
   private static boolean sameState(Plan.Operator was, Plan.Operator is) {
@@ -73,6 +92,16 @@ final class GraphChanges {
         notes.add(
             "Where production had no %s, it started empty and took records in the order of their senders' clocks."
                 .formatted(it)));
+    if (byOldRules > 0) {
+      notes.add(
+          "Up to epoch %s the code ran by the rules of release 0.2.0, as production did. This release may give other results."
+              .formatted(byOldRules));
+    }
+    if (byNewerRules > 0) {
+      notes.add(
+          "Up to epoch %s production ran on an earlier release. The code ran by this release's rules, so a difference there may come from those."
+              .formatted(byNewerRules));
+    }
     if (looksUp) {
       notes.add("Lookups were given production's answers, so their clients were not tried.");
     }

@@ -6,6 +6,7 @@ import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Records;
+import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.history.flow.Passage.Sent;
 import dev.reprise.history.flow.Passage.Stand;
 import dev.reprise.replay.bundle.ItemCursor;
@@ -33,6 +34,17 @@ final class Inlet {
   long is;
   boolean idle;
 
+  /** The highest watermark, short of the end, that it has had. */
+  long last = Long.MIN_VALUE;
+
+  /** Whether its sender has nothing to read, though the log has yet to say so. */
+  boolean silent;
+
+  private boolean heard;
+
+  /** Whether it has held the watermark for results that production lacked, and not caught up. */
+  private boolean holding;
+
   private Queue<Passage> waiting = new ArrayDeque<>();
   private final Queue<Stand> stands = new ArrayDeque<>();
 
@@ -54,19 +66,22 @@ final class Inlet {
     this.recorded = recorded;
     this.was = was;
     this.is = is;
-    this.stand = new Stand(was, is, false, Long.MIN_VALUE);
+    this.stand = Stand.awake(was, is);
   }
 
   /** Takes an epoch's passages, and says whether any has no place in production's log. */
   boolean beginEpoch(Queue<Passage> sent) {
     waiting = sent;
     boolean unplaced = !recorded;
+    boolean quiet = !sent.isEmpty();
     for (Passage passage : sent) {
+      quiet &= passage instanceof Stand it && (it.idle() || it.is() == Long.MAX_VALUE);
       switch (passage) {
         case Stand next -> stands.add(next);
         case Sent some -> unplaced |= some.replaced() == 0;
       }
     }
+    silent = quiet && !heard;
     return unplaced;
   }
 
@@ -107,11 +122,15 @@ final class Inlet {
     hear(batch);
     feed.replacing(Rows.canonical(batch.records()), step.events(), step.firstEvent());
     is = Math.max(is, was);
+    last = Math.max(last, EndOfInput.last(is));
   }
 
   private void hear(LogEntry.Input batch) {
+
     idle = batch.channelWatermark() == Batch.IDLE;
     was = idle ? was : Math.max(was, batch.channelWatermark());
+    heard |= idle || was == Long.MAX_VALUE;
+    silent &= !heard;
   }
 
   private int replace(Sent sent, int wanted, long firstEvent, Feed feed) {
@@ -171,9 +190,9 @@ final class Inlet {
     }
     left -= count;
     open = new Bytes(rest.array(), end, rest.to());
-    if (sent.delay() > 0 && hasOwnTime()) {
+    if (sent.delay() > 0 && (sent.replaced() == 0 || hasOwnTime())) {
       for (var all = new Records().reset(rest.array(), rest.from(), end); all.next(); ) {
-        implied = Math.max(implied, all.time() - sent.delay());
+        implied = Math.max(implied, Math.min(all.time() - sent.delay(), sent.reached()));
       }
     }
     return new Bytes(rest.array(), rest.from(), end);
@@ -191,6 +210,7 @@ final class Inlet {
     stands.remove();
     stand = next;
     idle = recorded ? idle : next.idle();
+    last = Math.max(last, next.last());
   }
 
   /** Whether production's watermarks are no guide here, since the sender's differ from them. */
@@ -200,7 +220,20 @@ final class Inlet {
   }
 
   private void settle() {
-    is = Math.max(is, hasOwnTime() ? Math.max(stand.is(), implied) : was);
+    is = Math.max(is, Math.max(hasOwnTime() ? stand.is() : was, implied));
+    last = Math.max(last, EndOfInput.last(is));
+  }
+
+  /** How much of a watermark it allows, where production's passed it by as idle. */
+  long allowed(long watermark) {
+    long limit = idle ? Math.max(is, stand.owedAfter()) : holding ? is : Long.MAX_VALUE;
+    holding = limit < watermark;
+    return Math.min(limit, watermark);
+  }
+
+  /** The time after which its sender, if idle, has results that production lacked. */
+  long owedAfter() {
+    return idle ? stand.owedAfter() : Long.MAX_VALUE;
   }
 
   /**

@@ -6,11 +6,12 @@ import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.capture.log.Trace;
+import dev.reprise.data.batch.Rows;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.record.Records;
 import dev.reprise.engine.graph.Dataflow;
-import dev.reprise.engine.graph.Logic;
+import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.task.ClockTimerIndex;
 import dev.reprise.engine.task.InputPacer;
 import dev.reprise.engine.task.KeyedTask;
@@ -43,8 +44,6 @@ import org.jspecify.annotations.Nullable;
  * clock before the first batch that comes well after them.
  */
 final class KeyedRun extends TaskRun {
-  /** Production's own clock timers have fired so long after they were due. */
-  private static final long CLOCK_SLACK_MILLIS = 1000;
 
   private record Timer(Bytes key, long time) {}
 
@@ -58,6 +57,17 @@ final class KeyedRun extends TaskRun {
   private @Nullable ClockTimerIndex clockTimers;
   private @Nullable RecordedMerge merge;
   private @Nullable InputPacer pacer;
+  private @Nullable Capture capture;
+
+  /** Read only once the state has changed. */
+  private @Nullable ClockVisits clockVisits;
+
+  /** The number of production's next event. */
+  private long nextEvent;
+
+  /** Whether production cut its batches more coarsely than the code needs. */
+  private boolean cutsFiner;
+
   private boolean changed;
   private long visits;
 
@@ -100,31 +110,57 @@ final class KeyedRun extends TaskRun {
       Dataflow dataflow = player().dataflow();
       Wiring wiring = setting.wiring();
       from.tables().forEach(player()::load);
-      merge =
-          new RecordedMerge(
-              wiring, dataflow, self, production.watermark(), task().recordedWatermark());
       pacer =
           production.hasOldRules() ? null : new InputPacer(dataflow, wiring.is, self.operator());
+      cutsFiner = pacer != null && cutsFiner(pacer, production);
+      merge =
+          new RecordedMerge(
+              wiring,
+              dataflow,
+              self,
+              production.watermark(),
+              task().recordedWatermark(),
+              setting.isOtherCode() && pacer != null,
+              cutsFiner && requireNonNull(pacer).source() != null);
       clockTimers = task().hasClockTimers() ? from.clockTimerIndex(scratch::state) : null;
     }
     merge.beginEpoch(run.traffic());
     visits = 0;
+    nextEvent = 0;
+    capture = run.capture();
+    clockVisits = null;
+    // One task's results are in order of time if its input is, and so imply its watermark.
+    departures().alone =
+        setting.isOtherCode() && pacer != null && self.operator().parallelism() == 1;
+    departures().delay = departures().alone ? 1 : 0;
     ring(departures().clock);
+  }
+
+  private boolean cutsFiner(InputPacer own, LogHeader log) {
+    Dataflow production = setting.production();
+    return production != null
+        && own.cuts()
+        && (recorded == null
+            || log.rules() != setting.rules(log)
+            || own.cutsFinerThan(
+                new InputPacer(production, setting.wiring().was, recorded.operator())));
   }
 
   @Override
   void step(Step step, long clock, Frame next) throws IOException {
+    nextEvent = step.firstEvent();
     catchUp(clock);
     Departures out = departures();
     out.clock = clock;
     out.begin(step);
     switch (step.cause()) {
       case LogEntry.Input batch -> feed(step, merge().take(step, batch));
-      case LogEntry.Timers _ -> pairTimers(step, indexed(play(step)));
+      case LogEntry.Timers _ -> pairTimers(step, fired(play(step)));
       case LogEntry.DueKeys due -> visit(step, due);
       case LogEntry.Lines _ -> throw new Malformed("a keyed operator's log has a source's lines");
     }
     out.passUpTo(Long.MAX_VALUE);
+    nextEvent += step.events();
     changed |= out.differed();
 
     // Production had no timer left behind a watermark that it had just emitted.
@@ -160,27 +196,44 @@ final class KeyedRun extends TaskRun {
    */
   private void feed(Step step, LogEntry.Input batch) throws IOException {
     Feed feed = merge().feed;
-    if (pacer == null
-        || !(changed || merge().hasOwnTime())
-        || feed.count() == 0
-        || batch.watermark() > Logic.MAX_TIME) {
+    if (pacer == null || !pacer.cuts() || feed.count() == 0 || hasProductionsCuts(step)) {
       feed(step, batch, 0);
       return;
     }
     pacer.take(batch, task(), () -> merge().isAlone(batch.channel()));
-    int done = 0;
-    for (LogEntry.Cause cause; (cause = pacer.next(task(), true)) != null; ) {
-      if (cause instanceof LogEntry.DueKeys overdue) {
-        visitUnrecorded(overdue);
-      } else {
-        done += feed(step, cause, done);
+    for (int done = 0; pacer.hasMore(); ) {
+      switch (pacer.next(task(), true)) {
+        case null -> fireAllDue(batch.channel());
+        case LogEntry.DueKeys overdue -> visitUnrecorded(overdue);
+        case LogEntry.Cause piece -> done += feed(step, piece, done);
       }
     }
+  }
+
+  /** Whether the feed is a piece that production cut just as this task would. */
+  private boolean hasProductionsCuts(Step step) {
+    return !changed
+        && !cutsFiner
+        && !merge().hasOwnTime()
+        && (!setting.isOtherCode()
+            || (step.events() > 0
+                && Rows.canonical(step.inputs()).equals(Rows.canonical(merge().feed.records()))));
+  }
+
+  /** The empty batch makes a task that has just been built see that nothing is due. */
+  private void fireAllDue(int channel) throws IOException {
+    fire(task().watermark());
+    play(
+        unrecorded(
+            new LogEntry.Input(
+                channel, task().watermark(), task().recordedWatermark(), Bytes.EMPTY),
+            List.of()));
   }
 
   /** Plays the feed's records from one on, and returns how many the cause had. */
   private int feed(Step step, LogEntry.Cause cause, int first) throws IOException {
     Feed feed = merge().feed;
+    noteReached();
     Step played =
         indexed(play(new Step(0, 0, feed.numbers(first), cause, step.result(), List.of())));
     if (first == 0
@@ -231,6 +284,7 @@ final class KeyedRun extends TaskRun {
       if (clockTimers != null) {
         clockTimers.remove(due);
       }
+      noteReached();
       departures().addWhole(indexed(play(step)));
     }
   }
@@ -240,6 +294,7 @@ final class KeyedRun extends TaskRun {
     for (var keys = new ItemCursor(due.keys(), false); keys.hasNext(); keys.next()) {
       numbers.add(Long.MIN_VALUE + visits++);
     }
+    noteReached();
     departures().add(indexed(play(unrecorded(due, numbers))), _ -> -1);
   }
 
@@ -248,11 +303,26 @@ final class KeyedRun extends TaskRun {
     if (clockTimers == null || !changed) {
       return;
     }
-    for (LogEntry.DueKeys due; (due = clockTimers.take(clock - CLOCK_SLACK_MILLIS, 1)) != null; ) {
+    if (clockVisits == null) {
+      clockVisits = new ClockVisits(requireNonNull(capture), recorded);
+    }
+    long upTo = clockVisits.firedUpTo(nextEvent, clock);
+    for (LogEntry.DueKeys due; (due = clockTimers.take(upTo, 1)) != null; ) {
       departures().clock = Math.max(departures().clock, Event.first(due.keys()).time());
       visitUnrecorded(due);
       settle(true);
     }
+  }
+
+  /** The records that are sent next can't imply more than the watermark that the task has now. */
+  private void noteReached() {
+    departures().reached = Math.min(task().emittedWatermark(), task().lastWatermark());
+  }
+
+  /** The task's watermark follows its timers as they fire. */
+  private Step fired(Step timers) {
+    noteReached();
+    return indexed(timers);
   }
 
   private Step indexed(Step played) {
@@ -266,16 +336,37 @@ final class KeyedRun extends TaskRun {
   private void settle(boolean firing) throws IOException {
     boolean ownTime = merge().hasOwnTime();
     long upTo = ownTime ? task().watermark() : wasEmitted;
-    while ((firing || ownTime) && task().timersDue()) {
-      Step fired = played(() -> player().fireFirst(upTo, 0));
-      if (fired == null) {
-        break;
-      }
-      changed = true;
-      departures().add(indexed(fired), _ -> -1);
+    if (firing || ownTime) {
+      fire(upTo);
     }
-    isEmitted = Math.max(isEmitted, upTo);
+    // At the end of input, a task emits nothing past its last watermark until it has finished.
+    boolean ending =
+        setting.isOtherCode() && EndOfInput.is(task().watermark()) && upTo != Long.MAX_VALUE;
+    isEmitted = Math.max(isEmitted, ending ? Math.min(upTo, task().emittedWatermark()) : upTo);
     stand();
+  }
+
+  /** Fires timers for which production's log has no place. */
+  private void fire(long upTo) throws IOException {
+    for (Step timer;
+        task().timersDue() && (timer = played(() -> player().fireFirst(upTo, 0))) != null; ) {
+      changed = true;
+      departures().add(fired(timer), _ -> -1);
+    }
+  }
+
+  @Override
+  long lastWatermark() {
+    return task().lastWatermark();
+  }
+
+  @Override
+  long owedAfter() {
+    long own =
+        !changed
+            ? Long.MAX_VALUE
+            : clockTimers != null && !clockTimers.isEmpty() ? Long.MIN_VALUE : task().owedAfter();
+    return pacer == null ? Long.MAX_VALUE : Math.min(own, merge().owedAfter());
   }
 
   @Override

@@ -14,10 +14,28 @@ sealed interface Passage {
    *
    * @param due if they replace nothing, the first of production's watermarks that they must precede
    * @param delay if their own times raise the sender's watermark, how far that is behind them; or 0
+   * @param reached the highest watermark that their times can imply
    */
-  record Sent(int replaced, int count, Supplier<Bytes> records, long clock, long due, long delay)
+  record Sent(
+      int replaced,
+      int count,
+      Supplier<Bytes> records,
+      long clock,
+      long due,
+      long delay,
+      long reached)
       implements Passage {}
 
-  /** How the sender stands from here on: the watermark that it had in production, and its own. */
-  record Stand(long was, long is, boolean idle, long clock) implements Passage {}
+  /**
+   * How the sender stands from here on: the watermark that it had in production, and its own.
+   *
+   * @param owedAfter while it is idle, the time after which it has results that production lacked
+   * @param last at its end, its last watermark before that
+   */
+  record Stand(long was, long is, boolean idle, long owedAfter, long last, long clock)
+      implements Passage {
+    static Stand awake(long was, long is) {
+      return new Stand(was, is, false, Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE);
+    }
+  }
 }

@@ -2,8 +2,12 @@ package dev.reprise.history.flow;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.reprise.capture.log.LogHeader;
 import dev.reprise.data.host.Threads;
+import dev.reprise.engine.effects.RecordedDefaults;
+import dev.reprise.engine.effects.RecordedOutside;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.engine.task.TaskStart;
 import dev.reprise.history.lines.LineChanges;
@@ -19,8 +23,10 @@ import dev.reprise.replay.stored.Capture;
 import dev.reprise.replay.stored.StoredTape;
 import dev.reprise.runtime.UpgradeCheck;
 import dev.reprise.store.ReadAhead;
+import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.Closeable;
 import java.io.IOException;
@@ -58,12 +64,22 @@ public final class PipelineRun implements Closeable {
    * What to try.
    *
    * @param code null for the jar that each epoch ran
+   * @param jar the length and checksum of that code
    * @param answers has the parameters that replace each epoch's own
    */
-  public record Candidate(@Nullable PipelineCode code, Answers answers) {}
+  public record Candidate(
+      @Nullable PipelineCode code, @Nullable StoredObject jar, Answers answers) {
+    private boolean hasJar(StoredObject ran) {
+      return jar == null || (jar.length() == ran.length() && jar.crc32c() == ran.crc32c());
+    }
+  }
 
   /** The state of the whole pipeline after an epoch. Its runs are in the scratch store. */
-  public record Snapshots(Plan plan, List<TaskSnapshot> tasks) {}
+  public record Snapshots(Plan plan, List<TaskSnapshot> tasks) {
+    private List<TaskSnapshot> of(Plan.Task task) {
+      return tasks.stream().filter(it -> it.operator().equals(task.operator().name())).toList();
+    }
+  }
 
   private record Running(EpochRun epoch, List<CompletableFuture<?>> tasks) {}
 
@@ -88,6 +104,13 @@ public final class PipelineRun implements Closeable {
   private final List<Epoch> done = new ArrayList<>();
   private @Nullable Wiring wiring;
   private @Nullable Capture last;
+
+  /** Whether any epoch so far has run with another jar or other parameters than in production. */
+  private boolean isOtherCode;
+
+  /** Any header of the current attempt. */
+  private @Nullable LogHeader attemptLog;
+
   private volatile boolean closed;
   private final AtomicLong events = new AtomicLong();
 
@@ -142,14 +165,19 @@ public final class PipelineRun implements Closeable {
     PipelineCode code = candidate.code == null ? jars.of(capture) : candidate.code;
     Map<String, String> parameters = new TreeMap<>(capture.version().submission().parameters());
     parameters.putAll(candidate.answers.parameters());
-    Dataflow dataflow = Dataflow.of(code.get(), parameters);
+    LogHeader log = TaskRun.anyHeader(capture);
+    Dataflow dataflow = define(code, parameters, log);
     dataflow.parameterUse().refuseMisspelt(candidate.answers.parameters().keySet());
     var wires = new Wiring(capture.version(), dataflow, capture.epoch().operators());
     wiring = wires;
     graphs.note(wires, dataflow);
     Snapshots from = own == null ? new Snapshots(capture.startingPlan(), capture.starting()) : own;
     Snapshots usable = usable(from, wires.is, capture);
-    var setting = new TaskRun.Setting(wires, code, parameters, answers, drift);
+    Submission ran = capture.version().submission();
+    isOtherCode |= !parameters.equals(ran.parameters()) || !candidate.hasJar(ran.code());
+    Dataflow production = isOtherCode ? define(jars.of(capture), ran.parameters(), log) : null;
+    attemptLog = log;
+    var setting = new TaskRun.Setting(wires, code, parameters, answers, drift, production);
     for (Plan.Task task : wires.is.tasks()) {
       if (!wires.runs(task.operator())) {
         continue;
@@ -158,17 +186,25 @@ public final class PipelineRun implements Closeable {
       tasks.put(
           task.id(),
           task.operator().kind() == Plan.Kind.SOURCE
-              ? new SourceRun(setting, task, scratch)
+              ? new SourceRun(setting, task, from.of(task), scratch)
               : new KeyedRun(setting, start, own == null ? null : watermark(own, task), scratch));
     }
   }
 
+  /** Constants that are made now get production's zone and locale. */
+  private static Dataflow define(PipelineCode code, Map<String, String> parameters, LogHeader log) {
+    var outside = new RecordedOutside(log);
+    outside.enter();
+    try (var _ = new RecordedDefaults(log).enter()) {
+      return Dataflow.of(code.get(), parameters);
+    } finally {
+      outside.leave();
+    }
+  }
+
   private static @Nullable Long watermark(Snapshots snapshots, Plan.Task task) {
-    return snapshots.tasks.stream()
-        .filter(it -> it.operator().equals(task.operator().name()))
-        .map(TaskSnapshot::watermark)
-        .max(Long::compare)
-        .orElse(null);
+    long[] all = snapshots.of(task).stream().mapToLong(TaskSnapshot::watermark).toArray();
+    return all.length == 0 ? null : EndOfInput.resumed(all);
   }
 
   /** The snapshots of the operators that have state, which must be such as an upgrade accepts. */
@@ -217,6 +253,9 @@ public final class PipelineRun implements Closeable {
       if (capture.epoch().operators().contains(task.operator().name())) {
         jobs.add(CompletableFuture.runAsync(job(() -> withdrawAll(epoch, task)), threads));
       }
+    }
+    if (isOtherCode) {
+      graphs.noteRules(capture.epoch().number(), requireNonNull(attemptLog));
     }
     running.add(new Running(epoch, jobs));
     last = capture;
@@ -302,6 +341,11 @@ public final class PipelineRun implements Closeable {
   public List<String> unfed() {
     Wiring wires = requireNonNull(wiring);
     return wires.is.operators().stream().filter(wires::isUnfed).map(Plan.Operator::name).toList();
+  }
+
+  /** The last epoch in which other code had to run by the rules of release 0.2.0, or else 0. */
+  public long lastByOldRules() {
+    return graphs.byOldRules();
   }
 
   /** The epochs that every task has run to their end. */

@@ -61,7 +61,12 @@ final class RecordedAnswers {
   }
 
   /** The answer, or null once {@code whyNone} has been told why there is none. */
-  @Nullable Answer to(Question question, long epoch, long clock, Consumer<String> whyNone) {
+  @Nullable Answer to(
+      Question question,
+      long epoch,
+      long clock,
+      Function<Answer, @Nullable String> missing,
+      Consumer<String> whyNone) {
     Answer supplied = given.to(question);
     if (supplied != null) {
       return supplied;
@@ -69,17 +74,22 @@ final class RecordedAnswers {
     Answer before =
         nearest(question, epochs.headMap(epoch, true).reversed(), it -> it.floorEntry(clock));
     Answer after = nearest(question, epochs.tailMap(epoch, true), it -> it.ceilingEntry(clock));
-    if (before != null && after != null && !before.body().equals(after.body())) {
+    Answer nearest = before == null ? after : before;
+    String lacking = nearest == null ? null : missing.apply(nearest);
+    if (lacking != null) {
+      whyNone.accept("production's answer has no field " + lacking);
+      return null;
+    } else if (before != null && after != null && !before.body().equals(after.body())) {
       whyNone.accept(
           "production was told %s before that moment and %s after it"
               .formatted(before.text(), after.text()));
       return null;
-    } else if (before == null && after == null) {
+    } else if (nearest == null) {
       whyNone.accept("production got no answer to that in these epochs");
       return null;
     }
     borrowed.incrementAndGet();
-    return before == null ? after : before;
+    return nearest;
   }
 
   private @Nullable Answer nearest(

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.task.TableCopies;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.store.Damaged;
@@ -45,8 +46,26 @@ final class RecordedMerge {
   private long is;
   private long clock;
 
-  /** Starts at production's watermark and the task's own. */
-  RecordedMerge(Wiring wiring, Dataflow dataflow, Plan.Task task, long was, long is) {
+  private final boolean ownEnd;
+  private final boolean skipsSilent;
+
+  /**
+   * Starts at production's watermark and the task's own.
+   *
+   * @param ownEnd whether the last watermark before the end may be another than production's
+   * @param skipsSilent whether the task, unlike production's, would wait to hear which of a
+   *     source's tasks have nothing to read
+   */
+  RecordedMerge(
+      Wiring wiring,
+      Dataflow dataflow,
+      Plan.Task task,
+      long was,
+      long is,
+      boolean ownEnd,
+      boolean skipsSilent) {
+    this.ownEnd = ownEnd;
+    this.skipsSilent = skipsSilent;
     this.was = was;
     this.is = is;
     Set<Integer> timeless =
@@ -55,7 +74,13 @@ final class RecordedMerge {
     for (int number = 0; number < channels.size(); number++) {
       Plan.Channel channel = channels.get(number);
       int recorded = wiring.recordedChannel(channel);
-      var inlet = new Inlet(number, channel, recorded != Wiring.NONE, was, is);
+      var inlet =
+          new Inlet(
+              number,
+              channel,
+              recorded != Wiring.NONE,
+              EndOfInput.plain(was),
+              EndOfInput.plain(is));
       boolean runs = wiring.runs(channel.producer().operator());
       if (inlet.recorded) {
         byRecordedChannel.put(recorded, inlet);
@@ -126,19 +151,36 @@ final class RecordedMerge {
   }
 
   private LogEntry.Input input(int channel) {
-    is = Math.max(is, lowestWatermark());
-    return new LogEntry.Input(channel, is, is, feed.records());
+    long lowest = lowestWatermark();
+    for (Inlet inlet : timed) {
+      lowest = inlet.allowed(lowest);
+    }
+    if (!EndOfInput.is(lowest)) {
+      is = Math.max(is, lowest);
+    } else if (!EndOfInput.is(is)) {
+      is = ownEnd ? EndOfInput.after(lastWatermark()) : was;
+    }
+    return new LogEntry.Input(channel, EndOfInput.plain(is), is, feed.records());
+  }
+
+  private long lastWatermark() {
+    return timed.stream().mapToLong(it -> it.last).reduce(is, Math::max);
   }
 
   /** Of production's channels, those count that could have been holding its watermark back. */
   private long lowestWatermark() {
+    long production = EndOfInput.plain(was);
     boolean asRecorded = true;
     boolean counted = false;
     long lowest = Long.MAX_VALUE;
     long highestIdle = Long.MIN_VALUE;
     for (Inlet inlet : timed) {
-      asRecorded &= inlet.recorded && inlet.is == inlet.was;
-      if (inlet.recorded ? inlet.was == was || (inlet.was > was && !inlet.idle) : !inlet.idle) {
+      boolean skipped = skipsSilent && inlet.silent;
+      asRecorded &= inlet.recorded && inlet.is == inlet.was && !skipped;
+      if (!skipped
+          && (inlet.recorded
+              ? inlet.was == production || (inlet.was > production && !inlet.idle)
+              : !inlet.idle)) {
         counted = true;
         lowest = Math.min(lowest, inlet.is);
       } else {
@@ -146,14 +188,25 @@ final class RecordedMerge {
       }
     }
     if (asRecorded) {
-      return was;
+      return production;
     }
-    return counted && (lowest < Long.MAX_VALUE || !isIdle()) ? lowest : highestIdle;
+    return counted && (lowest < Long.MAX_VALUE || !isWaiting()) ? lowest : highestIdle;
+  }
+
+  /** Whether a channel that is not counted has yet to end. */
+  private boolean isWaiting() {
+    return isIdle() || timed.stream().anyMatch(it -> it.silent && it.is != Long.MAX_VALUE);
+  }
+
+  /** The time after which idle senders have results that production lacked. */
+  long owedAfter() {
+    return timed.stream().mapToLong(Inlet::owedAfter).reduce(Long.MAX_VALUE, Math::min);
   }
 
   /** Whether the task's watermark is not the one that production had at this point. */
   boolean hasOwnTime() {
-    return is != was;
+    // A log of release 0.3.0 does not say which watermark was the last.
+    return is != was && EndOfInput.plain(is) != was;
   }
 
   boolean isIdle() {
@@ -170,6 +223,6 @@ final class RecordedMerge {
   /** Whether no other channel holds the watermark back. */
   boolean isAlone(int channel) {
     return timed.stream()
-        .allMatch(it -> it.number == channel || it.idle || it.is == Long.MAX_VALUE);
+        .allMatch(it -> it.number == channel || it.silent || it.idle || it.is == Long.MAX_VALUE);
   }
 }

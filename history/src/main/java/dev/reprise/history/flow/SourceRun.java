@@ -16,6 +16,7 @@ import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +25,19 @@ final class SourceRun extends TaskRun {
   /** A source has none, but a player wants one. */
   private final KeyedState state;
 
-  SourceRun(Setting setting, Plan.Task self, Scratch scratch) {
+  private long last;
+
+  /** Whether the run starts it from positions whose watermarks are not production's. */
+  private boolean restartsElsewhere;
+
+  /** {@code restored} has the snapshots of its operator. */
+  SourceRun(Setting setting, Plan.Task self, List<TaskSnapshot> restored, Scratch scratch) {
     super(setting, self);
+    this.last =
+        restored.stream()
+            .map(TaskSnapshot::lastWatermark)
+            .filter(Objects::nonNull)
+            .reduce(Long.MIN_VALUE, Math::max);
     int groups = setting.wiring().is.keyGroups();
     this.state = scratch.state(groups, 0, groups - 1, List.of());
   }
@@ -41,13 +53,19 @@ final class SourceRun extends TaskRun {
 
   @Override
   Start start(LogHeader production) {
-    long watermark = isEmitted == wasEmitted ? production.watermark() : isEmitted;
-    return new Start(
-        watermark, watermark, setting.drift().own(self.operator(), production.positions()));
+    List<Position> positions = setting.drift().own(self.operator(), production.positions());
+    restartsElsewhere = !hasPlayed() && !positions.equals(production.positions());
+    // After a restart, a source's watermark follows from its positions alone.
+    long watermark =
+        restartsElsewhere
+            ? Long.MIN_VALUE
+            : isEmitted == wasEmitted ? production.watermark() : isEmitted;
+    return new Start(watermark, watermark, positions);
   }
 
   @Override
   void begin(EpochRun run, LogHeader production) {
+    isEmitted = restartsElsewhere ? task().emittedWatermark() : isEmitted;
     if (player().dataflow().stage(self.operator().name()).logic() instanceof Logic.Source<?> it
         && it.eventTime() != null) {
       departures().delay = it.eventTime().watermarkDelay();
@@ -73,6 +91,17 @@ final class SourceRun extends TaskRun {
   void end(EpochRun run, LogEntry.@Nullable Trailer trailer) throws IOException {
     List<Position> was = run.capture().closing(requireNonNull(recorded)).positions();
     setting.drift().note(self.operator(), was, task().positions());
+    last = lastWatermark();
+  }
+
+  @Override
+  long lastWatermark() {
+    return Math.max(last, task().lastWatermark());
+  }
+
+  @Override
+  long owedAfter() {
+    return Long.MAX_VALUE;
   }
 
   @Override
@@ -96,7 +125,7 @@ final class SourceRun extends TaskRun {
             false,
             was.deleted(),
             was.readAgain(),
-            was.lastWatermark(),
+            this.last == Long.MIN_VALUE ? null : this.last,
             0));
   }
 

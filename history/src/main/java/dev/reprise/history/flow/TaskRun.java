@@ -9,6 +9,7 @@ import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.Origin;
 import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.data.bytes.Malformed;
+import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.task.EventFailed;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.bundle.Frame;
@@ -28,18 +29,33 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One task of the code that is tried, through the epochs of one of production's attempts. */
 abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedRun {
-  /** What the tasks of an attempt share. */
+  /**
+   * What the tasks of an attempt share.
+   *
+   * @param production what production's code built, or null if the run has had no other code so far
+   */
   record Setting(
       Wiring wiring,
       Supplier<PipelineDefinition> code,
       Map<String, String> parameters,
       RecordedAnswers answers,
-      Drift drift) {}
+      Drift drift,
+      @Nullable Dataflow production) {
+    boolean isOtherCode() {
+      return production != null;
+    }
+
+    /** Other code runs as this release would run it, unless the log is too old to allow that. */
+    int rules(LogHeader recorded) {
+      return isOtherCode() && !recorded.hasOldRules() ? LogHeader.RULES : recorded.rules();
+    }
+  }
 
   final Setting setting;
   final Plan.Task self;
@@ -79,6 +95,12 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
   abstract void end(EpochRun run, LogEntry.@Nullable Trailer trailer) throws IOException;
 
   abstract boolean isIdle();
+
+  /** The time after which it has results that production lacked, were it to stay idle. */
+  abstract long owedAfter();
+
+  /** The highest watermark that it has had, short of the end. */
+  abstract long lastWatermark();
 
   /** The task as the last epoch left it. */
   abstract CompletableFuture<TaskSnapshot> snapshot(Capture last) throws IOException;
@@ -123,11 +145,15 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
     return requireNonNull(tape.next());
   }
 
-  /** A new operator takes its zone and its clock from another, and has a seed of its own. */
-  private LogHeader headerOfNew(Capture capture) throws IOException {
+  static LogHeader anyHeader(Capture capture) throws IOException {
     TaskLog any = capture.logs().getFirst();
     Plan.Task task = capture.plan().tasks(any.operator()).get(any.task());
-    LogHeader other = new StepReader(capture, task).opening().header();
+    return new StepReader(capture, task).opening().header();
+  }
+
+  /** A new operator takes its zone and its clock from another, and has a seed of its own. */
+  private LogHeader headerOfNew(Capture capture) throws IOException {
+    LogHeader other = anyHeader(capture);
     Origin origin = other.origin();
     return new LogHeader(
         other.pipeline(),
@@ -144,7 +170,7 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
         other.environment(),
         origin == null
             ? null
-            : new Origin(origin.seedHigh(), origin.seedLow() + 1 + self.id(), origin.clock(), true),
+            : new Origin(origin.clock(), origin.seedHigh(), origin.seedLow() + 1 + self.id(), true),
         other.rules());
   }
 
@@ -164,14 +190,16 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
             production.captured(),
             production.environment(),
             production.origin(),
-            production.rules()),
+            setting.rules(production)),
         setting.wiring.is);
   }
 
-  private OutsideReadings.@Nullable Answer answer(OutsideReadings.Question question) {
+  private OutsideReadings.@Nullable Answer answer(
+      OutsideReadings.Question question,
+      Function<OutsideReadings.Answer, @Nullable String> missing) {
     try {
       return setting.answers.to(
-          question, epoch, departures().clock, why -> unanswered = asking(question, why));
+          question, epoch, departures().clock, missing, why -> unanswered = asking(question, why));
     } catch (UncheckedIOException e) {
       unread = e; // The code may catch it.
       throw e;
@@ -228,7 +256,16 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
 
   /** Tells the task's consumers how it stands. */
   final void stand() {
-    departures().stand(wasEmitted, isEmitted, isIdle());
+    boolean idle = isIdle();
+    departures()
+        .stand(
+            new Passage.Stand(
+                wasEmitted,
+                isEmitted,
+                idle,
+                idle ? owedAfter() : Long.MAX_VALUE,
+                isEmitted == Long.MAX_VALUE ? lastWatermark() : Long.MIN_VALUE,
+                departures().clock));
   }
 
   final long epoch() {

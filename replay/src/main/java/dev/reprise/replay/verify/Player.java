@@ -3,12 +3,12 @@ package dev.reprise.replay.verify;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
-import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.capture.log.Trace;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.record.Keys;
+import dev.reprise.engine.effects.RecordedDefaults;
 import dev.reprise.engine.effects.RecordedOutside;
 import dev.reprise.engine.effects.UnansweredCall;
 import dev.reprise.engine.graph.Dataflow;
@@ -33,7 +33,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +57,7 @@ public final class Player {
   private final KeyedState state;
   private final Task task;
   private final RecordedOutside outside;
+  private final RecordedDefaults defaults;
   private final ClassLoader loader;
   private final @Nullable StateUpgrade upgrade;
   private final ByteWriter dueKey = new ByteWriter();
@@ -79,11 +79,15 @@ public final class Player {
     this.state = state;
     this.production = new Describer(opening.plan(), opening.task(), opening.header().hasOldRules());
     this.outside = new RecordedOutside(header);
+    this.defaults = new RecordedDefaults(header);
     if (code instanceof Answers.Supplied supplied) {
       outside.supply(supplied.answers()::to);
+      if (supplied.answers().takesOlderAnswers()) {
+        outside.takeOlderAnswers();
+      }
     }
     outside.enter(); // Constants that are made now get production's zone and locale.
-    try {
+    try (var _ = defaults.enter()) {
       this.dataflow =
           before != null && before.opening.header().attempt() == header.attempt()
               ? before.dataflow
@@ -231,7 +235,7 @@ public final class Player {
     ClassLoader own = thread.getContextClassLoader();
     thread.setContextClassLoader(loader);
     outside.enter();
-    try {
+    try (var _ = defaults.enter()) {
       task.apply(cause);
       UnansweredCall caught = outside.unanswered();
       if (caught != null) {
@@ -257,7 +261,7 @@ public final class Player {
   }
 
   /** Takes answers for questions that production's event did not ask. */
-  public void supply(Function<OutsideReadings.Question, OutsideReadings.@Nullable Answer> answers) {
+  public void supply(RecordedOutside.Supply answers) {
     outside.supply(answers);
   }
 

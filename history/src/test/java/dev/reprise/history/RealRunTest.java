@@ -1,0 +1,160 @@
+package dev.reprise.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.Stage;
+import dev.reprise.replay.Answers;
+import dev.reprise.replay.Progress;
+import dev.reprise.replay.Recording;
+import dev.reprise.replay.sample.Bank;
+import dev.reprise.store.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * The corrected output of one ordered input is that of a real run of the fix, whatever it changes.
+ */
+class RealRunTest {
+  private static final int LINES = 4_000;
+  private static final List<String> STAGES =
+      List.of("none", "none", "thin 3", "thin 5", "quiet 15", "quiet 40", "window 25");
+
+  @TempDir Path dir;
+
+  static Stream<Arguments> fixes() {
+    Stream<Arguments> known =
+        Stream.of(
+                "b=quiet 15 > a=thin 3,b=quiet 15",
+                "a=thin 3 > a=thin 3,b=quiet 15",
+                "a=window 25 > a=window 25,b=quiet 40",
+                "a=thin 3 > a=quiet 15",
+                "a=quiet 15,lag=7,least=30 > a=quiet 15",
+                "a=quiet 15,least=90 > a=quiet 15",
+                "a=quiet 15,b=quiet 40,least=50 > a=quiet 40,b=quiet 15",
+                "a=quiet 15,b=window 25 > a=quiet 15,b=window 25,lag=300")
+            .flatMap(it ->
+                Stream.of(1, 2)
+                    .filter(width -> width == 1 || !it.contains("b="))
+                    .map(width -> Arguments.of(it, width)));
+    return Stream.concat(
+        known,
+        IntStream.range(0, Integer.getInteger("real-runs", 4)).mapToObj(RealRunTest::randomFix));
+  }
+
+  /**
+   * With two tasks, only an operator that reads the source has an order that is always the same.
+   */
+  private static Arguments randomFix(int seed) {
+    var random = new SplittableRandom(seed);
+    int width = random.nextInt(4) == 0 ? 2 : 1;
+    Map<String, List<String>> choices =
+        new TreeMap<>(Map.of("least", List.of("0", "30", "90"), "lag", List.of("0", "7", "300")));
+    (width == 1 ? List.of("a", "b", "c") : List.of("a")).forEach(it -> choices.put(it, STAGES));
+    List<String> bug = new ArrayList<>();
+    List<String> fix = new ArrayList<>();
+    choices.forEach((name, values) -> {
+      bug.add(name + "=" + values.get(random.nextInt(values.size())));
+      fix.add(
+          random.nextInt(5) < 3
+              ? bug.getLast()
+              : name + "=" + values.get(random.nextInt(values.size())));
+    });
+    // With a lag, a timer's results are out of order among the records, and the next operator's
+    // depend on speed.
+    if (String.join(",", fix).matches(".*=quiet.*=quiet.*")) {
+      fix.add("lag=0");
+    }
+    return Arguments.of(String.join(",", bug) + " > " + String.join(",", fix), width);
+  }
+
+  @ParameterizedTest
+  @MethodSource("fixes")
+  void theCorrectedOutputIsThatOfARealRun(String change, int width) throws Exception {
+    Map<String, String> bug = parameters(change.split(" > ", -1)[0]);
+    Map<String, String> fix = parameters(change.split(" > ", -1)[1]);
+    var random = new Random(1);
+    Path file = Files.createDirectory(dir.resolve("file"));
+    Files.write(
+        file.resolve("a.jsonl"),
+        IntStream.range(0, LINES)
+            .mapToObj(i ->
+                new String(
+                    Json.bytes(
+                        new Bank.Payment(i, "a" + random.nextInt(12), "", i, random.nextInt(100))),
+                    UTF_8))
+            .toList());
+
+    try (var production = start("production", bug, file + "?rate=20000", width);
+        var real = start("real", fix, file.toString(), width)) {
+      production.commitAfter(LINES / 4).start(width, operators(bug)).commitToTheEnd().stop();
+      real.commitToTheEnd().stop();
+
+      assertThat(attempt(production, Map.of("unused", "")).toString()).startsWith("identical");
+      attempt(production, fix);
+      Map<String, Integer> surplus = new TreeMap<>();
+      new Published(production)
+          .corrected(dir.resolve("corrections"))
+          .lines("running")
+          .forEach(it -> surplus.merge(it, 1, Integer::sum));
+      new Published(real).lines("running").forEach(it -> surplus.merge(it, -1, Integer::sum));
+      surplus.values().removeIf(it -> it == 0);
+      assertThat(surplus.entrySet().stream().limit(6))
+          .as(
+              "%s of %s lines, with %s at %s",
+              surplus.size(), new Published(real).lines("running").size(), change, width)
+          .isEmpty();
+    }
+  }
+
+  private static Map<String, String> parameters(String text) {
+    Map<String, String> all =
+        new HashMap<>(Map.of("a", "none", "b", "none", "c", "none", "least", "0", "lag", "0"));
+    for (String pair : text.split(",", -1)) {
+      all.put(pair.substring(0, pair.indexOf('=')), pair.substring(pair.indexOf('=') + 1));
+    }
+    return all;
+  }
+
+  private Recording start(String name, Map<String, String> parameters, String input, int width)
+      throws IOException {
+    return new Recording(dir.resolve(name), 1)
+        .set(parameters)
+        .use(Stages.class, Map.of("file", input))
+        .start(width, operators(parameters));
+  }
+
+  private static Set<String> operators(Map<String, String> parameters) {
+    return Dataflow.of(new Stages(), parameters).stages().stream()
+        .map(Stage::name)
+        .collect(toSet());
+  }
+
+  private Trial attempt(Recording run, Map<String, String> parameters) throws Exception {
+    Files.deleteIfExists(dir.resolve("corrections"));
+    return Trial.run(
+        run.store,
+        Recording.NAME,
+        new Trial.Subject(null, new Answers().set(parameters)),
+        EpochRange.fromEpoch(1),
+        dir.resolve("corrections"),
+        Progress.NONE);
+  }
+}

@@ -1,0 +1,89 @@
+package dev.reprise.history;
+
+import dev.reprise.api.Aggregate;
+import dev.reprise.api.Flow;
+import dev.reprise.api.Pipeline;
+import dev.reprise.api.Windows;
+import dev.reprise.replay.sample.Bank;
+import dev.reprise.replay.sample.Bank.Payment;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Up to three operators on one ordered file, each chosen by a parameter. Their lines show their
+ * timers and watermarks, and depend on nothing but the file, so a real run is the model for a
+ * trial.
+ */
+public class Stages extends Bank {
+  @Override
+  public void define(Pipeline pipeline) {
+    var none = pipeline.read("in", Payment.class).untimed();
+    List.of("large", "posted", "turnover").forEach(none::writeTo);
+    var _ = pipeline.parameter("unused", "");
+    long least = Long.parseLong(pipeline.parameter("least", "0"));
+    Flow<Payment> flow =
+        pipeline
+            .read("file", Payment.class)
+            .eventTime(
+                Payment::ts, Duration.ofMillis(Long.parseLong(pipeline.parameter("lag", "0"))))
+            .filter(it -> it.amount() >= least);
+    for (String name : List.of("a", "b", "c")) {
+      String[] stage = pipeline.parameter(name, "none").split(" ", -1);
+      flow = stage(flow, name, stage[0], stage.length == 1 ? 0 : Long.parseLong(stage[1]));
+    }
+    flow.writeTo("running");
+  }
+
+  private static Flow<Payment> stage(Flow<Payment> flow, String name, String kind, long number) {
+    return switch (kind) {
+      case "none" -> flow;
+      case "thin" ->
+          flow.keyBy(Payment::account)
+              .process(
+                  name,
+                  Long.class,
+                  Payment.class,
+                  (it, state, out) -> {
+                    if (state.set(state.orElse(0L) + 1) % number != 0) {
+                      out.emit(it);
+                    }
+                  });
+      case "quiet" ->
+          flow.keyBy(Payment::account)
+              .process(
+                  name,
+                  Long.class,
+                  Payment.class,
+                  (it, state, out) -> {
+                    state.set(state.orElse(0L) + 1);
+                    state.wakeAt(state.time() + number);
+                    out.emit(
+                        new Payment(
+                            it.id(),
+                            it.account(),
+                            it.branch(),
+                            Math.min(state.watermark(), 1L << 40),
+                            it.amount()));
+                  },
+                  (account, state, out) ->
+                      out.emit(
+                          new Payment(
+                              state.time(),
+                              account,
+                              name,
+                              Math.min(state.watermark(), 1L << 40),
+                              state.remove().intValue())));
+      case "window" ->
+          flow.keyBy(Payment::account)
+              .window(Windows.tumbling(Duration.ofMillis(number)))
+              .aggregate(
+                  name,
+                  Payment.class,
+                  Aggregate.count(),
+                  (account, window, count) ->
+                      new Payment(window.end(), account, name, 0, count.intValue()));
+
+      default -> throw new IllegalArgumentException(kind);
+    };
+  }
+}
