@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.capture.log.Origin;
 import dev.reprise.capture.log.OutsideReadings.Answer;
 import dev.reprise.capture.log.OutsideReadings.Outcome;
 import dev.reprise.capture.log.OutsideReadings.Question;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +34,13 @@ public final class Answers {
    * Code that is replayed with these answers.
    *
    * @param watcher is shown each dataflow that is made of it
+   * @param draws hears each random value that it draws
    */
   public record Supplied(
-      Supplier<PipelineDefinition> code, Answers answers, Consumer<Dataflow> watcher)
+      Supplier<PipelineDefinition> code,
+      Answers answers,
+      Consumer<Dataflow> watcher,
+      @Nullable BiConsumer<Origin, Origin.Drawn> draws)
       implements Supplier<PipelineDefinition> {
     @Override
     public PipelineDefinition get() {
@@ -42,7 +48,11 @@ public final class Answers {
     }
 
     public Supplied watchedBy(Consumer<Dataflow> other) {
-      return new Supplied(code, answers, other);
+      return new Supplied(code, answers, other, draws);
+    }
+
+    public Supplied withDrawsHeardBy(BiConsumer<Origin, Origin.Drawn> listener) {
+      return new Supplied(code, answers, watcher, listener);
     }
 
     /** With the answers' parameters, and with production's names for operators renamed since. */
@@ -70,7 +80,7 @@ public final class Answers {
   }
 
   public Supplied givenTo(Supplier<PipelineDefinition> code) {
-    return new Supplied(code, this, _ -> {});
+    return new Supplied(code, this, _ -> {}, null);
   }
 
   /** Gives these parameters in place of production's. */

@@ -1,6 +1,11 @@
 package dev.reprise.capture.log;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.security.SecureRandom;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where one task's clock and random values start in an epoch. The seed has 128 bits, so that random
@@ -8,9 +13,51 @@ import java.security.SecureRandom;
  *
  * @param keyed whether the seed is a cipher's key, and static initializers take no part in events.
  *     It is false in logs of release 0.2.0
+ * @param drawn in a kept test, whose seed is not production's, the values that its events drew
+ *     there
  */
-public record Origin(long clock, long seedHigh, long seedLow, boolean keyed) {
+public record Origin(
+    long clock,
+    long seedHigh,
+    long seedLow,
+    boolean keyed,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<Drawn> drawn) {
+  /**
+   * One random value.
+   *
+   * @param count how many its event had drawn with it
+   * @param low the second half of a UUID, or null for a number
+   */
+  public record Drawn(
+      long event,
+      long count,
+      long high,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long low) {}
+
   private static final SecureRandom SEEDS = new SecureRandom();
+
+  public Origin {
+    drawn = drawn == null ? List.of() : drawn;
+  }
+
+  public Origin(long clock, long seedHigh, long seedLow, boolean keyed) {
+    this(clock, seedHigh, seedLow, keyed, List.of());
+  }
+
+  @Override
+  public List<Drawn> drawn() {
+    return Objects.requireNonNull(drawn);
+  }
+
+  /** This one with a new seed, which keeps only these of the old seed's values. */
+  public Origin reseeded(List<Drawn> kept) {
+    return new Origin(clock, SEEDS.nextLong(), SEEDS.nextLong(), keyed, kept);
+  }
+
+  /** The same with only some of the values that were drawn. */
+  public Origin keeping(Predicate<Drawn> wanted) {
+    return new Origin(clock, seedHigh, seedLow, keyed, drawn().stream().filter(wanted).toList());
+  }
 
   public static Origin fresh() {
     return new Origin(System.currentTimeMillis(), SEEDS.nextLong(), SEEDS.nextLong(), true);

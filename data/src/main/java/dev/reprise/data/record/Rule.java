@@ -24,6 +24,9 @@ public enum Rule {
   ONE_ROUTE(4),
   /** Which values may be stored. */
   STORED_VALUES(4),
+  /** Each event's random numbers have a seed of their own, which tells nothing of another's. */
+  RANDOM_BY_EVENT(4),
+
   /** How input is decoded. */
   DECODING(4),
   /** How output is encoded. */

@@ -4,6 +4,7 @@ import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.Origin;
 import dev.reprise.capture.log.OutsideReadings.Answer;
 import dev.reprise.capture.log.OutsideReadings.Question;
+import dev.reprise.data.record.Rule;
 import java.nio.charset.Charset;
 import java.time.ZoneId;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +30,9 @@ public abstract class Outside {
   private @Nullable Locale locale;
   private boolean oldRules;
 
+  private boolean randomByEvent;
   private @Nullable RandomDraws draws;
+  private @Nullable BiConsumer<Origin, Origin.Drawn> drawListener;
 
   /** How many static initializers are running. Those of a log that is not keyed don't count. */
   private int initializers;
@@ -51,9 +55,15 @@ public abstract class Outside {
     origin = Objects.requireNonNullElse(header.origin(), UNRECORDED);
     environment = header.environment();
     oldRules = header.hasOldRules();
+    randomByEvent = header.follows(Rule.RANDOM_BY_EVENT);
     zone = null;
     locale = null;
     draws = null;
+  }
+
+  /** Hears each random value, with the origin that it follows from. It must precede the first. */
+  public final void watchDraws(@Nullable BiConsumer<Origin, Origin.Drawn> listener) {
+    drawListener = listener;
   }
 
   public final void enter() {
@@ -116,7 +126,7 @@ public abstract class Outside {
 
   private RandomDraws draws() {
     if (draws == null) {
-      draws = new RandomDraws(origin);
+      draws = new RandomDraws(origin, randomByEvent, drawListener);
     }
     return draws;
   }

@@ -3,7 +3,11 @@ package dev.reprise.engine.effects;
 import dev.reprise.capture.log.Origin;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import javax.crypto.Cipher;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * values the event has drawn.
  *
  * <p>Numbers come from SplitMix64, which is quick and, like the JDK's generators, can be run
- * backwards. UUIDs are used as tokens, so they are AES blocks with the seed as the key, and the
- * numbers start from another block, which tells nothing of the key.
+ * backwards. UUIDs are used as tokens, so they are AES blocks with the seed as the key, and each
+ * event's numbers start from another block, which tells nothing of the key or of other events'.
  */
 final class RandomDraws {
   private static final long GOLDEN_GAMMA = 0x9E3779B97F4A7C15L;
@@ -28,7 +32,20 @@ final class RandomDraws {
   private long drawingEvent;
   private long draws;
 
-  RandomDraws(Origin origin) {
+  private record Place(long event, long count, boolean isUuid) {}
+
+  private final Map<Place, Origin.Drawn> kept = new HashMap<>();
+  private final @Nullable BiConsumer<Origin, Origin.Drawn> listener;
+  private final Origin origin;
+  private final boolean byEvent;
+  private boolean seeded;
+
+  /** Without {@code byEvent}, all of an epoch's numbers start from one block. */
+  RandomDraws(Origin origin, boolean byEvent, @Nullable BiConsumer<Origin, Origin.Drawn> listener) {
+    this.origin = origin;
+    this.byEvent = byEvent;
+    this.listener = listener;
+    origin.drawn().forEach(it -> kept.put(new Place(it.event(), it.count(), it.low() != null), it));
     seedHigh = origin.seedHigh();
     seedLow = origin.seedLow();
     cipher = origin.keyed() ? cipher(bytes(seedHigh, seedLow)) : null;
@@ -39,21 +56,57 @@ final class RandomDraws {
     }
   }
 
-  /** Draws use each half of the seed in turn. */
   long nextLong(long event) {
-    long seed = (count(event) & 1) == 0 ? seedLow : seedHigh;
+    long value = derive(event);
+    return kept.isEmpty() && listener == null
+        ? value
+        : settle(new Origin.Drawn(event, draws, value, null)).high();
+  }
+
+  /** Draws use each half of the seed in turn. */
+  private long derive(long event) {
+    count(event);
+    if (cipher != null && byEvent && !seeded) {
+      encrypt(cipher, event, -1);
+      seedHigh = block.getLong(0);
+      seedLow = block.getLong(8);
+      seeded = true;
+    }
+    long seed = (draws & 1) == 0 ? seedLow : seedHigh;
     return mix(mix(seed + event * GOLDEN_GAMMA) + draws * GOLDEN_GAMMA);
   }
 
   UUID nextUuid(long event) {
+    UUID value;
     if (cipher == null) {
-      return uuid(nextLong(event), nextLong(event));
+      value = uuid(derive(event), derive(event));
+    } else {
+      encrypt(cipher, event, count(event));
+      value = uuid(block.getLong(0), block.getLong(8));
     }
-    encrypt(cipher, event, count(event));
-    return uuid(block.getLong(0), block.getLong(8));
+    if (kept.isEmpty() && listener == null) {
+      return value;
+    }
+    Origin.Drawn drawn =
+        settle(
+            new Origin.Drawn(
+                event, draws, value.getMostSignificantBits(), value.getLeastSignificantBits()));
+    return new UUID(drawn.high(), Objects.requireNonNull(drawn.low()));
+  }
+
+  /** Production's value, where a kept test has that in place of its seed. */
+  private Origin.Drawn settle(Origin.Drawn derived) {
+    Origin.Drawn drawn =
+        kept.getOrDefault(
+            new Place(derived.event(), derived.count(), derived.low() != null), derived);
+    if (listener != null) {
+      listener.accept(origin, drawn);
+    }
+    return drawn;
   }
 
   private long count(long event) {
+    seeded &= event == drawingEvent;
     draws = event == drawingEvent ? draws + 1 : 1;
     drawingEvent = event;
     return draws;

@@ -2,6 +2,7 @@ package dev.reprise.replay.bundle;
 
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
+import dev.reprise.capture.log.Origin;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.state.Cell;
 import dev.reprise.store.manifest.Plan;
@@ -27,6 +28,14 @@ public sealed interface Frame permits Frame.Opening, Step, Frame.Closing {
 
     /** This opening, moved on to a later point of its epoch. */
     public Opening at(long watermark, long emittedWatermark) {
+      return with(watermark, emittedWatermark, header.origin());
+    }
+
+    public Opening from(Origin origin) {
+      return with(header.watermark(), header.emittedWatermark(), origin);
+    }
+
+    private Opening with(long watermark, long emittedWatermark, @Nullable Origin origin) {
       return new Opening(
           new LogHeader(
               header.pipeline(),
@@ -41,7 +50,7 @@ public sealed interface Frame permits Frame.Opening, Step, Frame.Closing {
               header.positions(),
               header.captured(),
               header.environment(),
-              header.origin(),
+              origin,
               header.rules()),
           plan);
     }

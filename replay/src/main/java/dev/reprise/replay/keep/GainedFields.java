@@ -115,7 +115,8 @@ public final class GainedFields {
     }
   }
 
-  private static void addRecords(Schema schema, Set<Set<String>> found) {
+  /** Adds the JSON names of the fields of each record that a type holds. */
+  static void addRecords(Schema schema, Set<Set<String>> found) {
     addRecords(Shape.of(schema), new HashSet<>(), found);
   }
 

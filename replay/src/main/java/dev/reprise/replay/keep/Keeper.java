@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns an incident and its fix into a JUnit test of a project's current code. */
 public final class Keeper {
   private static final int MAX_BYTES = 1_000_000;
+  private static final int TEXTS_SHOWN = 20;
   private static final Pattern NAME = Pattern.compile("[A-Za-z][A-Za-z0-9_-]{0,99}");
 
   /**
@@ -156,8 +157,16 @@ public final class Keeper {
           shrinker.checkFailsOn(Answers.of(options.answers).givenTo(buggy.newest()), shrunk, exact);
         }
       }
+      List<String> textsLeft = List.of();
       if (!options.disguised.isEmpty()) {
-        shrunk = disguise(shrinker, shrunk, options.disguised);
+        var pseudonymiser =
+            Pseudonymiser.of(
+                shrunk.files(),
+                bundle,
+                options.disguised,
+                new UserData(List.of(shrinker.buggy(), shrinker.fixed()), scratch));
+        shrunk = disguise(shrinker, shrunk, pseudonymiser);
+        textsLeft = pseudonymiser.textsLeft();
       }
       try (Bundle small = Bundle.open(shrunk.file())) {
         var test =
@@ -170,7 +179,8 @@ public final class Keeper {
                 shrunk.second(),
                 options.answers,
                 options.parameters);
-        return write(test, shrunk, bundle.contents(), small, options.disguised, project, scratch);
+        return write(
+            test, shrunk, bundle.contents(), small, options.disguised, textsLeft, project, scratch);
       }
     } catch (IllegalArgumentException e) {
       throw e;
@@ -181,15 +191,11 @@ public final class Keeper {
 
   /** A bug may depend on the very values that are replaced, so the test is confirmed again. */
   private static Shrinker.Shrunk disguise(
-      Shrinker shrinker, Shrinker.Shrunk plain, List<String> fields)
+      Shrinker shrinker, Shrinker.Shrunk plain, Pseudonymiser pseudonymiser)
       throws IOException, CannotVerify {
     Scratch scratch = shrinker.scratch();
     SecondStep second = plain.second();
-    var pseudonymiser =
-        Pseudonymiser.of(
-            second == null ? List.of(plain.file()) : List.of(plain.file(), second.file()),
-            fields,
-            scratch);
+
     SecondStep hidden =
         second == null
             ? null
@@ -203,8 +209,10 @@ public final class Keeper {
         || !type(shrunk.before().thrown()).equals(type(plain.before().thrown()))) {
       throw new CannotVerify(
           "with pseudonyms for %s the test no longer tells the bug from the fix, so the bug depends on those values; name fewer fields"
-              .formatted(String.join(", ", fields)));
+              .formatted(String.join(", ", pseudonymiser.fields())));
     }
+    pseudonymiser.check(shrunk.after().lines(shrunk.byState()));
+    pseudonymiser.check(hidden == null ? List.of() : hidden.approved());
     return shrunk;
   }
 
@@ -224,6 +232,7 @@ public final class Keeper {
       Contents fetched,
       Bundle small,
       List<String> disguised,
+      List<String> textsLeft,
       Path project,
       Scratch scratch)
       throws IOException, CannotVerify {
@@ -269,7 +278,7 @@ public final class Keeper {
         shrunk.causes(),
         productionData(small, approved.size(), second, scratch),
         disguised,
-        todo(project, fetched, small.contents()));
+        todo(project, fetched, small.contents(), textsLeft));
   }
 
   private static List<String> productionData(
@@ -288,7 +297,7 @@ public final class Keeper {
       }
     }
     data.add(
-        "their outputs and lookups in production, and "
+        "their outputs, lookups and random values in production, and "
             + Plurals.of(approvedLines, "approved line"));
     if (second != null) {
       data.add(
@@ -335,9 +344,18 @@ public final class Keeper {
             tables);
   }
 
-  private static List<String> todo(Path project, Contents fetched, Contents kept)
-      throws IOException {
+  private static List<String> todo(
+      Path project, Contents fetched, Contents kept, List<String> textsLeft) throws IOException {
     List<String> todo = new ArrayList<>();
+    if (!textsLeft.isEmpty()) {
+      todo.add(
+          "The starting state may be older than the bundle. Check that none of these texts, which"
+              + " stay as they are, is such a value: "
+              + String.join(", ", textsLeft.subList(0, Math.min(textsLeft.size(), TEXTS_SHOWN)))
+              + (textsLeft.size() > TEXTS_SHOWN
+                  ? ", and " + (textsLeft.size() - TEXTS_SHOWN) + " more."
+                  : "."));
+    }
     if (fetched.output() != null
         && kept.output() == null
         && EventId.parse(fetched.output().id()) == null) {

@@ -3,13 +3,18 @@ package dev.reprise.replay.keep;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.Origin;
 import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.json.SchemaJson;
 import dev.reprise.data.record.Records;
+import dev.reprise.data.record.TableChange;
+import dev.reprise.engine.task.TableCopies;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.Scratch;
@@ -22,37 +27,47 @@ import dev.reprise.replay.bundle.Tape;
 import dev.reprise.replay.describe.Describer;
 import dev.reprise.replay.describe.MessageTrees;
 import dev.reprise.replay.describe.Trees;
-import dev.reprise.replay.show.Listing;
 import dev.reprise.state.Cell;
 import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
-/** Rewrites a small bundle with {@link Pseudonyms} in its inputs, keys, states and outputs. */
-public record Pseudonymiser(List<String> fields, Pseudonyms pseudonyms, Scratch scratch) {
+/**
+ * Rewrites a small bundle with {@link Pseudonyms} in its inputs, keys, states, tables and outputs.
+ *
+ * @param textsLeft the texts of its starting states that stay as they are
+ */
+public record Pseudonymiser(
+    List<String> fields,
+    Pseudonyms pseudonyms,
+    List<String> textsLeft,
+    UserData data,
+    Scratch scratch) {
   /** Returns a new bundle, whose outputs are what production's code makes of the pseudonyms. */
   public static Path apply(
       Path file, List<String> fields, Supplier<PipelineDefinition> production, Scratch scratch)
       throws IOException, CannotVerify {
-    return of(List.of(file), fields, scratch).apply(file, production);
+    try (Bundle bundle = Bundle.open(file)) {
+      return of(List.of(file), bundle, fields, new UserData(List.of(production), scratch))
+          .apply(file, production);
+    }
   }
 
-  /** One that gives a value the same stand-in in each of these bundles. */
-  static Pseudonymiser of(List<Path> files, List<String> fields, Scratch scratch)
-      throws CannotVerify {
+  /**
+   * One that gives a value the same stand-in in each bundle of a test that was cut from another.
+   */
+  static Pseudonymiser of(List<Path> test, Bundle fetched, List<String> fields, UserData data)
+      throws IOException, CannotVerify {
     var pseudonyms = new Pseudonyms(fields);
-    for (Path file : files) {
-      Listing.show(file, null, json -> note(json, pseudonyms));
-    }
-    pseudonyms.checkAllMet();
-    return new Pseudonymiser(fields, pseudonyms, scratch);
+    List<String> left = new SensitiveValues(pseudonyms, test, fetched, data).textsLeft();
+    return new Pseudonymiser(fields, pseudonyms, left, data, data.scratch());
   }
 
   /** Without {@code production}, as for a crash, the new bundle has no outputs. */
@@ -73,40 +88,56 @@ public record Pseudonymiser(List<String> fields, Pseudonyms pseudonyms, Scratch 
       }
       Path joined = ChainParts.join(files, bundle.contents().output(), scratch);
       Path result = recorder == null ? joined : Rerecording.of(joined, recorder, how, scratch);
-      checkNoneLeft(result, pseudonyms, new Pseudonyms(fields), scratch);
+      checkNoneLeft(result, production == null ? data.ofTheFix() : data);
       return result;
     }
   }
 
-  /** Takes the user's data out of a listing, whose own fields must not pass for theirs. */
-  private static void note(JsonNode json, Pseudonyms pseudonyms) {
-    Stream.of("/key", "/input", "/starts/state").map(json::at).forEach(pseudonyms::note);
-    for (JsonNode lookup : json.path("lookups")) {
-      pseudonyms.note(lookup.path("question"));
-      pseudonyms.note(lookup.path("answer"));
-    }
-    for (JsonNode output : json.path("outputs")) {
-      JsonNode record = output.path("record");
-      boolean keyed = record.size() == 3 && Stream.of("key", "time", "value").allMatch(record::has);
-      pseudonyms.note(keyed ? record.get("value") : record);
+  private void checkNoneLeft(Path file, UserData seen) throws IOException, CannotVerify {
+    var named = new Pseudonyms(fields);
+    List<JsonNode> states = new ArrayList<>();
+    var visitor =
+        new UserData.Visitor() {
+          @Override
+          public void data(JsonNode tree) {
+            named.note(tree);
+          }
+
+          @Override
+          public void state(Describer task, JsonNode tree, boolean atTheStart) {
+            data(tree);
+            if (atTheStart) {
+              states.add(tree);
+            }
+          }
+        };
+    try (Bundle bundle = Bundle.open(file);
+        ChainParts parts = ChainParts.of(bundle, scratch)) {
+      seen.recorded(bundle, visitor);
+      seen.played(bundle, visitor);
+      boolean left =
+          named.sharesAValueWith(pseudonyms) || states.stream().anyMatch(pseudonyms::isLeftIn);
+      for (Bundle part : parts.all()) {
+        left |= part.anyFrame(pseudonyms::leaks);
+      }
+      if (left) {
+        throw cannotReplace();
+      }
     }
   }
 
-  private static void checkNoneLeft(
-      Path file, Pseudonyms pseudonyms, Pseudonyms left, Scratch scratch)
-      throws IOException, CannotVerify {
-    Listing.show(file, null, json -> note(json, left));
-    try (Bundle bundle = Bundle.open(file);
-        ChainParts parts = ChainParts.of(bundle, scratch)) {
-      for (Bundle part : parts.all()) {
-        if (left.sharesAValueWith(pseudonyms) || part.anyFrame(pseudonyms::leaks)) {
-          throw new CannotVerify(
-              "a value of those fields is also where it can't be replaced: in a list, map or join"
-                  + " of the state, a line of CSV, a broadcast table, a parameter, a schema or the"
-                  + " code. Name fewer fields, or review the data and keep it as it is");
-        }
-      }
+  /** Refuses a file of the test that has one of the texts. */
+  void check(List<String> lines) throws CannotVerify {
+    if (pseudonyms.leaks(Approval.file(lines))) {
+      throw cannotReplace();
     }
+  }
+
+  private static CannotVerify cannotReplace() {
+    return new CannotVerify(
+        "a value of those fields is also where it can't be replaced: in a list, map or join of the"
+            + " state, a line of CSV, a parameter, a schema or the code. Name fewer fields, or"
+            + " review the data and keep it as it is");
   }
 
   private Path rewrite(Bundle part, @Nullable String edits) throws IOException {
@@ -119,14 +150,10 @@ public record Pseudonymiser(List<String> fields, Pseudonyms pseudonyms, Scratch 
         if (frames.isEmpty()) {
           part.forEachCell(cell -> cells.add(rewrite(cell, task)));
         }
-        frames.add(opening);
+        frames.add(withoutNotedUuids(opening));
         while (tape.next() instanceof Step step) {
           for (Step one : step.singly(task.routes())) {
-            frames.add(
-                one.inputs().length() == 0
-                        || (one.kind() == Event.Kind.RECORD && one.has(task.tables()))
-                    ? one
-                    : rewrite(one, task));
+            frames.add(one.inputs().length() == 0 ? one : rewrite(one, task));
           }
         }
         frames.add(Frame.Closing.EARLY);
@@ -152,9 +179,43 @@ public record Pseudonymiser(List<String> fields, Pseudonyms pseudonyms, Scratch 
     return Rerecording.write(frames, cells, contents, scratch);
   }
 
+  /** The code would draw such a value again. It gets another from the test's own seed. */
+  private Frame.Opening withoutNotedUuids(Frame.Opening opening) {
+    Origin origin = opening.header().origin();
+    return origin == null
+        ? opening
+        : opening.from(
+            origin.keeping(it ->
+                it.low() == null
+                    || !pseudonyms.isIn(
+                        TextNode.valueOf(new UUID(it.high(), it.low()).toString()))));
+  }
+
+  private byte[] rewriteRow(Bytes bytes, Plan.Operator table, Describer task) {
+    var change = TableChange.read(bytes);
+    Bytes row = change.value();
+    var out = new ByteWriter();
+    new TableChange(
+            Bytes.of(rewrite(change.key(), task.schema(table.keySchema()), pseudonyms::replaceKey)),
+            row == null
+                ? null
+                : Bytes.of(rewrite(row, task.schema(table.stateSchema()), pseudonyms::replace)))
+        .write(out);
+    return out.toArray();
+  }
+
+  private Bytes rewriteChange(Bytes bytes, Plan.Operator table, Describer task) {
+    Records record = Event.first(bytes);
+    return Event.record(
+        Event.key(record), record.time(), rewriteRow(Event.value(record), table, task));
+  }
+
   private Cell rewrite(Cell cell, Describer task) {
-    if (task.tables().contains(Bytes.of(cell.key()))) {
-      return cell;
+    Plan.Operator table = task.table(Bytes.of(cell.key()));
+    if (table != null) {
+      return TableCopies.cell(
+          Bytes.of(cell.key()),
+          cell.parts().stream().map(it -> rewriteRow(Bytes.of(it.bytes()), table, task)).toList());
     }
     byte[] value = cell.value();
     return new Cell(
@@ -177,17 +238,22 @@ public record Pseudonymiser(List<String> fields, Pseudonyms pseudonyms, Scratch 
     for (LogEntry.Output output : was.outputs()) {
       Plan.Task consumer = task.routes().get(output.route()).consumer();
       if (task.operator().kind() == Plan.Kind.BROADCAST) {
-        outputs.add(output);
+        outputs.add(
+            new LogEntry.Output(
+                output.route(), rewriteChange(output.records(), task.operator(), task)));
       } else if (consumer != null) {
         outputs.add(
             new LogEntry.Output(
                 output.route(), rewrite(output.records(), consumer.operator(), task, true)));
       }
     }
+    Plan.Operator table = was.kind() == Event.Kind.RECORD ? task.table(was.key()) : null;
     Bytes input =
         was.kind() == Event.Kind.LINE
             ? text(was.input())
-            : rewrite(was.input(), task.operator(), task, was.kind() == Event.Kind.RECORD);
+            : table != null
+                ? rewriteChange(was.input(), table, task)
+                : rewrite(was.input(), task.operator(), task, was.kind() == Event.Kind.RECORD);
     var is = new Event(was.number(), was.kind(), input, outputs, was.state());
     Step step =
         one.only(List.of(is)).stoppingAt(is).ending(one.inputWatermark(), one.result().watermark());

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -24,11 +25,11 @@ import java.util.stream.Stream;
 /**
  * Gives each value of some fields a random stand-in of the same shape: digits for digits, and
  * letters for letters. A text is replaced wherever it stands, so that copies and keys still match.
- * A number is replaced only in the named fields, and as a whole key.
+ * A number is replaced only in the named fields, as a whole key, and where a state has a copy.
  */
 final class Pseudonyms {
   /** A shorter text turns up by chance, so it is replaced, and looked for, only as a whole. */
-  private static final int TELLING_LENGTH = 5;
+  static final int TELLING_LENGTH = 5;
 
   private static final int TRIES = 1000;
 
@@ -46,27 +47,66 @@ final class Pseudonyms {
 
   private final Set<String> numbers = new HashSet<>();
 
+  /** The numbers that are replaced under any name. */
+  private final Set<String> copied = new HashSet<>();
+
   Pseudonyms(List<String> names) {
     this.names = names;
   }
 
   /** Notes the named fields' values. All must be noted before any is replaced. */
   void note(JsonNode tree) {
+    note(tree, _ -> true);
+  }
+
+  void note(JsonNode tree, Predicate<String> wanted) {
     for (String name : names) {
       for (JsonNode value : Trees.fields(tree, name)) {
         met.add(name);
-        noteAll(value);
+        noteAll(value, wanted);
       }
     }
   }
 
-  private void noteAll(JsonNode value) {
-    if (value.isTextual()) {
+  private void noteAll(JsonNode value, Predicate<String> wanted) {
+    if (value.isTextual() && wanted.test(value.textValue())) {
       texts.add(value.textValue());
-    } else if (value.isNumber()) {
+    } else if (value.isNumber() && wanted.test(value.asText())) {
       numbers.add(value.asText());
     }
-    value.forEach(this::noteAll);
+    value.forEach(it -> noteAll(it, wanted));
+  }
+
+  /** Notes a value that stands under another name. One that holds a noted text needs no more. */
+  void noteAnywhere(JsonNode value) {
+    if (value.isNumber() && value.asText().length() >= TELLING_LENGTH) {
+      copied.add(value.asText());
+      numbers.add(value.asText());
+    } else if (value.isTextual() && !isIn(value)) {
+      texts.add(value.textValue());
+    }
+  }
+
+  /** Whether a text or a number is, or holds, a noted value, and hardly by chance. */
+  boolean isIn(JsonNode value) {
+    String text = value.asText();
+    return value.isNumber()
+        ? text.length() >= TELLING_LENGTH && numbers.contains(text)
+        : (!text.isEmpty() && texts.contains(text))
+            || telling(texts).stream().anyMatch(text::contains);
+  }
+
+  /** Whether a value that should have been replaced is in a tree, under any name. */
+  boolean isLeftIn(JsonNode tree) {
+    if (tree.isValueNode()) {
+      return (tree.isTextual() || copied.contains(tree.asText()))
+          && isIn(tree)
+          && !replace(tree).equals(tree);
+    }
+    return tree.valueStream().anyMatch(this::isLeftIn)
+        || tree.propertyStream()
+            .anyMatch(it ->
+                it.getKey().length() >= TELLING_LENGTH && isLeftIn(TextNode.valueOf(it.getKey())));
   }
 
   /** Refuses a name that nothing noted had: it is probably misspelt, and would hide nothing. */
@@ -91,7 +131,7 @@ final class Pseudonyms {
   private JsonNode replace(JsonNode tree, boolean named) {
     if (tree.isTextual()) {
       return TextNode.valueOf(replace(tree.textValue()));
-    } else if (tree.isNumber() && named && numbers.contains(tree.asText())) {
+    } else if (tree.isNumber() && (named ? numbers : copied).contains(tree.asText())) {
       return Trees.of(standIn(tree.asText()));
     } else if (tree.isArray()) {
       ArrayNode array = Json.MAPPER.createArrayNode();

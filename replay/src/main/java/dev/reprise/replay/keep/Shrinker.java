@@ -32,7 +32,11 @@ record Shrinker(
       List<String> causes,
       boolean byState,
       boolean failsOnSilence,
-      @Nullable SecondStep second) {}
+      @Nullable SecondStep second) {
+    List<Path> files() {
+      return second == null ? List.of(file) : List.of(file, second.file());
+    }
+  }
 
   Shrunk shrink(Bundle bundle) throws IOException, CannotVerify {
     if (bundle.contents().crash() != null) {
@@ -92,15 +96,18 @@ record Shrinker(
   private Shrunk confirm(SubsetSearch.Found found, Bundle whole) throws IOException, CannotVerify {
     SecondStep second = found.second();
     if (second != null) {
-      second =
-          SecondStep.of(TableRows.readBy(second.file(), List.of(fixed), scratch), fixed, scratch);
+      second = SecondStep.of(bare(second.file(), List.of(fixed)), fixed, scratch);
     }
-    Path file = TableRows.readBy(found.file(), List.of(buggy, fixed), scratch);
-    Shrunk shrunk = tells(file, second);
+    Shrunk shrunk = tells(bare(found.file(), List.of(buggy, fixed)), second);
     if (shrunk == null) {
       throw changesNothing(whole);
     }
     return shrunk;
+  }
+
+  /** Without the production data that no version of the code needs. */
+  private Path bare(Path file, List<Answers.Supplied> versions) throws IOException, CannotVerify {
+    return Seeds.withheld(TableRows.readBy(file, versions, scratch), versions, scratch);
   }
 
   /** Runs both versions as the test would, and returns null unless it would tell them apart. */

@@ -82,6 +82,7 @@ public final class Player {
     this.defaults = new RecordedDefaults(header);
     if (code instanceof Answers.Supplied supplied) {
       outside.supply(supplied.answers()::to);
+      outside.watchDraws(supplied.draws());
       if (supplied.answers().takesOlderAnswers()) {
         outside.takeOlderAnswers();
       }

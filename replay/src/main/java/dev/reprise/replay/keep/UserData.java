@@ -1,0 +1,147 @@
+package dev.reprise.replay.keep;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.OutsideReadings;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.ChainParts;
+import dev.reprise.replay.Scratch;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Event;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.bundle.Tape;
+import dev.reprise.replay.describe.CsvTrees;
+import dev.reprise.replay.describe.Describer;
+import dev.reprise.replay.describe.Trees;
+import dev.reprise.replay.verify.HandledEvent;
+import dev.reprise.replay.verify.Rerun;
+import dev.reprise.state.Cell;
+import dev.reprise.store.manifest.Encoding;
+import dev.reprise.store.manifest.Plan;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Shows each piece of users' data in a bundle as a tree, and nothing of the bundle's own. */
+record UserData(List<? extends Supplier<PipelineDefinition>> versions, Scratch scratch) {
+  @FunctionalInterface
+  interface Visitor {
+    void data(JsonNode tree);
+
+    /** A key's state. */
+    default void state(Describer task, JsonNode tree, boolean atTheStart) {
+      data(tree);
+    }
+  }
+
+  /** The same with only the last version, for a bundle that the others may not be able to read. */
+  UserData ofTheFix() {
+    return new UserData(List.of(versions.getLast()), scratch);
+  }
+
+  /**
+   * What production left: keys, starting states, inputs as each version decodes them, lookups and
+   * outputs.
+   */
+  void recorded(Bundle bundle, Visitor visitor) throws IOException {
+    try (ChainParts parts = ChainParts.of(bundle, scratch)) {
+      for (Bundle part : parts.all()) {
+        recordedPart(part, visitor);
+      }
+    }
+  }
+
+  private void recordedPart(Bundle part, Visitor visitor) throws IOException {
+    try (Tape tape = part.tape()) {
+      for (boolean first = true; tape.next() instanceof Frame.Opening opening; first = false) {
+        var task = new Describer(opening.plan(), opening.task());
+        if (first) {
+          part.forEachCell(cell -> start(task, cell, visitor));
+        }
+        var lines = new DecodedLines(opening, versions);
+        while (tape.next() instanceof Step step) {
+          for (HandledEvent event :
+              HandledEvent.recorded(
+                  opening.header(), task, step, part.contents().crash() != null)) {
+            event(event, visitor);
+            if (step.cause() instanceof LogEntry.Lines read) {
+              lines.of(read.context(), event.event().input()).forEach(visitor::data);
+            }
+          }
+        }
+      }
+    }
+  }
+
+  /** What each version sends and stores. It looks at every state, so it is for small bundles. */
+  void played(Bundle bundle, Visitor visitor) throws IOException, CannotVerify {
+    for (Supplier<PipelineDefinition> code : versions) {
+      try (ChainParts parts = ChainParts.of(bundle, scratch);
+          var rerun = new Rerun(parts, code, scratch, Rerun.ALL_STATES)) {
+        for (Rerun.Round round; (round = rerun.next()) != null; ) {
+          for (HandledEvent event : round.played()) {
+            event(event, visitor);
+            if (event.after() != null) {
+              visitor.state(event.writes(), state(event.writes(), event.after()), false);
+            }
+          }
+        }
+      }
+    }
+  }
+
+  private static void start(Describer task, Cell cell, Visitor visitor) {
+    Bytes key = Bytes.of(cell.key());
+    if (!task.tables().contains(key)) {
+      visitor.data(Trees.of(task.key(key)));
+      visitor.state(task, state(task, cell), true);
+      return;
+    }
+    for (Cell.Part row : cell.parts()) {
+      keyed(task.input(Event.Kind.RECORD, Event.record(key, 0, row.bytes())), visitor);
+    }
+  }
+
+  private static JsonNode state(Describer task, Cell cell) {
+    return task.plain(task.readable(cell)).path("state");
+  }
+
+  private static void event(HandledEvent event, Visitor visitor) {
+    if (event.hasState()) {
+      visitor.data(Trees.of(requireNonNull(event.key())));
+    }
+    if (event.event().kind() == Event.Kind.RECORD && !event.hasState()) {
+      keyed(event.input(), visitor);
+    } else if (event.event().kind() != Event.Kind.TIMER) {
+      visitor.data(Trees.of(event.input()));
+    }
+    for (OutsideReadings.Asked asked : event.lookups()) {
+      visitor.data(Trees.of(asked.question().json()));
+      visitor.data(Trees.of(asked.answer().text()));
+    }
+    for (LogEntry.Output output : event.event().outputs()) {
+      String text = event.writes().output(output);
+      Plan.Route route = event.route(output);
+      if (route.consumer() != null) {
+        keyed(text, visitor);
+      } else if (event.writes().operator().ports().get(route.port()).encoding()
+              instanceof Encoding.Csv(char separator, String header)
+          && header != null) {
+        visitor.data(new CsvTrees(separator, header).of(text));
+      } else {
+        visitor.data(Trees.of(text));
+      }
+    }
+  }
+
+  private static void keyed(String record, Visitor visitor) {
+    JsonNode tree = Trees.of(record);
+    visitor.data(tree.path("key"));
+    visitor.data(tree.path("value"));
+  }
+}
