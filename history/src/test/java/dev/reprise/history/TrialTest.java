@@ -15,6 +15,7 @@ import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.sample.Bank.Payment;
 import dev.reprise.replay.sample.EveryOperator;
 import dev.reprise.replay.sample.Fixes;
+import dev.reprise.replay.sample.HotAccounts;
 import dev.reprise.replay.sample.Rated;
 import dev.reprise.replay.sample.Reworks;
 import dev.reprise.replay.verify.Verdict;
@@ -24,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -307,6 +309,20 @@ class TrialTest {
 
       attempt(run, Variants.RemindingSooner.class);
       assertThat(corrected(run).lines("large")).containsExactly("\"a\"");
+    }
+  }
+
+  @Test
+  void aWindowThatSpreadsItsKeysIsTriedFromAnyEpoch() throws Exception {
+    Set<String> all = operators(new HotAccounts());
+    try (var run = new Recording(dir, 1, HotAccounts.class).start(2, all)) {
+      run.feed(List.of(new Payment(1, "a", "b", 1, 1))).commit();
+      run.feed(List.of(new Payment(2, "a", "b", 2, 1))).commit().stop();
+
+      for (var code : Arrays.asList(null, Variants.Recompiled.class)) {
+        assertThat(attempt(run, code, EpochRange.fromEpoch(2), new Answers()).toString())
+            .startsWith("identical");
+      }
     }
   }
 }

@@ -7,12 +7,18 @@ import dev.reprise.api.Pipeline;
 import dev.reprise.api.StateField;
 import dev.reprise.api.Windows;
 import dev.reprise.replay.sample.Bank;
+import dev.reprise.replay.sample.Bank.Payment;
+import dev.reprise.replay.sample.Bank.Running;
+import dev.reprise.replay.sample.HotAccounts;
 import java.time.Duration;
 import java.util.List;
 
 /** Changes to {@link Bank} that move its timers, its watermarks and its graph. */
 public final class Variants {
   private Variants() {}
+
+  /** The same code in another jar. */
+  public static final class Recompiled extends HotAccounts {}
 
   /** Numbers the entries of a branch in an operator that production lacks. */
   public static final class Numbered extends Bank {

@@ -1,6 +1,7 @@
 package dev.reprise.history.flow;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.data.host.Threads;
@@ -38,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -76,6 +78,20 @@ public final class PipelineRun implements Closeable {
 
   /** The state of the whole pipeline after an epoch. Its runs are in the scratch store. */
   public record Snapshots(Plan plan, List<TaskSnapshot> tasks) {
+    /** Those of the operators that have state. */
+    private Snapshots withState() {
+      Set<String> names =
+          tasks.stream()
+              .filter(it -> !it.runs().isEmpty())
+              .map(TaskSnapshot::operator)
+              .collect(toSet());
+      return new Snapshots(
+          new Plan(
+              plan.keyGroups(),
+              plan.operators().stream().filter(it -> names.contains(it.name())).toList()),
+          tasks.stream().filter(it -> names.contains(it.operator())).toList());
+    }
+
     private List<TaskSnapshot> of(Plan.Task task) {
       return tasks.stream().filter(it -> it.operator().equals(task.operator().name())).toList();
     }
@@ -168,13 +184,19 @@ public final class PipelineRun implements Closeable {
     LogHeader log = TaskRun.anyHeader(capture);
     Dataflow dataflow = define(code, parameters, log);
     dataflow.parameterUse().refuseMisspelt(candidate.answers.parameters().keySet());
-    var wires = new Wiring(capture.version(), dataflow, capture.epoch().operators());
+    Submission ran = capture.version().submission();
+    isOtherCode |= !parameters.equals(ran.parameters()) || !candidate.hasJar(ran.code());
+    var wires =
+        new Wiring(capture.version(), isOtherCode ? dataflow : null, capture.epoch().operators());
     wiring = wires;
     graphs.note(wires, dataflow);
     Snapshots from = own == null ? new Snapshots(capture.startingPlan(), capture.starting()) : own;
-    Snapshots usable = usable(from, wires.is, capture);
-    Submission ran = capture.version().submission();
-    isOtherCode |= !parameters.equals(ran.parameters()) || !candidate.hasJar(ran.code());
+    Snapshots usable = from.withState();
+    // An upgrade that production made stands, whatever this release would say of it.
+    if (isOtherCode && (own == null || candidate.code != null)) {
+      checkUpgrade(from.plan, usable.plan, wires.is, capture);
+    }
+
     Dataflow production = isOtherCode ? define(jars.of(capture), ran.parameters(), log) : null;
     attemptLog = log;
     var setting = new TaskRun.Setting(wires, code, parameters, answers, drift, production);
@@ -207,23 +229,43 @@ public final class PipelineRun implements Closeable {
     return all.length == 0 ? null : EndOfInput.resumed(all);
   }
 
-  /** The snapshots of the operators that have state, which must be such as an upgrade accepts. */
-  private static Snapshots usable(Snapshots all, Plan plan, Capture capture) throws CannotVerify {
-    List<String> stateful =
-        all.tasks.stream().filter(it -> !it.runs().isEmpty()).map(TaskSnapshot::operator).toList();
-    var written =
-        new Plan(
-            all.plan.keyGroups(),
-            all.plan.operators().stream().filter(it -> stateful.contains(it.name())).toList());
-    String refusal = UpgradeCheck.refusal(written, List.of(), Map.of(), plan, Map.of(), stateful);
+  /**
+   * Only the operators that have state must be such as an upgrade accepts, but in the whole graph.
+   */
+  private static void checkUpgrade(Plan whole, Plan stateful, Plan plan, Capture capture)
+      throws CannotVerify {
+    List<Plan.Operator> before = new ArrayList<>();
+    for (Plan.Operator was : whole.operators()) {
+      Plan.Operator is =
+          stateful.operators().contains(was)
+              ? was
+              : plan.operators().stream()
+                  .filter(it -> it.name().equals(was.name()))
+                  .findAny()
+                  .orElse(was);
+      before.add(
+          new Plan.Operator(
+              is.name(),
+              is.kind(),
+              is.parallelism(),
+              is.inputSchema(),
+              is.keySchema(),
+              is.stateSchema(),
+              was.ports(),
+              is.partitions(),
+              is.encoding(),
+              is.rules()));
+    }
+    List<String> all = before.stream().map(Plan.Operator::name).toList();
+    String refusal =
+        UpgradeCheck.refusal(
+            new Plan(whole.keyGroups(), before), List.of(), Map.of(), plan, Map.of(), all);
     if (refusal != null) {
       throw new CannotVerify(
           "in epoch %s, %s"
               .formatted(
                   capture.epoch().number(), refusal.replaceFirst(" and add --drop \\S+$", "")));
     }
-    return new Snapshots(
-        written, all.tasks.stream().filter(it -> stateful.contains(it.operator())).toList());
   }
 
   private void begin(Capture capture) {

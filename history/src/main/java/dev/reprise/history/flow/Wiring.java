@@ -30,11 +30,12 @@ final class Wiring {
   /** The operators that only an input which production lacked can reach. */
   private final Set<String> unfed = new HashSet<>();
 
-  Wiring(Version production, Dataflow dataflow, List<String> captured) {
+  /** {@code dataflow} is null for production's own code, which has the very plan that it ran by. */
+  Wiring(Version production, @Nullable Dataflow dataflow, List<String> captured) {
     this.was = production.plan();
     Map<String, List<Plan.Partition>> partitions = new HashMap<>();
     was.operators().forEach(it -> partitions.put(it.name(), it.partitions()));
-    this.is = dataflow.plan(production.width(), partitions);
+    this.is = dataflow == null ? was : dataflow.plan(production.width(), partitions);
     for (Plan.Operator operator : is.operators()) {
       Plan.Operator before = recorded(operator);
       List<String> feeders = is.feeding(operator.name()).stream().map(Plan.Operator::name).toList();

@@ -72,7 +72,9 @@ final class DecodedLines {
   List<JsonNode> of(Bytes context, Bytes line) {
     List<JsonNode> trees = new ArrayList<>();
     readers.forEach(reader -> addIfGood(() -> reader.read(context, line), trees));
-    if (encoding instanceof Encoding.Csv csv && context.length() > 0 && !text(line).equals(text(context))) {
+    if (encoding instanceof Encoding.Csv csv
+        && context.length() > 0
+        && !text(line).equals(text(context))) {
       addIfGood(() -> columns(csv, context).of(text(line)), trees);
     }
     return trees;

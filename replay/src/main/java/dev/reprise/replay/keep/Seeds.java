@@ -59,7 +59,7 @@ final class Seeds {
         List<Frame> frames = new ArrayList<>();
         Set<Long> events = new HashSet<>();
         Frame frame = tape.next();
-for (; frame instanceof Step step; frame = tape.next()) {
+        for (; frame instanceof Step step; frame = tape.next()) {
           frames.add(BundleWriter.copy(step));
           int count = part.contents().crash() == null ? step.events() : 1;
           IntStream.range(0, count).forEach(it -> events.add(step.number(it)));

@@ -194,10 +194,18 @@ public final class Comparison {
           Side.words("did not throw"));
     }
     Throwable is = played.failure().thrown();
-    return is.getClass().getName().equals(was.type())
+    return sameType(is.getClass(), was.type())
             && (was.message() == null || was.message().equals(is.getMessage()))
         ? null
         : exception(recorded.firstEvent(), was, played.failure());
+  }
+
+  /** The engine's own exceptions had other packages in release 0.2.0. */
+  private static boolean sameType(Class<?> is, String was) {
+    return is.getName().equals(was)
+        || (was.startsWith("dev.reprise.engine.")
+            && is.getName().startsWith("dev.reprise.data.")
+            && was.endsWith("." + is.getSimpleName()));
   }
 
   Divergence exception(long number, Contents.@Nullable Thrown was, EventFailed failure) {

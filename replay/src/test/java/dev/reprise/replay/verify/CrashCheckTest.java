@@ -1,5 +1,6 @@
 package dev.reprise.replay.verify;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Emitter;
@@ -8,9 +9,13 @@ import dev.reprise.replay.Recording;
 import dev.reprise.replay.Selection;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.BundleWriter;
+import dev.reprise.replay.bundle.Contents;
+import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Tape;
 import dev.reprise.replay.keep.Transcript;
 import dev.reprise.replay.sample.Bank;
+import dev.reprise.replay.sample.Bank.Payment;
+import dev.reprise.store.Json;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -51,5 +56,28 @@ class CrashCheckTest {
             throwing(new IllegalStateException("can't post 8")))) {
       assertThat(Transcript.of(crash, () -> other).verdict().exitCode()).isEqualTo(1);
     }
+  }
+
+  @Test
+  void aBadLineIsTheSameCrashUnderTheNameThatAnOldReleaseGaveIt(@TempDir Path dir)
+      throws Exception {
+    Path old = dir.resolve("old.bundle");
+    try (var run = new Recording(dir, 1).start(1, Recording.ALL);
+        Bundle bundle =
+            Bundle.open(run.feedLine("{oops").awaitCrash().fetch(new Selection.Crash()));
+        Tape tape = bundle.tape();
+        var out = new BundleWriter(old)) {
+      for (Frame frame; (frame = tape.next()) != null; ) {
+        out.add(frame);
+      }
+      String contents = new String(Json.bytes(bundle.contents()), UTF_8);
+      assertThat(contents).contains("dev.reprise.data.json.BadLine");
+      out.commit(
+          Json.parse(
+              contents.replace(".data.json.", ".engine.json.").getBytes(UTF_8), Contents.class),
+          bundle.code());
+    }
+
+    assertThat(Replay.run(old, null, null).toString()).startsWith("identical");
   }
 }

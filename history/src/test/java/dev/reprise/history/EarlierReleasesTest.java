@@ -1,0 +1,91 @@
+package dev.reprise.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import dev.reprise.replay.Answers;
+import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.Progress;
+import dev.reprise.replay.Recording;
+import dev.reprise.replay.sample.EveryOperator;
+import dev.reprise.store.MemoryStore;
+import dev.reprise.store.Store;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Trials and repairs over the stores that earlier releases left. */
+class EarlierReleasesTest {
+  @TempDir Path dir;
+
+  private static Store open(String sample) throws IOException {
+    var store = new MemoryStore();
+    try (var zip =
+        new ZipInputStream(
+            Files.newInputStream(Path.of("../replay/src/test/resources/samples", sample)))) {
+      for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
+        store.put(entry.getName(), ByteBuffer.wrap(zip.readAllBytes()));
+      }
+    }
+    return store;
+  }
+
+  private static Trial attempt(String sample, Trial.Subject subject, long from) throws Exception {
+    return Trial.run(
+        open(sample), Recording.NAME, subject, EpochRange.fromEpoch(from), null, Progress.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "0.2.0/features/operators.zip",
+        "0.2.0/features/effects.zip",
+        "0.2.0/features/messages-upgraded.zip",
+        "0.3.0/features/operators.zip",
+        "0.3.0/features/effects.zip",
+        "0.3.0/features/lapsing-upgraded.zip"
+      })
+  void productionsOwnCodeRunsByItsOwnPlanAndRules(String sample) throws Exception {
+    for (long from = 1; from <= 2; from++) {
+      assertThat(attempt(sample, new Trial.Subject(null, new Answers()), from).toString())
+          .startsWith("identical");
+    }
+  }
+
+  /** A plan of that release does not say that state expires. */
+  @Test
+  void stateThatAnOldReleaseLetExpireIsNotTakenForAnUpgrade() throws Exception {
+    Trial trial = attempt("0.2.0/parts.zip", new Trial.Subject(null, new Answers()), 2);
+
+    assertThat(trial.epochs()).contains(2L, 3L);
+    assertThat(trial.differences()).isEmpty();
+  }
+
+  @Test
+  void otherCodeRunsByTodaysRulesOrIsNoRepair() throws Exception {
+    var other = new Trial.Subject(Recording.jar(dir, EveryOperator.Generous.class), new Answers());
+
+    assertThat(attempt("0.3.0/features/operators.zip", other, 1).notes())
+        .anyMatch(it -> it.contains("by this release's rules"));
+    try (Store old = open("0.2.0/features/operators.zip")) {
+      assertThatExceptionOfType(CannotVerify.class)
+          .isThrownBy(() ->
+              Repair.run(
+                  old,
+                  Recording.NAME,
+                  other,
+                  EpochRange.fromEpoch(1),
+                  dir,
+                  () -> {},
+                  Progress.NONE))
+          .withMessageContaining("release 0.2.0");
+    }
+  }
+}

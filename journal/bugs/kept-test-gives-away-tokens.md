@@ -1,0 +1,10 @@
+# A kept test gave away other users' random tokens
+
+- **Found by** the project's own documents, which admitted the seed. The script is `known/kept-test-gives-away-tokens.sh`.
+- **How it showed.** One user's kept test gave the `UUID.randomUUID()` tokens of all 999 other users of its epoch.
+- **Cause.** Every bundle had its task's seed, from which each event's values follow.
+- **Fix.** `Seeds` gives a kept bundle a new seed, and stores the values that its own events drew. That protects old captures too. A UUID that gets a pseudonym is not stored.
+  Random numbers could be run backwards to those of other events, so under `Rule.RANDOM_BY_EVENT` each event's start from an AES block of their own.
+- **What is left.** In a capture of 0.3.0, one event's random numbers still give the others', though not their UUIDs. Tests that are already kept still have their seeds.
+- **Test.** `LeaksTest.theSeedIsGoneAndTheTestsOwnEventKeepsItsValues`.
+- **Cost.** One AES block for each event that draws a number, which was not measured. A bundle's `Origin` has one more field.
