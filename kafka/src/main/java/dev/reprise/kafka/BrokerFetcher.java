@@ -1,5 +1,7 @@
 package dev.reprise.kafka;
 
+import static org.apache.kafka.clients.CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -8,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
@@ -50,6 +53,9 @@ final class BrokerFetcher implements AutoCloseable {
     this.maxBytes = settings.number("fetch.max.bytes", 2 << 20);
     this.maxPartitionBytes = settings.number("max.partition.fetch.bytes", 256 << 10);
     this.fetchBuffer = new FetchBuffer(maxPartitionBytes);
+    if (quietWaitMillis >= settings.connection().getInt(REQUEST_TIMEOUT_MS_CONFIG)) {
+      throw new IllegalArgumentException("fetch.max.wait.ms must be less than request.timeout.ms");
+    }
     this.brokerClient = new BrokerClient(settings);
   }
 
@@ -57,26 +63,31 @@ final class BrokerFetcher implements AutoCloseable {
     readers.add(reader);
   }
 
+  Optional<String> holdUp(long now) {
+    return readers.stream().flatMap(reader -> reader.holdUp(now).stream()).min(String::compareTo);
+  }
+
   /** Takes what has arrived, and asks for more of each partition that has little in hand. */
-  void poll(Map<TopicPartition, Topics.Place> places, boolean wait, long now) throws IOException {
+  void poll(Leaders leaders, boolean wait, long now) throws IOException {
     if (!wait && now - polledAt < QUIET_POLL_NANOS) {
       return;
     }
     polledAt = now;
-    ask(places, now);
+    ask(leaders, now);
     take(brokerClient.poll(wait ? BUSY_WAIT_MILLIS : 0), now);
-    if (ask(places, now)) {
+    if (ask(leaders, now)) {
       take(brokerClient.poll(0), now);
     }
   }
 
-  private boolean ask(Map<TopicPartition, Topics.Place> places, long now) {
+  private boolean ask(Leaders leaders, long now) {
     // A batch beyond the limits comes only for the first partition that has any, so they take
     // turns.
     readers.sort(Comparator.comparingLong(reader -> reader.fetchedAt() - now));
     Map<Node, Map<TopicPartition, PartitionReader>> wanted = new HashMap<>();
     for (PartitionReader reader : readers) {
-      Node leader = Objects.requireNonNull(places.get(reader.partition)).leader();
+      reader.leader = leaders.of(reader.partition, now);
+      Node leader = reader.leader == null ? null : reader.leader.node();
       if (leader != null && !asked.containsKey(leader.idString()) && reader.mayAsk(now)) {
         wanted.computeIfAbsent(leader, _ -> new LinkedHashMap<>()).put(reader.partition, reader);
       }
@@ -88,7 +99,8 @@ final class BrokerFetcher implements AutoCloseable {
 
   private void ask(Node leader, Map<TopicPartition, PartitionReader> some, long now) {
     Map<TopicPartition, FetchRequest.PartitionData> from = new LinkedHashMap<>();
-    some.forEach((partition, reader) -> from.put(partition, reader.ask(maxPartitionBytes)));
+    some.forEach(
+        (partition, reader) -> from.put(partition, reader.ask(maxPartitionBytes, quietWaitMillis)));
     boolean named = some.values().stream().anyMatch(each -> each.topicId.equals(Uuid.ZERO_UUID));
     short version = named ? 12 : ApiKeys.FETCH.latestVersion(false);
     int wait = some.size() == readers.size() ? quietWaitMillis : busyWaitMillis;

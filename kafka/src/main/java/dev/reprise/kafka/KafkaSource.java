@@ -1,22 +1,21 @@
 package dev.reprise.kafka;
 
-import static org.apache.kafka.common.IsolationLevel.READ_UNCOMMITTED;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.EARLIEST_TIMESTAMP;
+import static org.apache.kafka.common.requests.ListOffsetsRequest.LATEST_TIMESTAMP;
 
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Source;
+import dev.reprise.kafka.Leaders.Offset;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.Optional;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
@@ -30,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Some topics. A cursor is the next offset, with a {@link CursorNote}. The consumer group is told
- * of commits only so that lag can be watched: the pipeline's positions are in its manifest.
+ * of commits for others' sake: the pipeline's positions are in its manifest.
  */
 final class KafkaSource implements Source, PartitionReader.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
@@ -55,11 +54,12 @@ final class KafkaSource implements Source, PartitionReader.Owner {
   private final String group;
   private final BrokerFetcher fetcher;
   private final Topics topics;
+  private final Leaders leaders;
+  private final GroupOffsets groupOffsets;
   private final Map<TopicPartition, Uuid> opened = new HashMap<>();
   private Map<TopicPartition, Topics.Place> places;
   private @Nullable KafkaFuture<Map<TopicPartition, Topics.Place>> survey;
   private long surveyedAt = System.nanoTime();
-  private KafkaFuture<Void> toldGroup = KafkaFuture.completedFuture(null);
 
   KafkaSource(Address address) throws IOException {
     settings = new Settings(address, OPTIONS);
@@ -70,6 +70,8 @@ final class KafkaSource implements Source, PartitionReader.Owner {
     group = settings.option("group", "reprise-" + address.pipeline() + "-" + address.name());
     fetcher = new BrokerFetcher(settings, isolation);
     topics = new Topics(settings);
+    leaders = new Leaders(settings);
+    groupOffsets = new GroupOffsets(at -> topics.setOffsets(group, at).toCompletionStage());
     try {
       places = topics.await(topics.partitions());
     } catch (IOException e) {
@@ -85,48 +87,58 @@ final class KafkaSource implements Source, PartitionReader.Owner {
 
   @Override
   public List<Partition> plan() throws IOException {
-    Collection<TopicPartition> all = places.keySet();
-    Map<TopicPartition, Long> ends = topics.offsets(all, OffsetSpec.latest(), isolation);
-    Map<TopicPartition, Long> starts = new HashMap<>(ends);
+    // Not the last stable offsets, which another producer's open transaction holds back.
+    Map<TopicPartition, Offset> ends = leaders.offsets(places, LATEST_TIMESTAMP);
+    Map<TopicPartition, Offset> starts = new HashMap<>(ends);
     String start = settings.option("start", "earliest");
     switch (start) {
       case "latest" -> {}
       case "earliest", "group" -> {
-        starts.putAll(topics.offsets(all, OffsetSpec.earliest(), READ_UNCOMMITTED));
+        leaders
+            .offsets(places, EARLIEST_TIMESTAMP)
+            .forEach((partition, first) -> starts.put(partition, new Offset(first.offset(), -1)));
         if (start.equals("group")) {
           starts.putAll(offsetsOfGroup());
         }
       }
-      default -> starts.putAll(topics.offsets(all, at(start), READ_UNCOMMITTED));
+      default -> starts.putAll(leaders.offsets(places, millis(start)));
     }
     List<Partition> partitions = new ArrayList<>();
-    places.forEach((partition, place) ->
-        partitions.add(
-            new Partition(
-                partition.toString(),
-                new Cursor(
-                    Objects.requireNonNull(starts.get(partition)), place.topicId().toString()),
-                Objects.requireNonNull(ends.get(partition)))));
+    places.forEach((partition, place) -> {
+      Offset from = Objects.requireNonNull(starts.get(partition));
+      var note = new CursorNote(place.topicId().toString(), from.leaderEpoch(), false);
+      long end = Objects.requireNonNull(ends.get(partition)).offset();
+      partitions.add(new Partition(partition.toString(), note.at(from.offset()), end));
+    });
     return partitions;
   }
 
-  private Map<TopicPartition, Long> offsetsOfGroup() throws IOException {
-    Map<TopicPartition, Long> offsets = new HashMap<>();
-    topics.offsetsOf(group).forEach((partition, at) -> offsets.put(partition, at.offset()));
-    if (places.keySet().stream().noneMatch(offsets::containsKey)) {
+  private Map<TopicPartition, Offset> offsetsOfGroup() throws IOException {
+    Map<TopicPartition, Offset> offsets = new HashMap<>();
+    topics
+        .stableOffsetsOf(group, places.keySet())
+        .forEach((partition, at) ->
+            offsets.put(partition, new Offset(at.offset(), at.leaderEpoch().orElse(-1))));
+    if (offsets.isEmpty()) {
       throw new IllegalArgumentException(
           "start=group, but the group %s has no offsets in %s".formatted(group, settings.topics));
     }
     return offsets;
   }
 
-  private static OffsetSpec at(String time) {
+  /** Kafka gives negative times other meanings. */
+  private static long millis(String time) {
     try {
-      return OffsetSpec.forTimestamp(Instant.parse(time).toEpochMilli());
+      return Math.max(0, Instant.parse(time).toEpochMilli());
     } catch (DateTimeParseException e) {
       throw new IllegalArgumentException(
           "start takes earliest, latest, group, or a time such as 2027-01-05T03:00:00Z", e);
     }
+  }
+
+  @Override
+  public Optional<String> holdUp() {
+    return fetcher.holdUp(System.nanoTime());
   }
 
   @Override
@@ -144,6 +156,7 @@ final class KafkaSource implements Source, PartitionReader.Owner {
         checkSameTopic(each.getKey(), each.getValue().toString());
       }
     }
+    leaders.poll(places, opened.keySet(), now);
     if (survey == null && now - surveyedAt >= SURVEY_NANOS) {
       surveyedAt = now;
       survey = topics.partitions();
@@ -158,7 +171,7 @@ final class KafkaSource implements Source, PartitionReader.Owner {
   @Override
   public void poll(boolean wait, long now) throws IOException {
     survey(now);
-    fetcher.poll(places, wait, now);
+    fetcher.poll(leaders, wait, now);
   }
 
   @Override
@@ -225,30 +238,21 @@ final class KafkaSource implements Source, PartitionReader.Owner {
   @Override
   public void committed(Map<String, Cursor> cursors) {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-    cursors.forEach((name, at) -> offsets.put(parse(name), new OffsetAndMetadata(at.offset())));
-    if (!offsets.isEmpty() && toldGroup.isDone()) {
-      boolean warned = toldGroup.isCompletedExceptionally();
-      toldGroup = topics.setOffsets(group, offsets);
-      var _ =
-          toldGroup.whenComplete((_, failure) -> {
-            if (failure != null && !warned) {
-              LOG.warn(
-                  "Offsets were not committed to the consumer group, so it shows too much lag: {}",
-                  Objects.requireNonNullElse(failure.getCause(), failure).getClass());
-            }
-          });
+    cursors.forEach((name, at) -> {
+      Optional<Integer> epoch = Optional.of(CursorNote.of(at).leaderEpoch()).filter(it -> it >= 0);
+      offsets.put(parse(name), new OffsetAndMetadata(at.offset(), epoch, ""));
+    });
+    if (!offsets.isEmpty()) {
+      groupOffsets.tell(offsets);
     }
   }
 
   @Override
   public void close() {
     try (topics;
+        leaders;
         fetcher) {
-      toldGroup.get(1, TimeUnit.SECONDS);
-    } catch (ExecutionException | TimeoutException e) {
-      LOG.debug("The last offsets did not reach the consumer group");
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+      groupOffsets.finish();
     }
   }
 }

@@ -44,8 +44,11 @@ final class PartitionReader implements Source.Reader {
   /** How long the task waits for a backlog that does not come before it reads other partitions. */
   private static final long PATIENCE_NANOS = 1_000_000_000;
 
-  /** How long a broker's word on where the partition ends holds. */
+  /** How long a broker's word on where the partition ends holds, besides the waits of fetches. */
   private static final long FRESH_NANOS = 3_000_000_000L;
+
+  /** How long it waits before it says why. An election takes less. */
+  private static final long HOLD_UP_NANOS = 30_000_000_000L;
 
   /** What a reader needs of the source that it belongs to. */
   interface Owner {
@@ -76,13 +79,26 @@ final class PartitionReader implements Source.Reader {
   private long queuedBytes;
   private long offset;
 
-  /** The leader epoch in which what precedes the offset was written, if that is known. */
-  private int epoch;
+  /** Who leads it, as of the last poll. */
+  LeaderViews.@Nullable Leader leader;
+
+  /** Which log the offset belongs to. */
+  private CursorNote log;
 
   /** After the last batch fetched, be it of records, of aborted records or of a marker. */
   private long fetchedTo;
 
-  private int fetchedEpoch;
+  private CursorNote fetchedLog;
+
+  /** Whether the next fetch is only to see which epoch the batch before {@code fetchedTo} has. */
+  private boolean probing;
+
+  /** Whether the leader that was last asked was confirmed then. */
+  private boolean askedConfirmed;
+
+  private long freshNanos = FRESH_NANOS;
+  private @Nullable Long waitingSince;
+  private long lastReadAt;
   private long fetchedAt = System.nanoTime();
   private long movedAt = fetchedAt;
   private long retryAt = fetchedAt;
@@ -93,6 +109,7 @@ final class PartitionReader implements Source.Reader {
 
   private long highWatermark = Long.MAX_VALUE;
   private long saidAt;
+  private boolean saidConfirmed;
 
   PartitionReader(
       Owner source,
@@ -107,12 +124,17 @@ final class PartitionReader implements Source.Reader {
     this.topicId = topicId;
     this.stop = stop;
     this.offset = this.fetchedTo = from.offset();
-    this.epoch = this.fetchedEpoch = CursorNote.of(from).leaderEpoch();
+    CursorNote note = CursorNote.of(from);
+    this.log = this.fetchedLog = logOf(note.leaderEpoch(), note.exact());
+  }
+
+  private CursorNote logOf(int epoch, boolean exact) {
+    return new CursorNote(topicId.toString(), epoch, exact);
   }
 
   @Override
   public Cursor cursor() {
-    return new CursorNote(topicId.toString(), epoch).at(offset);
+    return log.at(offset);
   }
 
   long fetchedAt() {
@@ -131,16 +153,27 @@ final class PartitionReader implements Source.Reader {
    * Returns what to fetch. One of the next two methods must follow. Given the epoch, a broker says
    * if its log is no longer the one that was read; one too old for topic ids may not take it.
    */
-  FetchRequest.PartitionData ask(int maxBytes) {
+  FetchRequest.PartitionData ask(int maxBytes, int longestWaitMillis) {
     asking = true;
-    boolean checked = fetchedEpoch >= 0 && !topicId.equals(Uuid.ZERO_UUID);
+    askedConfirmed = isConfirmed();
+    // The word is dated from its question, and the next answer comes up to two waits later.
+    freshNanos = FRESH_NANOS + 2_000_000L * longestWaitMillis;
+    boolean checked = !probing && !topicId.equals(Uuid.ZERO_UUID);
     return new FetchRequest.PartitionData(
         topicId,
-        fetchedTo,
+        probing ? fetchedTo - 1 : fetchedTo,
         FetchRequest.INVALID_LOG_START_OFFSET,
         maxBytes,
-        /* currentLeaderEpoch= */ Optional.empty(),
-        checked ? Optional.of(fetchedEpoch) : Optional.empty());
+        Optional.of(leaderEpoch()).filter(it -> it >= 0),
+        Optional.of(fetchedLog.leaderEpoch()).filter(it -> checked && it >= 0));
+  }
+
+  private boolean isConfirmed() {
+    return leader != null && leader.confirmed();
+  }
+
+  private int leaderEpoch() {
+    return leader == null ? RecordBatch.NO_PARTITION_LEADER_EPOCH : leader.epoch();
   }
 
   void unanswered(long now) {
@@ -155,8 +188,9 @@ final class PartitionReader implements Source.Reader {
     if (error != Errors.NONE) {
       unanswered(now);
       if (error == Errors.OFFSET_OUT_OF_RANGE) {
-        fetchedTo = source.afterLoss(partition, fetchedTo);
-        fetchedEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
+        if (askedConfirmed) { // A deposed leader lacks what its successor has taken.
+          goOnAt(probing ? fetchedTo : source.afterLoss(partition, fetchedTo));
+        }
       } else if (error == Errors.CORRUPT_MESSAGE // It counts as retriable, but only to producers.
           || !(error.exception() instanceof RetriableException)) {
         throw new IOException("reading " + partition, error.exception());
@@ -164,12 +198,16 @@ final class PartitionReader implements Source.Reader {
       return;
     }
     asking = false;
-    if (FetchResponse.isDivergingEpoch(answer)) {
-      source.afterTruncation(partition, answer.divergingEpoch().endOffset(), fetchedTo);
-      fetchedEpoch = RecordBatch.NO_PARTITION_LEADER_EPOCH;
+    if (FetchResponse.isDivergingEpoch(answer) || probing) {
+      if (askedConfirmed) {
+        checkSameLog(answer);
+      } else {
+        unanswered(now);
+      }
       return;
     }
     saidAt = askedAt;
+    saidConfirmed = askedConfirmed;
     highWatermark = answer.highWatermark();
     readable =
         isolation == IsolationLevel.READ_COMMITTED ? answer.lastStableOffset() : highWatermark;
@@ -183,6 +221,37 @@ final class PartitionReader implements Source.Reader {
     if (batches.size() > before) {
       borrowed.add(new Borrowed(copy, batches.getLast()));
     }
+  }
+
+  /**
+   * A replica that was copied from a compacted log lacks the epochs whose batches have all gone. So
+   * unless the log was cut before the position, only another batch just before it shows a loss.
+   */
+  private void checkSameLog(FetchResponseData.PartitionData answer) throws IOException {
+    if (probing) {
+      var first = FetchResponse.recordsOrFail(answer).batches().iterator();
+      RecordBatch before = first.hasNext() ? first.next() : null;
+      if (before != null
+          && before.baseOffset() < fetchedTo
+          && before.partitionLeaderEpoch() != fetchedLog.leaderEpoch()) {
+        source.afterTruncation(partition, before.baseOffset(), fetchedTo);
+      }
+    } else if (answer.divergingEpoch().endOffset() < fetchedTo) {
+      source.afterTruncation(partition, answer.divergingEpoch().endOffset(), fetchedTo);
+      fetchedLog = logOf(RecordBatch.NO_PARTITION_LEADER_EPOCH, false); // It may be shorter still.
+      return;
+    } else if (fetchedLog.exact() && fetchedTo > 0) {
+      probing = true;
+      return;
+    }
+    goOnAt(fetchedTo);
+  }
+
+  /** From here on, the log is the present leader's. */
+  private void goOnAt(long next) {
+    probing = false;
+    fetchedTo = next;
+    fetchedLog = logOf(leaderEpoch(), false);
   }
 
   /** A producer's batches are aborted from the first offset that the broker names to its marker. */
@@ -206,14 +275,50 @@ final class PartitionReader implements Source.Reader {
         queuedBytes += batch.sizeInBytes();
       }
       fetchedTo = Math.max(fetchedTo, Math.min(batch.nextOffset(), stop));
-      fetchedEpoch = batch.partitionLeaderEpoch();
+      fetchedLog = logOf(batch, fetchedLog);
       fetchedAt = movedAt = now;
     }
   }
 
+  private CursorNote logOf(RecordBatch batch, CursorNote last) {
+    int epoch = batch.partitionLeaderEpoch();
+    return last.exact() && last.leaderEpoch() == epoch ? last : logOf(epoch, true);
+  }
+
   @Override
   public Status read(int limit, Source.Receiver into) throws IOException {
-    long now = System.nanoTime();
+    return read(limit, into, System.nanoTime());
+  }
+
+  Status read(int limit, Source.Receiver into, long now) throws IOException {
+    long before = offset;
+    Status status = passOn(limit, into, now);
+    if (status != Status.WAITING || offset > before) {
+      waitingSince = null;
+    } else if (waitingSince == null) {
+      waitingSince = now;
+    }
+    lastReadAt = now;
+    return status;
+  }
+
+  /** Why it has given nothing for a long time, though it is not known to be caught up. */
+  Optional<String> holdUp(long now) {
+    if (waitingSince == null || lastReadAt - waitingSince < HOLD_UP_NANOS) {
+      return Optional.empty();
+    }
+    String why =
+        leader == null
+            ? "it has no leader"
+            : now - saidAt >= freshNanos || highWatermark == Long.MAX_VALUE
+                ? "its leader, broker " + leader.node().id() + ", does not answer"
+                : offset < highWatermark
+                    ? "a transaction that began at offset " + readable + " is still open"
+                    : "no other replica confirms that broker " + leader.node().id() + " leads it";
+    return Optional.of("the Kafka partition " + partition + " waits, as " + why);
+  }
+
+  private Status passOn(int limit, Source.Receiver into, long now) throws IOException {
     if (wantsMore()) {
       source.poll(batches.isEmpty() && expectsMore(now), now);
     }
@@ -234,14 +339,14 @@ final class PartitionReader implements Source.Reader {
         if (record.offset() >= offset && record.offset() < stop) {
           into.message(record.offset(), message(record));
           offset = record.offset() + 1;
-          epoch = batches.element().partitionLeaderEpoch();
+          log = logOf(batches.element(), log);
           count++;
           bytes += record.sizeInBytes();
         }
       }
     }
     offset = fetchedTo;
-    epoch = fetchedEpoch;
+    log = fetchedLog;
     if (offset >= stop) {
       return Status.ENDED;
     }
@@ -249,7 +354,7 @@ final class PartitionReader implements Source.Reader {
       return Status.MORE;
     }
     // Up to the high watermark: the records of an open transaction are still to come.
-    return offset >= highWatermark && now - saidAt < FRESH_NANOS
+    return offset >= highWatermark && now - saidAt < freshNanos && saidConfirmed && isConfirmed()
         ? Status.CAUGHT_UP
         : Status.WAITING;
   }

@@ -18,7 +18,6 @@ final class Settings {
           "enable.metrics.push", "false",
           "metric.reporters", "",
           "request.timeout.ms", "15000",
-          "default.api.timeout.ms", "20000",
           "receive.buffer.bytes", "-1",
           "send.buffer.bytes", "-1");
 
@@ -53,6 +52,9 @@ final class Settings {
     passed.put("bootstrap.servers", place[0]);
     passed.putIfAbsent("client.id", "reprise-" + address.pipeline() + "-" + address.name());
     DEFAULTS.forEach(passed::putIfAbsent);
+    long request = connection().getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG);
+    passed.putIfAbsent(
+        "default.api.timeout.ms", "" + Math.clamp(request + 5_000, 20_000, Integer.MAX_VALUE));
   }
 
   /** Writes the JAAS line, so that a password may hold any character. */

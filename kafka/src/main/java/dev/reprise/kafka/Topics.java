@@ -14,9 +14,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.ProducerState;
@@ -37,6 +40,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks the brokers about a URL's topics. */
 final class Topics implements AutoCloseable {
+  private static final long STABLE_NANOS = 15_000_000_000L;
+
   private final Settings settings;
   private final Admin admin;
 
@@ -99,6 +104,30 @@ final class Topics implements AutoCloseable {
           }
         });
     return offsets;
+  }
+
+  /** The same for these partitions, once no open transaction could change them. */
+  Map<TopicPartition, OffsetAndMetadata> stableOffsetsOf(
+      String group, Collection<TopicPartition> partitions) throws IOException {
+    var question = Map.of(group, new ListConsumerGroupOffsetsSpec().topicPartitions(partitions));
+    var stable = new ListConsumerGroupOffsetsOptions().requireStable(true);
+    for (long start = System.nanoTime(); System.nanoTime() - start < STABLE_NANOS; ) {
+      // The client leaves out a partition that is not stable, and gives null if it has no offset.
+      var offsets =
+          new HashMap<>(
+              await(
+                  admin
+                      .listConsumerGroupOffsets(question, stable)
+                      .partitionsToOffsetAndMetadata()));
+      if (offsets.keySet().containsAll(partitions)) {
+        offsets.values().removeIf(Objects::isNull);
+        return offsets;
+      }
+      LockSupport.parkNanos(100_000_000);
+    }
+    throw new IOException(
+        "the offsets of the group %s are part of a transaction that is still open; try again once it has ended"
+            .formatted(group));
   }
 
   /**

@@ -16,13 +16,16 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FetchResponseData.EpochEndOffset;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.junit.jupiter.api.Test;
@@ -39,16 +42,79 @@ class PartitionReaderTest {
   @Test
   void aCursorKeepsTheLeaderEpochOfTheLastRecordThatWasPassedOn() throws IOException {
     var reading = new Reading(TOPIC, Cursor.START);
-    assertThat(reading.reader.ask(1).lastFetchedEpoch).isEmpty();
+    assertThat(reading.reader.ask(1, 0).lastFetchedEpoch).isEmpty();
     reading.answer(batch(0, 4, "none"));
     reading.answer(batch(3, 7, "none"));
-    assertThat(reading.reader.ask(1).lastFetchedEpoch).contains(7);
+    assertThat(reading.reader.ask(1, 0).lastFetchedEpoch).contains(7);
 
     reading.reader.read(2, reading);
     Cursor cursor = reading.reader.cursor();
     assertThat(cursor.offset()).isEqualTo(2);
-    assertThat(new Reading(TOPIC, cursor).reader.ask(1).lastFetchedEpoch).contains(4);
-    assertThat(new Reading(Uuid.ZERO_UUID, cursor).reader.ask(1).lastFetchedEpoch).isEmpty();
+    assertThat(new Reading(TOPIC, cursor).reader.ask(1, 0).lastFetchedEpoch).contains(4);
+    assertThat(new Reading(Uuid.ZERO_UUID, cursor).reader.ask(1, 0).lastFetchedEpoch).isEmpty();
+  }
+
+  @Test
+  void onlyAConfirmedLeaderIsBelievedAboutThePartitionsEnd() throws IOException {
+    var reading = new Reading(TOPIC, new Cursor(3, ""));
+    var beyond = new PartitionData().setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
+    assertThat(reading.ask(false).currentLeaderEpoch).contains(9);
+    reading.answer(beyond, 0);
+    reading.ask(false);
+    reading.answer(endingAt(3, 3), 0);
+    assertThat(reading.status()).isEqualTo(Source.Status.WAITING);
+    reading.ask(true);
+    reading.answer(endingAt(3, 3), 0);
+    assertThat(reading.status()).isEqualTo(Source.Status.CAUGHT_UP);
+  }
+
+  @Test
+  void aLongFetchWaitDoesNotKeepAPartitionFromBeingCaughtUp() throws IOException {
+    var reading = new Reading(TOPIC, Cursor.START);
+    reading.ask(true);
+    reading.reader.ask(1, 5_000);
+    reading.answer(endingAt(0, 0), 9);
+    assertThat(reading.status()).isEqualTo(Source.Status.CAUGHT_UP);
+    reading.answer(endingAt(0, 0), 14);
+    assertThat(reading.status()).isEqualTo(Source.Status.WAITING);
+  }
+
+  @Test
+  void aPartitionThatHasWaitedLongSaysWhy() throws IOException {
+    var reading = new Reading(TOPIC, Cursor.START);
+    long now = System.nanoTime() + 2_000_000_000L;
+    reading.reader.read(1, reading, now);
+    assertThat(reading.reader.holdUp(now)).isEmpty();
+    now += 40_000_000_000L;
+    reading.reader.read(1, reading, now);
+    assertThat(reading.reader.holdUp(now).orElseThrow()).contains("topic-0", "no leader");
+    reading.ask(true);
+    reading.reader.answered(endingAt(0, 5), READ_COMMITTED, now, now);
+    assertThat(reading.reader.holdUp(now).orElseThrow()).contains("transaction", "offset 0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEpochThatTheLogLacksIsALossOnlyIfAnotherBatchIsInItsPlace(boolean compacted)
+      throws IOException {
+    var reading = new Reading(TOPIC, new Cursor(3, TOPIC + " 4"));
+    reading.ask(true);
+    var older = new EpochEndOffset().setEpoch(2).setEndOffset(5);
+    reading.answer(new PartitionData().setDivergingEpoch(older), 0);
+    assertThat(reading.ask(true).fetchOffset).isEqualTo(2);
+    if (compacted) {
+      reading.answer(batch(5, 7, "none"));
+      assertThat(reading.ask(true).fetchOffset).isEqualTo(3);
+    } else {
+      assertThatThrownBy(() -> reading.answer(batch(2, 2, "none"))).hasMessage("cut at 2");
+    }
+  }
+
+  private static PartitionData endingAt(long stable, long end) {
+    return new PartitionData()
+        .setLastStableOffset(stable)
+        .setHighWatermark(end)
+        .setRecords(MemoryRecords.EMPTY);
   }
 
   @Test
@@ -115,6 +181,20 @@ class PartitionReaderTest {
           new PartitionReader(this, new FetchBuffer(1024), partition, topic, from, Long.MAX_VALUE);
     }
 
+    FetchRequest.PartitionData ask(boolean confirmed) {
+      reader.leader = new LeaderViews.Leader(new Node(1, "broker", 1), 9, confirmed);
+      return reader.ask(1, 0);
+    }
+
+    void answer(PartitionData answer, long secondsAgo) throws IOException {
+      long now = System.nanoTime();
+      reader.answered(answer, READ_COMMITTED, now - secondsAgo * 1_000_000_000L, now);
+    }
+
+    Source.Status status() throws IOException {
+      return reader.read(1, this);
+    }
+
     void answer(byte[] batches) throws IOException {
       var records = MemoryRecords.readableRecords(ByteBuffer.wrap(batches));
       reader.answered(new PartitionData().setRecords(records), READ_COMMITTED, 0, 0);
@@ -141,7 +221,7 @@ class PartitionReaderTest {
 
     @Override
     public void afterTruncation(TopicPartition partition, long cutAt, long offset) {
-      throw new AssertionError();
+      throw new AssertionError("cut at " + cutAt);
     }
 
     @Override

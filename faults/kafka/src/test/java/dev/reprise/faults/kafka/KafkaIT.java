@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.catchIOException;
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Sink;
+import dev.reprise.api.connect.Source;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.faults.rig.Machine;
 import dev.reprise.kafka.KafkaConnector;
@@ -25,12 +26,14 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
 import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -249,6 +252,62 @@ class KafkaIT {
       rig.client.await(name);
       assertThat(rig.values(name)).isEqualTo(items(start.getKey(), 10));
     }
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void anOpenTransactionMovesNeitherTheStartNorTheEndNorTheGroupsOffsets() throws Exception {
+    rig.topics("open", 1);
+    var one = Map.of(partition("open-in"), new OffsetAndMetadata(1));
+    rig.kafka.admin().alterConsumerGroupOffsets("open", one).all().get();
+    try (var writer = rig.kafka.producer(Map.of("transactional.id", "open-test"))) {
+      writer.initTransactions();
+      writer.beginTransaction();
+      writer.send(new ProducerRecord<>("open-in", items(0, 1).getFirst())).get();
+      rig.send("open", 0, 1, 5);
+      for (String start : List.of("latest", "2999-01-01T00:00:00Z")) {
+        Source.Partition planned = plan("open-in", Map.of("start", start));
+        assertThat(planned.start().offset()).isEqualTo(5);
+        assertThat(planned.end()).isEqualTo(5);
+        assertThat(planned.start().note()).as("it has a leader epoch").contains(" 0 ");
+      }
+      writer.sendOffsetsToTransaction(
+          Map.of(partition("open-in"), new OffsetAndMetadata(3)), groupCalled("open"));
+      var options = Map.of("start", "group", "group", "open", "request.timeout.ms", "30000");
+      var planning = new FutureTask<>(() -> plan("open-in", options));
+      Thread.startVirtualThread(planning);
+      rig.submit("open", "copy", "?follow=false", "");
+      writer.commitTransaction();
+      assertThat(planning.get().start().offset()).isEqualTo(3);
+    }
+    rig.client.await("open");
+    assertThat(rig.values("open-out")).isEqualTo(items(0, 5));
+  }
+
+  @SuppressWarnings("removal") // Nothing else makes one without joining the group.
+  private static ConsumerGroupMetadata groupCalled(String name) {
+    return new ConsumerGroupMetadata(name);
+  }
+
+  private static Source.Partition plan(String topic, Map<String, String> options)
+      throws IOException {
+    var address = new Address(rig.broker.address() + "/" + topic, options, "test", "in");
+    try (Source source = new KafkaConnector().source(address)) {
+      return source.plan().getFirst();
+    }
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void theGroupIsGivenAJobsLastCommit() throws Exception {
+    rig.topics("last", 1);
+    rig.send("last", 0, 0, 5);
+    var none = Map.of(partition("last-in"), new OffsetAndMetadata(0));
+    rig.kafka.admin().alterConsumerGroupOffsets("last", none).all().get();
+    String in = rig.broker.url("last-in") + "?follow=false&group=last";
+    rig.submit("last", "copy", in, rig.broker.url("last-out"), Duration.ofHours(1));
+    rig.client.await("last");
+    eventually(() -> offsetOf("last", "last-in") == 5);
   }
 
   @Test
