@@ -38,6 +38,11 @@ final class KafkaSink implements ParallelSink {
    */
   private static final String EPOCH = "epoch";
 
+  /** The groups that note the last whole epoch, and one with which another name took over. */
+  private static final String DONE = "done";
+
+  private static final String NEXT = "next";
+
   /** The producer's whole buffer. Left alone, it refuses 1 MiB whatever the topic takes. */
   private static final int MAX_REQUEST_BYTES = 32 << 20;
 
@@ -73,11 +78,9 @@ final class KafkaSink implements ParallelSink {
 
   @Override
   public boolean has(Output output) throws IOException {
-    if (done < 0) {
-      done =
-          done(
-              topics.offsetsOf(id(output, "done")).get(new TopicPartition(topic, 0)),
-              output.commits());
+    if (done < 0 || output.epoch() <= done) {
+      checked(output, NEXT);
+      done = checked(output, DONE);
     }
     return output.epoch() <= done;
   }
@@ -85,19 +88,29 @@ final class KafkaSink implements ParallelSink {
   /** It only spares a successor from reading back, so a stale leader may lower it. */
   @Override
   public void published(Output output) throws IOException {
-    var epoch =
-        new OffsetAndMetadata(output.epoch(), EPOCH + " " + output.committed().toEpochMilli());
-    topics.await(
-        topics.setOffsets(id(output, "done"), Map.of(new TopicPartition(topic, 0), epoch)));
+    note(output, DONE);
     done = output.epoch();
   }
 
-  private static long done(@Nullable OffsetAndMetadata stored, Commits commits) throws IOException {
+  @Override
+  public void handOver(Output next) throws IOException {
+    note(next, NEXT);
+  }
+
+  private void note(Output output, String group) throws IOException {
+    var epoch =
+        new OffsetAndMetadata(output.epoch(), EPOCH + " " + output.committed().toEpochMilli());
+    topics.await(topics.setOffsets(id(output, group), Map.of(new TopicPartition(topic, 0), epoch)));
+  }
+
+  /** The epoch that a group notes, which must be the pipeline's own, or 0. */
+  private long checked(Output output, String group) throws IOException {
+    var stored = topics.offsetsOf(id(output, group)).get(new TopicPartition(topic, 0));
     if (stored == null || !stored.metadata().matches(EPOCH + "( \\d{1,18})?")) {
       return 0;
     }
     String millis = stored.metadata().substring(EPOCH.length()).strip();
-    commits.check(
+    output.commits().check(
         stored.offset(), millis.isEmpty() ? null : Instant.ofEpochMilli(Long.parseLong(millis)));
     return stored.offset();
   }

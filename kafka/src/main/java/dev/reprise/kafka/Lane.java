@@ -73,6 +73,7 @@ final class Lane implements AutoCloseable {
   /** Takes this lane's parts of an epoch. */
   void publish(Sink.Output output, Map<TopicPartition, Topics.Place> places) throws IOException {
     long[] held = new long[places.size()];
+    boolean again = false;
     if (producer == null || output.epoch() <= finished) {
       producer = null;
       var takeover = new Takeover(brokerClient, topics, options, id, output, places);
@@ -90,8 +91,9 @@ final class Lane implements AutoCloseable {
         }
       }
       producer = found.producer();
+      again = found.begun();
     }
-    new Sending(producer, output, held, places).send(output.parts());
+    new Sending(producer, output, held, places, again).send(output.parts());
     finished = output.epoch();
   }
 
@@ -121,11 +123,22 @@ final class Lane implements AutoCloseable {
     private boolean open;
     private long openedAt;
 
+    /**
+     * Kafka keeps what is aborted, so a failure that recurs could fill the topic. After one, a
+     * transaction therefore holds no more batches than this try has committed, or else just one.
+     */
+    private long mostBatches;
+
+    private long openBatches;
+    private long committedBatches;
+
     Sending(
         Transactions producer,
         Sink.Output output,
         long[] held,
-        Map<TopicPartition, Topics.Place> places) {
+        Map<TopicPartition, Topics.Place> places,
+        boolean again) {
+      mostBatches = again ? 1 : Long.MAX_VALUE;
       this.producer = producer;
       this.epoch = output.epoch();
       this.committed = output.committed();
@@ -161,7 +174,7 @@ final class Lane implements AutoCloseable {
       if (roundBytes >= ROUND_BYTES || !tryAdd(batch, recordId, message)) {
         sendRound();
         // Short transactions can't time out, however large the epoch.
-        if (System.nanoTime() - openedAt > options.transactionTimeout.toNanos() / 10) {
+        if (open && System.nanoTime() - openedAt > options.transactionTimeout.toNanos() / 10) {
           commit();
         }
         tryAdd(batch, recordId, message);
@@ -182,14 +195,24 @@ final class Lane implements AutoCloseable {
         if (!batches.get(partition).isEmpty()) {
           filled.put(partition, batches.get(partition));
         }
+        if (openBatches + filled.size() == mostBatches) {
+          sendBatches(filled);
+          commit();
+        }
       }
+      sendBatches(filled);
+      roundBytes = 0;
+      roundMillis = System.currentTimeMillis();
+    }
+
+    private void sendBatches(Map<Integer, ProducerBatch> filled) throws IOException {
       if (!filled.isEmpty()) {
         openedAt = open ? openedAt : System.nanoTime();
         open = true;
+        openBatches += filled.size();
         producer.send(filled, places);
+        filled.clear();
       }
-      roundBytes = 0;
-      roundMillis = System.currentTimeMillis();
     }
 
     private void mark() throws IOException {
@@ -249,6 +272,9 @@ final class Lane implements AutoCloseable {
         }
       }
       open = false;
+      committedBatches += openBatches;
+      openBatches = 0;
+      mostBatches = Math.max(mostBatches, committedBatches);
     }
 
     private IOException torn(TopicPartition partition) {

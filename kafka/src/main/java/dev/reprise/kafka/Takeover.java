@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * or leave it open in the others.
  */
 final class Takeover {
-  /** How far the clocks of a leader and a broker may differ. */
-  private static final Duration SKEW = Duration.ofMinutes(1);
+  /** How far the clocks of a leader and a broker may differ, where that can't be avoided. */
+  private static final Duration SKEW = Duration.ofHours(1);
 
   /** How long a broker remembers a producer, unless it is told otherwise. */
   private static final Duration USUAL_MEMORY = Duration.ofDays(1);
@@ -41,9 +41,10 @@ final class Takeover {
    * @param held for each partition that the epoch is spread over, how many of its records are
    *     there; null if a later epoch has begun, so that all are
    * @param unsure the partitions that may once have held more
+   * @param begun whether an earlier producer began the epoch
    */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  record Found(Transactions producer, long @Nullable [] held, Set<Integer> unsure) {}
+  record Found(Transactions producer, long @Nullable [] held, Set<Integer> unsure, boolean begun) {}
 
   private final BrokerClient brokerClient;
   private final Topics topics;
@@ -103,7 +104,7 @@ final class Takeover {
       producer.joinGroup();
       return null;
     }
-    var nothing = new Found(producer, new long[partitions.size()], Set.of());
+    var nothing = new Found(producer, new long[partitions.size()], Set.of(), false);
     OffsetAndMetadata first = stored.get(0);
     if (first == null || first.metadata().equals(LOST)) {
       if ((first != null && first.offset() >= output.epoch()) || mayHaveBegun(producer)) {
@@ -120,7 +121,7 @@ final class Takeover {
     EpochMarker marker = EpochMarker.of(first, id);
     output.commits().check(marker.epoch(), marker.committed());
     if (marker.epoch() != output.epoch()) {
-      return marker.epoch() < output.epoch() ? nothing : new Found(producer, null, Set.of());
+      return marker.epoch() < output.epoch() ? nothing : new Found(producer, null, Set.of(), true);
     }
     if (marker.partitions() > partitions.size()) {
       throw new IOException(topic + " had " + marker.partitions() + " partitions");
@@ -178,7 +179,7 @@ final class Takeover {
         unsure.add(number);
       }
     }
-    return new Found(producer, held, unsure);
+    return new Found(producer, held, unsure, true);
   }
 
   /**
@@ -186,9 +187,7 @@ final class Takeover {
    * it needs. In the last case the partitions know its producer, unless they too have forgotten.
    */
   private boolean mayHaveBegun(Transactions producer) throws IOException {
-    long since = output.committed().minus(SKEW).toEpochMilli();
-    if (topics.producer(producer.producerId, partitions).values().stream()
-        .anyMatch(state -> state.lastTimestamp() >= since)) {
+    if (!topics.producer(producer.producerId, partitions).isEmpty()) {
       return true;
     }
     Duration memory =

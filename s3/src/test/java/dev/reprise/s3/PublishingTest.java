@@ -348,7 +348,7 @@ class PublishingTest {
             epoch,
             Instant.ofEpochMilli(epoch),
             files,
-            (_, _) -> {},
+            (_, _, _) -> {},
             helper(folder, epoch, files),
             Runnable::run);
   }

@@ -30,8 +30,9 @@ public interface Sink extends Closeable {
 
   /**
    * The pipeline's committed epochs. A store that is restored from a backup uses their numbers
-   * again, for other records. So a sink that skips what it has should keep each epoch's {@code
-   * committed} with its number, and check the newest before it skips anything.
+   * again, for other records. So a sink should keep each epoch's {@code committed} with its number,
+   * and check the newest that it has before it skips or writes anything. The output stops if a sink
+   * that makes no such check leaves parts unread of an epoch that it has never been given.
    */
   @FunctionalInterface
   interface Commits {
@@ -88,6 +89,14 @@ public interface Sink extends Closeable {
    * exactly once only if the sink skips or overwrites what it already has.
    */
   void publish(Output output) throws IOException;
+
+  /**
+   * Says that the pipeline carries on in this place under another name or other options, as after a
+   * fork. A sink that checks {@link Commits} should keep this epoch and its time under the old
+   * name, and check them too, so that it notices a store from before the change. It must skip
+   * nothing on their account. The output has no parts.
+   */
+  default void handOver(Output next) throws IOException {}
 
   /** For {@code delivery=at-least-once}, where each task has a sink, and nothing is published. */
   default Writer writer() throws IOException {

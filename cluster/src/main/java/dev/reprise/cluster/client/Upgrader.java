@@ -11,6 +11,7 @@ import dev.reprise.store.Store;
 import dev.reprise.store.StoreIdentity;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Parent;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -135,7 +136,7 @@ final class Upgrader {
               : repair == null ? other.copy(store, name, id) : repair.copy(other, store, id);
       request =
           forks
-              ? new Request.Submit(id, submission, plan, origin)
+              ? new Request.Submit(id, carriesOn(start) ? submission.following(Parent.of(history)) : submission, plan, origin)
               : new Request.Upgrade(
                   id,
                   Request.Seen.in(history, change.kept()),
@@ -261,14 +262,27 @@ final class Upgrader {
         .anyMatch(used -> UpgradeCheck.place(used).equals(UpgradeCheck.place(url)));
   }
 
-  private void checkRepublishing(Job job, StartingPoint start) {
-    boolean carriesOn =
-        forks ? history.ended() && start.epoch() > history.lastEpoch() : change.fromEpoch() == 0;
+  private boolean carriesOn(StartingPoint start) {
+    return forks ? history.ended() && start.epoch() > history.lastEpoch() : change.fromEpoch() == 0;
+  }
+
+  private void checkRepublishing(Job job, StartingPoint start) throws IOException {
+    boolean carriesOn = carriesOn(start);
     List<String> shared =
         job.outputs().entrySet().stream()
             .filter(output -> hasWrittenTo(output.getValue()))
             .map(Map.Entry::getKey)
             .toList();
+    String parent = current.submission().name();
+    if (forks
+        && carriesOn
+        && !shared.isEmpty()
+        && history.published() < history.lastEpoch()
+        && client.status(parent).published() < history.lastEpoch()) {
+      throw new IllegalArgumentException(
+          "%s has yet to publish all that it committed, and the fork's newer records would reach %s first. Wait until it has, as `reprise status %s` shows, or send that output elsewhere with `reprise upgrade %s --out NAME=URL --redirect NAME`"
+              .formatted(parent, shared, parent, parent));
+    }
     if (!carriesOn && !change.republish() && !shared.isEmpty()) {
       throw new IllegalArgumentException(
           "%s would get again what %s writes there from epoch %d on. Give each another place with --out NAME=URL, or allow that with --republish"

@@ -84,7 +84,7 @@ public final class Leader {
     this.fence = fence;
     manifest = new Manifest(context.env.store(), pipeline, context.env.threads());
     writer = new BlockingJob(context, "reach its manifest", this::step);
-    publisher = new Publisher(context, manifest, this::step);
+    publisher = new Publisher(context, manifest, fence, this::step);
     captures = new PendingCaptures(context, pipeline);
     housekeeper = new Housekeeper(context, pipeline, manifest, captures, this::step);
     clients = new WaitingRequests(context, publisher, housekeeper);
@@ -375,7 +375,7 @@ public final class Leader {
         || tasksRun()
         || !restarts.due()
         || movePolicy.leaderLeaves()
-        || publisher.backlogFull(next)) {
+        || publisher.holdsAttemptsBack(next)) {
       return null;
     }
     Seating seating = movePolicy.choose(next);
@@ -403,7 +403,9 @@ public final class Leader {
             || next.stopped()
             || movePolicy.leaderLeaves()
             || context.now() - wroteAt >= linger)) {
-      draft.add(new Entry.Published(publisher.published()));
+      draft.add(publisher.entry());
+    } else if (publisher.hasNews(next)) {
+      draft.add(publisher.entry());
     }
     if (finishing) {
       draft.add(new Entry.Finished());

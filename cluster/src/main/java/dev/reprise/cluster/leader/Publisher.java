@@ -3,39 +3,24 @@ package dev.reprise.cluster.leader;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.connect.Sink;
+import dev.reprise.cluster.leader.OutputSinks.Target;
 import dev.reprise.cluster.protocol.BlockingJob;
 import dev.reprise.cluster.protocol.Context;
-import dev.reprise.cluster.protocol.Environment;
-import dev.reprise.cluster.protocol.Seating;
 import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.runtime.connect.OutputUrl;
-import dev.reprise.runtime.sink.CommittedParts;
-import dev.reprise.runtime.sink.ConnectorSink;
-import dev.reprise.runtime.sink.Destination;
-import dev.reprise.runtime.sink.FolderSink;
-import dev.reprise.runtime.sink.OutgoingPart;
 import dev.reprise.runtime.sink.PartSink;
-import dev.reprise.runtime.sink.PublishingNodes;
-import dev.reprise.store.Parallel;
-import dev.reprise.store.Store;
-import dev.reprise.store.StoreIdentity;
-import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Deliveries;
+import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Fence;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
-import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
-import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.Version;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,41 +35,88 @@ final class Publisher {
   /** A full backlog that does not move for this long stops the tasks, which go on staging. */
   private static final long STALL_MILLIS = 30_000;
 
-  private static final long PREPARE_AGAIN_MILLIS = 30_000;
+  /** Each try leaves something behind in some sinks, such as Kafka's ends of transactions. */
+  private static final long LONGEST_PAUSE_MILLIS = 30_000;
 
-  /** A sink may come from the pipeline's jar, so an upgrade opens it again. */
-  private record Target(String output, String url, StoredObject code) {}
+  private static final long PREPARE_AGAIN_MILLIS = 30_000;
 
   private final Context context;
   private final Manifest manifest;
+  private final Fence fence;
   private final BlockingJob job;
-
-  /** Only the job's work touches these. */
-  private final Map<Target, PartSink> sinks = new ConcurrentHashMap<>();
-
-  private @Nullable String identity;
+  private OutputSinks sinks;
 
   /** The version whose folders have been claimed, or tried. */
   private @Nullable Version prepared;
 
   private long prepareAgainAt = Long.MAX_VALUE;
   private boolean opened;
-  private long published;
+  private long published = -1;
+  private Deliveries deliveries = History.EMPTY.deliveries();
   private long movedAt;
 
-  Publisher(Context context, Manifest manifest, Runnable wake) {
+  /** This leader committed the epochs after this one. */
+  private long inherited = Long.MAX_VALUE;
+
+  /** The epoch after {@link #published}, once it has been tried, and where that try sent it. */
+  private @Nullable EpochDelivery next;
+
+  private List<Target> tried = List.of();
+
+  Publisher(Context context, Manifest manifest, Fence fence, Runnable wake) {
     this.context = context;
     this.manifest = manifest;
-    job = new BlockingJob(context, "publish its output", wake);
+    this.fence = fence;
+    job = new BlockingJob(context, "publish its output", LONGEST_PAUSE_MILLIS, wake);
+    sinks = new OutputSinks(context.env);
   }
 
   /** The last epoch whose output is out. */
   long published() {
-    return published;
+    return Math.max(published, 0);
+  }
+
+  /** What the manifest should say of the output. */
+  Entry.Published entry() {
+    return new Entry.Published(published(), next == null ? deliveries : next.meanwhile());
+  }
+
+  /** Whether a sink has been refused in a way that later leaders must know of. */
+  boolean hasNews(History history) {
+    return next != null
+        && published == history.published()
+        && !next.meanwhile().equals(history.deliveries());
   }
 
   boolean backlogFull(History history) {
-    return history.lastEpoch() - published >= BACKLOG_EPOCHS;
+    return history.lastEpoch() - published() >= BACKLOG_EPOCHS;
+  }
+
+  /** Whether no attempt may start until more is published. */
+  boolean holdsAttemptsBack(History history) {
+    return backlogFull(history) || wouldBeOvertaken(history);
+  }
+
+  /** Tasks send to an at-least-once output at once, ahead of any epochs that wait for its place. */
+  private static boolean wouldBeOvertaken(History history) {
+    List<String> atOnce =
+        history.version().submission().outputs().values().stream()
+            .filter(url -> OutputUrl.parse(url).atOnce())
+            .toList();
+    for (Epoch epoch : atOnce.isEmpty() ? List.<Epoch>of() : history.epochs().reversed()) {
+      if (epoch.number() <= history.published()) {
+        break;
+      }
+      Submission own = history.version(epoch.attempt()).submission();
+      for (Target waiting : EpochDelivery.targets(history, epoch)) {
+        if (!own.equals(history.version().submission())
+            && !OutputUrl.parse(requireNonNull(own.outputs().get(waiting.output()))).atOnce()
+            && atOnce.stream().anyMatch(url -> EpochDelivery.samePlace(url, waiting.url()))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   boolean stalled(History history) {
@@ -100,7 +132,17 @@ final class Publisher {
   }
 
   void step(History history) {
-    published = Math.max(published, history.published());
+    if (history.published() > published) {
+      published = history.published();
+      deliveries = history.deliveries();
+      next = null;
+    }
+    if (history.fence().equals(fence)) {
+      inherited = Math.min(inherited, history.lastEpoch());
+    }
+    if (next != null && !job.idle() && !next.targets(history).equals(tried)) {
+      abandonTry(next);
+    }
     if (published == history.lastEpoch()) {
       movedAt = context.now();
       if (history.ended()) {
@@ -110,19 +152,49 @@ final class Publisher {
           && (!history.version().equals(prepared) || context.now() >= prepareAgainAt)) {
         opened = true;
         prepared = history.version();
+        OutputSinks open = sinks;
         job.run(
-            () -> prepareFolders(history),
+            () -> prepareFolders(history, open),
             all -> prepareAgainAt = all ? Long.MAX_VALUE : context.now() + PREPARE_AGAIN_MILLIS);
       }
     } else if (job.idle()) {
-      Epoch epoch = history.epoch(published + 1).orElseThrow();
-      opened = true;
-      job.run(
-          () -> publish(history, epoch),
-          number -> {
-            published = Math.max(published, number);
-            movedAt = context.now();
-          });
+      tryNext(history);
+    }
+  }
+
+  private void tryNext(History history) {
+    Epoch epoch = history.epoch(published + 1).orElseThrow();
+    EpochDelivery delivery =
+        next != null
+            ? next
+            : new EpochDelivery(
+                context, manifest, history, epoch, deliveries, epoch.number() > inherited);
+    next = delivery;
+    tried = delivery.targets(history);
+    opened = true;
+    OutputSinks open = sinks;
+    job.run(
+        () -> delivery.run(history, open),
+        after -> {
+          if (delivery.epoch() > published) {
+            published = delivery.epoch();
+            deliveries = after;
+            next = null;
+          }
+          movedAt = context.now();
+        });
+  }
+
+  /** The epoch has been redirected, perhaps from a sink that never returns. */
+  private void abandonTry(EpochDelivery delivery) {
+    if (job.running()) {
+      OutputSinks old = sinks;
+      sinks = new OutputSinks(context.env);
+      old.abandon();
+      delivery.abandonTry();
+      job.cancel(() -> context.env.io(() -> closeAll(old), _ -> {}, _ -> {}));
+    } else {
+      job.cancel(() -> {});
     }
   }
 
@@ -130,36 +202,28 @@ final class Publisher {
   void close() {
     if (opened && !job.running()) {
       opened = false;
-      job.run(
-          () -> {
-            closeAllBut(Set.of());
-            return true;
-          },
-          _ -> {});
+      OutputSinks open = sinks;
+      job.run(() -> closeAll(open), _ -> {});
     }
   }
 
-  private void closeAllBut(Collection<Target> kept) throws IOException {
-    for (var sink : Map.copyOf(sinks).entrySet()) {
-      if (!kept.contains(sink.getKey())) {
-        sinks.remove(sink.getKey());
-        sink.getValue().close();
-      }
-    }
+  private static boolean closeAll(OutputSinks sinks) throws IOException {
+    sinks.closeAllBut(Set.of());
+    return true;
   }
 
   /**
    * Claims them at once, so that the store knows each folder long before its first file, and nodes
    * can write there from the first epoch's start. Returns whether it has them all.
    */
-  private boolean prepareFolders(History history) {
+  private static boolean prepareFolders(History history, OutputSinks sinks) {
     Submission submission = history.version().submission();
     boolean all = true;
     for (var output : new TreeMap<>(submission.outputs()).entrySet()) {
-      var target = new Target(output.getKey(), output.getValue(), submission.code());
       try {
-        if (Connectors.isFolder(target.url)) {
-          use(history, submission, target, PartSink::prepare);
+        if (Connectors.isFolder(output.getValue())) {
+          sinks.use(
+              history, Target.of(submission, output.getKey(), output.getValue()), PartSink::prepare);
         }
       } catch (IOException | IllegalArgumentException _) {
         // It is reported if it ever has output.
@@ -167,103 +231,5 @@ final class Publisher {
       }
     }
     return all;
-  }
-
-  private long publish(History history, Epoch epoch) throws IOException {
-    Submission submission = history.version(epoch.attempt()).submission();
-    Store store = context.env.store();
-    if (identity == null) {
-      identity = submission.id() != null ? submission.id() : StoreIdentity.shortOf(store);
-    }
-    String publisher = submission.name() + "-" + identity;
-    Plan plan = history.version(epoch.attempt()).plan();
-    List<TaskSnapshot> snapshots =
-        epoch.number() == history.lastEpoch() ? history.snapshots() : manifest.snapshots(epoch);
-    Map<String, List<OutgoingPart>> parts =
-        OutgoingPart.of(submission.name(), plan, epoch, snapshots);
-    List<Target> targets = new ArrayList<>();
-    for (var output : new TreeMap<>(submission.outputs()).entrySet()) {
-      String name = output.getKey();
-      Version to = history.destination(epoch, name);
-      targets.add(
-          new Target(
-              name, requireNonNull(to.submission().outputs().get(name)), to.submission().code()));
-      if (OutputUrl.parse(output.getValue()).atOnce()) {
-        parts.remove(name);
-      } else if (parts.containsKey(name) && to.firstAttempt() > epoch.attempt()) {
-        parts.put(name, OutgoingPart.registeredAsIn(to.plan(), name, parts.get(name)));
-      }
-    }
-    closeAllBut(targets);
-    targets.removeIf(target -> !parts.containsKey(target.output));
-    PublishingNodes publishers =
-        context.errands.publishers(history.nodes(), places(history, plan, snapshots));
-    Parallel.forEach(
-        context.env.threads(),
-        targets,
-        target -> {
-          var to = new Destination(submission.name(), target.output, target.url);
-          var output =
-              CommittedParts.of(
-                  to, publisher, history, epoch.number(), requireNonNull(parts.get(target.output)));
-          use(
-              history,
-              history.destination(epoch, target.output).submission(),
-              target,
-              sink -> sink.publish(output, publishers));
-        });
-    return epoch.number();
-  }
-
-  /** Where the task that staged each part now runs. */
-  private static Map<StoredObject, Integer> places(
-      History history, Plan plan, List<TaskSnapshot> snapshots) {
-    List<Integer> ofTask =
-        Seating.placeOfTask(Math.max(1, history.nodes().size()), history.vacancies(), plan);
-    Map<StoredObject, Integer> places = new HashMap<>();
-    for (TaskSnapshot task : snapshots) {
-      task.staged()
-          .forEach(part ->
-              places.put(
-                  part.object(), ofTask.get(plan.tasks(task.operator()).get(task.index()).id())));
-    }
-    return places;
-  }
-
-  /** A sink that fails is opened again, with its secrets as they then are. */
-  private void use(
-      History history, Submission submission, Target target, Parallel.Action<PartSink> call)
-      throws IOException {
-    PartSink kept = sinks.remove(target);
-    PartSink sink = kept != null ? kept : open(history, submission, target);
-    try {
-      call.apply(sink);
-    } catch (IOException | RuntimeException e) {
-      try (sink) {
-        throw e;
-      }
-    }
-    sinks.put(target, sink);
-  }
-
-  private PartSink open(History history, Submission submission, Target target) throws IOException {
-    Environment env = context.env;
-    var to = new Destination(submission.name(), target.output, target.url);
-    return Connectors.isFolder(target.url)
-        ? new FolderSink(
-            env.outputs(),
-            env.open(OutputUrl.parse(target.url).url()),
-            to,
-            inherited(history, target),
-            env.threads())
-        : new ConnectorSink(env.outputs(), env::sink, submission, to, env.threads());
-  }
-
-  /** Whether an earlier release may have published to the place. */
-  private static boolean inherited(History history, Target target) {
-    return history.versions().stream()
-        .anyMatch(version ->
-            version.plan().operators().stream().allMatch(operator -> operator.rules() == 0)
-                && version.submission().outputs().containsValue(target.url));
   }
 }

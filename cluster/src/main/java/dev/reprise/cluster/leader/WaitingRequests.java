@@ -243,7 +243,7 @@ final class WaitingRequests {
               || history.ended()
               || history.drained()
               || (question.overdue()
-                  && publisher.backlogFull(history)
+                  && publisher.holdsAttemptsBack(history)
                   && publisher.problem() != null);
       case Request.Switch _ ->
           !history.stopped() || (!tasksRun && (atRest(history) || publisher.problem() != null));

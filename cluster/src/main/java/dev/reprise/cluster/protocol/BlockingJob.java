@@ -1,5 +1,6 @@
 package dev.reprise.cluster.protocol;
 
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -11,18 +12,30 @@ import org.slf4j.LoggerFactory;
 public final class BlockingJob {
   private static final Logger LOG = LoggerFactory.getLogger(BlockingJob.class);
   private static final long SLOW_MILLIS = 5_000;
+  private static final long PAUSE_MILLIS = 1_000;
 
   private final Context context;
   private final String purpose;
+  private final long longestPauseMillis;
   private final Runnable wake;
   private boolean running;
   private boolean resting;
   private long begunAt;
+  private long failingSince;
   private int failures;
   private @Nullable Exception failure;
 
+  /** What the piece that is under way does instead, once it has been cancelled. */
+  private AtomicReference<@Nullable Runnable> ifCancelled = new AtomicReference<>();
+
   /** {@code wake} runs whenever a piece ends or the job becomes idle. */
   public BlockingJob(Context context, String purpose, Runnable wake) {
+    this(context, purpose, PAUSE_MILLIS, wake);
+  }
+
+  /** After a minute of failures, its pauses grow further with their length, up to the longest. */
+  public BlockingJob(Context context, String purpose, long longestPauseMillis, Runnable wake) {
+    this.longestPauseMillis = longestPauseMillis;
     this.context = context;
     this.purpose = purpose;
     this.wake = wake;
@@ -53,12 +66,26 @@ public final class BlockingJob {
         : null;
   }
 
+  /** Makes the job idle at once. If a piece is running, {@code ended} is all that follows it. */
+  public void cancel(Runnable ended) {
+    ifCancelled.set(ended);
+    running = false;
+    resting = false;
+    failures = 0;
+    failure = null;
+  }
+
   public <T> void run(Environment.Work<T> work, Consumer<T> done) {
     running = true;
     begunAt = context.now();
+    var instead = new AtomicReference<@Nullable Runnable>();
+    ifCancelled = instead;
     context.env.io(
         work,
         result -> {
+          if (cancelled(instead.get())) {
+            return;
+          }
           running = false;
           failures = 0;
           failure = null;
@@ -66,6 +93,12 @@ public final class BlockingJob {
           wake.run();
         },
         thrown -> {
+          if (cancelled(instead.get())) {
+            return;
+          }
+          failingSince = failures == 0 ? context.now() : failingSince;
+          long longest =
+              Math.clamp((context.now() - failingSince) / 60, PAUSE_MILLIS, longestPauseMillis);
           running = false;
           resting = true;
           failure = thrown;
@@ -76,12 +109,21 @@ public final class BlockingJob {
             LOG.warn("A leader can't {}, and will keep trying: {}", purpose, thrown.toString());
           }
           context.env.schedule(
-              Context.backOff(25, failures++, 1_000),
+              Context.backOff(25, failures++, longest),
               () -> {
-                resting = false;
-                wake.run();
+                if (instead.get() == null) {
+                  resting = false;
+                  wake.run();
+                }
               });
           wake.run();
         });
+  }
+
+  private static boolean cancelled(@Nullable Runnable instead) {
+    if (instead != null) {
+      instead.run();
+    }
+    return instead != null;
   }
 }

@@ -3,19 +3,24 @@ package dev.reprise.cluster.node;
 import static dev.reprise.cluster.node.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.Upgrade;
 import dev.reprise.cluster.pipelines.Counting;
+import dev.reprise.cluster.protocol.PipelineStatus;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store that is put back from a backup numbers other records with epochs that are out. */
 class RestoredStoreTest {
@@ -33,12 +38,7 @@ class RestoredStoreTest {
       cluster.client.resume("words");
       cluster.client.await("words");
     }
-    try (Store store = Stores.open(dir.resolve("store").toString())) {
-      for (Store.Listed object : store.list("pipelines/", "")) {
-        store.delete(object.name());
-      }
-      copy(backup, store);
-    }
+    restore(backup);
     try (var cluster = new TestCluster(dir, 1)) {
       cluster.client.resume("words");
       eventually(() -> String.valueOf(cluster.client.status("words").problem()).contains("backup"));
@@ -49,6 +49,84 @@ class RestoredStoreTest {
           "words", Upgrade.of(null, Map.of(), elsewhere).redirecting(List.of("counts")));
       cluster.client.await("words");
       assertThat(cluster.output("again")).hasSize(1_000 - (int) backedUp).doesNotHaveDuplicates();
+    }
+  }
+
+  /** After the backup, the pipeline carries on in the same place in some way. */
+  @ParameterizedTest
+  @ValueSource(strings = {"fork", "renamed output", "own sink", "marks without times"})
+  void whateverWasPublishedSinceTheBackupIsNoticed(String how) throws Exception {
+    var backup = new MemoryStore();
+    var table = new Table(dir);
+    try (var cluster = new TestCluster(dir, 1)) {
+      ClusterClient client = cluster.client;
+      table.submit(client, how.equals("own sink") ? table.url() : table.folder.toString());
+      table.awaitPublished(client, "p");
+      client.stop("p");
+      copy(cluster.store, backup);
+      if (how.equals("fork")) {
+        client.cancel("p");
+        client.fork("p", "next", Upgrade.of(null, Map.of(), Map.of()));
+      } else {
+        if (how.equals("renamed output")) {
+          var place = Map.of("other", table.folder.toString());
+          client.upgrade("p", Upgrade.of(null, Map.of("output", "other"), place));
+        }
+        client.resume("p");
+      }
+      table.send();
+      table.awaitPublished(client, how.equals("fork") ? "next" : "p");
+    }
+    // Whichever epoch the restored store puts the rows in, the place has it or a later one.
+    if (how.equals("own sink")) {
+      for (Path newest : TestCluster.filesUnder(table.folder)) {
+        if (newest.getFileName().toString().startsWith(".")) {
+          Files.writeString(newest, "1000000");
+        }
+      }
+    } else if (how.equals("marks without times")) {
+      for (Path mark : TestCluster.filesUnder(table.folder.resolve(".reprise/p/out"))) {
+        Files.writeString(mark, "");
+      }
+    }
+    List<String> before = Table.rows(table.folder);
+    table.send();
+    restore(backup);
+
+    for (int leader = 0; leader < 2; leader++) {
+      try (var cluster = new TestCluster(dir, 1)) {
+        cluster.client.resume("p");
+        Table.awaitProblem(cluster.client, "restored from a backup");
+        eventually(() -> {
+          PipelineStatus status = cluster.client.status("p");
+          return status.epoch() == status.published() + 8;
+        });
+        assertThat(Table.rows(table.folder)).containsExactlyInAnyOrderElementsOf(before);
+      }
+    }
+  }
+
+  @Test
+  void aSinkThatThrowsAllAwayIsNotTakenForOneThatSkips() throws Exception {
+    var table = new Table(dir);
+    Files.createFile(table.folder.resolve("discards"));
+    try (var cluster = new TestCluster(dir, 1)) {
+      table.submit(cluster.client, table.url());
+      table.awaitPublished(cluster.client, "p");
+      cluster.client.stop("p");
+      cluster.client.resume("p");
+      table.send();
+      table.awaitPublished(cluster.client, "p");
+      assertThat(cluster.client.status("p").problem()).isNull();
+    }
+  }
+
+  private void restore(Store backup) throws IOException {
+    try (Store store = Stores.open(dir.resolve("store").toString())) {
+      for (Store.Listed object : store.list("pipelines/", "")) {
+        store.delete(object.name());
+      }
+      copy(backup, store);
     }
   }
 

@@ -4,11 +4,13 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.api.connect.Sink;
+import dev.reprise.runtime.connect.OutputUrl;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes through a connector: from every node if its sink is parallel, or else from this one.
@@ -19,6 +21,8 @@ public final class ConnectorSink implements PartSink {
   private final Submission submission;
   private final Executor threads;
   private final LoadedSink loaded;
+  private final boolean atOnce;
+  private Sink.@Nullable Writer writer;
 
   /** {@code submission} has the sink's code. */
   public ConnectorSink(
@@ -32,15 +36,23 @@ public final class ConnectorSink implements PartSink {
     this.opener = opener;
     this.submission = submission;
     this.threads = threads;
+    atOnce = OutputUrl.parse(to.url()).atOnce();
     loaded = opener.open(submission, to.output(), to.url());
   }
 
   @Override
-  public void publish(CommittedParts parts, PublishingNodes publishers) throws IOException {
-    Sink.Output output = parts.forSink(here.store, here.kept, () -> {});
-    if (!(loaded.sink() instanceof ParallelSink sink)) {
+  public void publish(CommittedParts parts, PublishingNodes publishers, Receipt receipt)
+      throws IOException {
+    Sink.Output output = parts.forSink(here.store, here.kept, receipt, () -> {});
+    if (atOnce) {
+      write(output);
+    } else if (!(loaded.sink() instanceof ParallelSink sink)) {
       loaded.sink().publish(output);
-    } else if (!sink.has(output)) {
+      receipt.finish(parts);
+    } else if (sink.has(output)) {
+      receipt.leaveUnread();
+    } else {
+      receipt.handOut();
       Map<Integer, PublishingErrand> errands = new TreeMap<>();
       Map<Integer, Integer> placeOfShare = new TreeMap<>();
       parts
@@ -50,12 +62,32 @@ public final class ConnectorSink implements PartSink {
           .collect(groupingBy(part -> placeOfShare.get(part.share())))
           .forEach((place, own) ->
               errands.put(place, new PublishingErrand.Send(submission, parts.only(own))));
-      errands.keySet().removeAll(publishers.run(errands).keySet());
+      Map<Integer, Map<String, String>> answers = publishers.run(errands);
+      errands.keySet().removeAll(answers.keySet());
+      if (answers.containsValue(PublishingErrand.Send.SKIPPED)) {
+        receipt.leaveUnread();
+      }
       // Each takes as much memory as a node's whole share.
       for (PublishingErrand left : errands.values()) {
         here.run(left, opener, threads, () -> {});
       }
       sink.published(output);
+    }
+  }
+
+  /** An epoch that was committed for another kind of delivery, and has been redirected here. */
+  private void write(Sink.Output output) throws IOException {
+    writer = writer != null ? writer : loaded.sink().writer();
+    for (Sink.Part part : output.parts()) {
+      part.readInto(writer);
+    }
+    writer.flush();
+  }
+
+  @Override
+  public void handOver(CommittedParts next) throws IOException {
+    if (!atOnce) {
+      loaded.sink().handOver(next.forSink(here.store, here.kept, new Receipt(next.epoch()), () -> {}));
     }
   }
 

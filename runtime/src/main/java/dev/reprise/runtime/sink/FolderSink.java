@@ -49,15 +49,32 @@ public final class FolderSink implements PartSink {
   }
 
   @Override
-  public void publish(CommittedParts output, PublishingNodes publishers) throws IOException {
+  public void publish(CommittedParts output, PublishingNodes publishers, Receipt receipt) throws IOException {
     Map<String, Content> files = new TreeMap<>();
-    var makers = new Makers(output.epoch(), publishers);
+    var makers = new Makers(output.epoch(), publishers, receipt);
     for (OutgoingPart part : output.parts()) {
       PartFile file = PartFile.of(here.store, part, to);
       files.put(file.name(), file);
       makers.files.computeIfAbsent(publishers.placeOf(part), _ -> new ArrayList<>()).add(file);
     }
-    claimed().publish(output.epoch(), output.committed(), files, output::checkOwn, makers, threads);
+    OutputFolder.Commits commits =
+        (name, found, committed) -> {
+          if (name.equals(to.output())) {
+            receipt.check((_, _) -> output.checkOwn(name, found, committed), found, committed);
+          } else {
+            output.checkOwn(name, found, committed);
+          }
+        };
+    claimed().publish(output.epoch(), output.committed(), files, commits, makers, threads);
+    if (!receipt.handedOut()) {
+      receipt.leaveUnread();
+    }
+  }
+
+  @Override
+  public void handOver(CommittedParts next) throws IOException {
+    OutputFolder.claim(here.store, to.pipeline(), to.output(), folder)
+        .handOver(next.epoch(), next.committed());
   }
 
   /** Each node hides the files of its own tasks. */
@@ -65,14 +82,17 @@ public final class FolderSink implements PartSink {
     final Map<Integer, List<PartFile>> files = new TreeMap<>();
     private final long epoch;
     private final PublishingNodes publishers;
+    private final Receipt receipt;
 
-    Makers(long epoch, PublishingNodes publishers) {
+    Makers(long epoch, PublishingNodes publishers, Receipt receipt) {
+      this.receipt = receipt;
       this.epoch = epoch;
       this.publishers = publishers;
     }
 
     @Override
     public Map<String, String> hide() throws IOException {
+      receipt.handOut();
       Map<Integer, PublishingErrand> errands = new TreeMap<>();
       files.forEach((place, own) ->
           errands.put(

@@ -35,10 +35,19 @@ final class OpenSinks {
     this.millis = millis;
   }
 
-  void send(PublishingErrand.Send errand, LoadedSink.Opener opener, Runnable progress)
+  /** Returns whether the sink {@link Receipt#skipped skipped} parts. */
+  boolean send(PublishingErrand.Send errand, LoadedSink.Opener opener, Runnable progress)
       throws IOException {
     var key = new Key(errand.to(), errand.submission().code(), errand.shares().publisher());
-    Sink.Output output = errand.shares().forSink(store, parts, progress);
+    var receipt = new Receipt(errand.shares().epoch());
+    send(key, errand, errand.shares().forSink(store, parts, receipt, progress), opener);
+    receipt.finish(errand.shares());
+    return receipt.skipped();
+  }
+
+  private void send(
+      Key key, PublishingErrand.Send errand, Sink.Output output, LoadedSink.Opener opener)
+      throws IOException {
     Idle kept = idle.remove(key);
     if (kept != null) {
       try {

@@ -3,6 +3,7 @@ package dev.reprise.runtime.sink;
 import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.store.manifest.Submission;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A piece of publishing a committed epoch, which a leader gives to a node. Any node can do any, and
@@ -20,6 +21,9 @@ public sealed interface PublishingErrand {
    * @param submission the one whose code has the sink
    */
   record Send(Submission submission, CommittedParts shares) implements PublishingErrand {
+    /** The answer if the sink passed over parts. */
+    static final Map<String, String> SKIPPED = Map.of("parts", "skipped");
+
     @Override
     public Destination to() {
       return shares.to();

@@ -27,6 +27,7 @@ public record StagedOutput(
     KeptParts kept,
     OutgoingPart part,
     BlockingQueue<ByteWriter> buffers,
+    Receipt receipt,
     Runnable progress)
     implements Sink.Part {
   private static final int READ_AT_ONCE = 4;
@@ -34,11 +35,11 @@ public record StagedOutput(
   private static final int MAX_PART_BYTES = 1 << 30;
 
   public static List<Sink.Part> of(
-      Store store, KeptParts kept, List<OutgoingPart> parts, Runnable progress) {
+      Store store, KeptParts kept, List<OutgoingPart> parts, Receipt receipt, Runnable progress) {
     BlockingQueue<ByteWriter> buffers =
         new LinkedBlockingQueue<>(Stream.generate(ByteWriter::new).limit(READ_AT_ONCE).toList());
     return parts.stream()
-        .<Sink.Part>map(part -> new StagedOutput(store, kept, part, buffers, progress))
+        .<Sink.Part>map(part -> new StagedOutput(store, kept, part, buffers, receipt, progress))
         .toList();
   }
 
@@ -59,11 +60,13 @@ public record StagedOutput(
 
   @Override
   public long records() {
+    receipt.touch(part);
     return part.records();
   }
 
   @Override
   public void readInto(Sink.Receiver receiver) throws IOException {
+    receipt.touch(part);
     ByteWriter buffer;
     try {
       buffer = buffers.take();

@@ -86,8 +86,16 @@ public sealed interface Entry {
   /** The epoch has no capture, with the reason for each operator. */
   record Gap(long epoch, Map<String, String> reasons) implements Entry {}
 
-  /** The output of every epoch up to this one is in its folder. */
-  record Published(long epoch) implements Entry {}
+  /**
+   * The output of every epoch up to this one is in its place.
+   *
+   * @param deliveries null in release 0.3.0 and earlier
+   */
+  record Published(long epoch, @Nullable Deliveries deliveries) implements Entry {
+    public Published(long epoch) {
+      this(epoch, null);
+    }
+  }
 
   record Crashed(Crash crash) implements Entry {}
 

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param switches how many times it has been stopped or resumed
  * @param storedSetbacks null in a summary of release 0.2.0 or earlier
  * @param storedVacancies likewise
+ * @param storedDeliveries null until a release after 0.3.0 has published
  */
 public record History(
     long change,
@@ -45,7 +46,8 @@ public record History(
     long replacedAttempt,
     long switches,
     @Nullable Setbacks storedSetbacks,
-    @Nullable List<Integer> storedVacancies) {
+    @Nullable List<Integer> storedVacancies,
+    @Nullable Deliveries storedDeliveries) {
 
   public enum State {
     /** Nothing was submitted under this name. */
@@ -75,7 +77,8 @@ public record History(
           0,
           0,
           Setbacks.NONE,
-          List.of());
+          List.of(),
+          null);
 
   /**
    * This history with the next change.
@@ -88,6 +91,10 @@ public record History(
 
   public Setbacks setbacks() {
     return storedSetbacks == null ? Setbacks.NONE : storedSetbacks;
+  }
+
+  public Deliveries deliveries() {
+    return storedDeliveries == null ? new Deliveries(published, Map.of()) : storedDeliveries;
   }
 
   /** The seats of the newest attempt that have no node. */

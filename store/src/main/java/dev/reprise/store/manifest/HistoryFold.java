@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Adds changes to a history, and refuses any that the commit protocol does not allow. */
 final class HistoryFold {
@@ -30,6 +31,7 @@ final class HistoryFold {
   private List<TaskSnapshot> snapshots;
   private long lateRecords;
   private long published;
+  private @Nullable Deliveries deliveries;
   private long lastEviction;
   private long endMillis;
   private long replacedAttempt;
@@ -51,6 +53,7 @@ final class HistoryFold {
     snapshots = base.snapshots();
     lateRecords = base.lateRecords();
     published = base.published();
+    deliveries = base.storedDeliveries();
     lastEviction = base.lastEviction();
     endMillis = base.endMillis();
     replacedAttempt = base.replacedAttempt();
@@ -101,7 +104,8 @@ final class HistoryFold {
         replacedAttempt,
         switches,
         setbacks,
-        vacancies);
+        vacancies,
+        deliveries);
   }
 
   private void apply(Entry entry, long now) {
@@ -147,6 +151,7 @@ final class HistoryFold {
           update(pending(gap.epoch()).number(), epoch -> epoch.gap(gap.reasons()));
       case Entry.Published done -> {
         require(done.epoch() <= lastEpoch, "publishes an epoch that has not committed");
+        deliveries = done.epoch() < published ? deliveries : done.deliveries();
         published = Math.max(published, done.epoch());
       }
       case Entry.Crashed crashed -> {

@@ -8,6 +8,7 @@ import dev.reprise.store.RenamingStore;
 import dev.reprise.store.Store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Collections;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * .anchor-ID/        in a directory, what tells it from any other: see {@link FolderClaim}
  * OUTPUT/.EPOCH      the mark: earlier epochs are out, and these copies of this one's files count
  * OUTPUT/.EPOCH-ID   in a directory, a copy that waits to be renamed into view
+ * .fork/.EPOCH       a fork has carried on from the pipeline's end, instead of this epoch
  * </pre>
  *
  * <p>Any node may write a hidden copy of a file at any time, even before its epoch commits, and
@@ -40,21 +43,29 @@ public final class OutputFolder {
   /** What follows {@link #marks} in the name of a mark, or of what belongs to one. */
   private static final Pattern NOTE = Pattern.compile("\\d{" + Layout.DIGITS + "}(-[^/]+)?");
 
+  private static final Pattern ANY_MARK = Pattern.compile("([^/]+)/\\.(\\d{" + Layout.DIGITS + "})");
+
   private final FolderClaim claim;
   private final Store folder;
   private final Hiding hiding;
+  private final String output;
+  private final String hidden;
   private final String marks;
   private final UnusedTickets unusedTickets;
 
   /** Whether this instance's own mark counted last time, so that no other try is likely. */
   private boolean alone;
 
+  private boolean othersChecked;
+
   private OutputFolder(FolderClaim claim, String pipeline, String output, UnusedTickets unused)
       throws IOException {
     this.claim = claim;
     folder = claim.folder();
     unusedTickets = unused;
-    marks = FolderClaim.hidden(pipeline) + output + "/.";
+    this.output = output;
+    hidden = FolderClaim.hidden(pipeline);
+    marks = hidden + output + "/.";
     hiding =
         switch (folder) {
           case RenamingStore renaming -> new HiddenCopies(renaming);
@@ -105,8 +116,8 @@ public final class OutputFolder {
 
   /** The pipeline's committed epochs. */
   public interface Commits {
-    /** Throws if an epoch that the folder has is not one of them. */
-    void check(long epoch, @Nullable Instant committed) throws IOException;
+    /** Throws if an epoch that the folder has for an output is not one of them. */
+    void check(String output, long epoch, @Nullable Instant committed) throws IOException;
   }
 
   /** The nodes that share the work of an epoch. The leader does whatever they leave. */
@@ -198,11 +209,15 @@ public final class OutputFolder {
       Executor threads)
       throws IOException {
     claim.note();
+    if (!othersChecked) {
+      checkOthers(commits);
+      othersChecked = true;
+    }
     String mark = mark(epoch);
     List<String> notes = notes();
     String newest = newestMark(notes);
     if (!newest.isEmpty() && (!alone || newest.compareTo(mark) >= 0)) {
-      commits.check(
+      commits.check(output,
           Long.parseLong(newest.substring(marks.length())), read(newest, Set.of()).committed());
     }
     boolean wasAlone = alone;
@@ -229,7 +244,7 @@ public final class OutputFolder {
       own = folder.create(mark, Json.bytes(made)) ? made : null;
     }
     EpochMark named = own != null ? own : read(mark, files.keySet());
-    commits.check(epoch, named.committed());
+    commits.check(output, epoch, named.committed());
     // A slow leader may have re-created a deleted mark, so look for a later one after reading.
     notes = notesWith(mark);
     newest = newestMark(notes);
@@ -248,6 +263,27 @@ public final class OutputFolder {
     for (String name : notes) {
       if (name.compareTo(newest) < 0 || (isNoteOf(mark, name) && !used.contains(name))) {
         folder.delete(name);
+      }
+    }
+  }
+
+  /** Leaves a mark that the pipeline finds if its store is restored from before the fork. */
+  public void handOver(long epoch, Instant ended) throws IOException {
+    var mark = new EpochMark(ended.toEpochMilli(), 0, Map.of(), null);
+    folder.create(hidden + ".fork/." + Layout.number(epoch), Json.bytes(mark));
+  }
+
+  /** Another history may have published here under another output's name, or by way of a fork. */
+  private void checkOthers(Commits commits) throws IOException {
+    for (Store.Listed object : folder.list(hidden, "")) {
+      Matcher mark = ANY_MARK.matcher(object.name().substring(hidden.length()));
+      if (mark.matches() && !mark.group(1).equals(output)) {
+        try {
+          commits.check(
+              mark.group(1), Long.parseLong(mark.group(2)), read(object.name(), Set.of()).committed());
+        } catch (NoSuchFileException _) {
+          // Its output shares the folder, and has moved on.
+        }
       }
     }
   }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     versions left unpublished goes where this one publishes
  * @param id tells the pipeline from any other that had its name, and is the same in all its
  *     versions. One that release 0.2.0 or earlier first submitted has none
+ * @param parent in the first version of a fork that carries on from its parent's end
  */
 public record Submission(
     String name,
@@ -30,7 +31,8 @@ public record Submission(
     List<String> capture,
     Retention retention,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, Long> redirected,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String id) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String id,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Parent parent) {
 
   /** An epoch ends once it holds enough work, or else after 30 s. */
   public static final long BY_WORK = 0;
@@ -42,12 +44,32 @@ public record Submission(
     return epochMillis == BY_WORK ? QUIET_EPOCH_MILLIS : epochMillis;
   }
 
+  public Submission following(Parent ended) {
+    return new Submission(
+        name, code, parameters, inputs, outputs, epochMillis, capture, retention, redirected, id, ended);
+  }
+
   /** Why a pipeline can't have this name, or null if it can. */
   public static @Nullable String refusalOfName(String name) {
     return NAME.matcher(name).matches()
         ? null
         : "'%s' can't name a pipeline: use up to 64 letters, digits, '.', '_' and '-', starting with a letter or digit"
             .formatted(name);
+  }
+
+  /** A submission that has no parent. */
+  public Submission(
+      String name,
+      StoredObject code,
+      Map<String, String> parameters,
+      Map<String, String> inputs,
+      Map<String, String> outputs,
+      long epochMillis,
+      List<String> capture,
+      Retention retention,
+      @Nullable Map<String, Long> redirected,
+      @Nullable String id) {
+    this(name, code, parameters, inputs, outputs, epochMillis, capture, retention, redirected, id, null);
   }
 
   /** A submission that redirects no output. */
@@ -60,7 +82,7 @@ public record Submission(
       long epochMillis,
       List<String> capture,
       Retention retention) {
-    this(name, code, parameters, inputs, outputs, epochMillis, capture, retention, null, null);
+    this(name, code, parameters, inputs, outputs, epochMillis, capture, retention, null, null, null);
   }
 
   /** The same, with the default retention. */

@@ -41,7 +41,7 @@ class OutputFolderTest {
 
   private final Store store = new MemoryStore();
   private final List<String> taken = new ArrayList<>();
-  private OutputFolder.Commits commits = (_, _) -> {};
+  private OutputFolder.Commits commits = (_, _, _) -> {};
 
   @Test
   void ofTwoStoresThatClaimOneNameInOneFolderOnlyTheFirstHasIt(@TempDir Path dir)
@@ -349,7 +349,7 @@ class OutputFolderTest {
     publish(folder, "out", 1);
     publish(folder, "out", 2);
     commits =
-        (number, committed) -> {
+        (_, number, committed) -> {
           throw new IOException(number + " at " + committed.toEpochMilli());
         };
     assertThatIOException().isThrownBy(() -> publish(folder, "out", epoch)).withMessage("2 at 2");

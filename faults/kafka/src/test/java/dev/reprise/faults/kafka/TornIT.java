@@ -25,6 +25,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -93,6 +95,8 @@ class TornIT {
     final String id;
     private final IntFunction<String> keys;
     Instant committed = Instant.now();
+    int lastRecordBytes = 100;
+    Sink.Commits commits = (_, _) -> {};
 
     Output(String topic, IntFunction<String> keys) throws Exception {
       this.topic = topic;
@@ -132,15 +136,19 @@ class TornIT {
                 }
                 int n = (epoch - 1) * RECORDS + i;
                 byte[] key = keys.apply(n) == null ? null : keys.apply(n).getBytes(UTF_8);
-                receiver.accept("" + n, new Message(key, new byte[100], List.of(), -1));
+                receiver.accept("" + n, new Message(key, new byte[i == RECORDS - 1 ? lastRecordBytes : 100], List.of(), -1));
               }
             }
           };
-      var address =
-          new Address(brokers.address() + "/" + topic, Map.of("batch.size", "16000"), "p", topic);
-      try (Sink sink = new KafkaConnector().sink(address)) {
-        sink.publish(new Sink.Output("test", epoch, committed, List.of(part)));
+      try (Sink sink = open()) {
+        sink.publish(new Sink.Output("test", epoch, committed, List.of(part), commits));
       }
+    }
+
+    Sink open() throws IOException {
+      return new KafkaConnector()
+          .sink(
+              new Address(brokers.address() + "/" + topic, Map.of("batch.size", "16000"), "p", topic));
     }
 
     private static void take(Step step) throws IOException {
@@ -325,6 +333,47 @@ class TornIT {
     out.publish(1);
     seen.addAll(out.numbers());
     assertThat(seen.stream().sorted()).isEqualTo(IntStream.range(0, RECORDS).boxed().toList());
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void aRecordThatIsRefusedAgainAndAgainLeavesFewAbortedCopiesOfTheOthers() throws Exception {
+    var out = new Output("refusing", TornIT::key);
+    out.lastRecordBytes = 2 << 20;
+    for (int tries = 0; tries < 8; tries++) {
+      assertThatThrownBy(() -> out.publish(1)).hasMessageContaining("max.message.bytes");
+    }
+    var written = new AtomicInteger();
+    kafka.read("refusing", false, _ -> written.incrementAndGet());
+    assertThat(written.get()).as("the first try's, and the rest's").isLessThan(3 * RECORDS);
+
+    configure("refusing", Map.of("max.message.bytes", "" + (4 << 20)));
+    out.publishInTime(1);
+    out.assertHolds(1);
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void anEpochWithWhichAnotherNameTookOverIsCheckedAndNotSkipped() throws Exception {
+    var out = new Output("handed", TornIT::key);
+    try (Sink sink = out.open()) {
+      sink.handOver(new Sink.Output("test", 9, Instant.ofEpochMilli(77), List.of()));
+    }
+    List<String> checked = new CopyOnWriteArrayList<>();
+    out.commits = (epoch, time) -> checked.add(epoch + " at " + time.toEpochMilli());
+    out.publish(1);
+    assertThat(checked).containsExactly("9 at 77");
+    out.assertHolds(1);
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void aMarkerThatIsGoneIsMissedWhateverTheLeadersClockSaid() throws Exception {
+    var out = new Output("fast", TornIT::key);
+    out.committed = Instant.now().plus(Duration.ofDays(1));
+    out.publish(1);
+    kafka.admin().deleteConsumerGroups(out.groups()).all().get();
+    out.assertRefuses(1, "may have expired");
   }
 
   private static void configure(String topic, Map<String, String> settings) throws Exception {

@@ -1,0 +1,299 @@
+package dev.reprise.cluster.leader;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.reprise.cluster.leader.OutputSinks.Target;
+import dev.reprise.cluster.protocol.Context;
+import dev.reprise.cluster.protocol.Seating;
+import dev.reprise.runtime.UpgradeCheck;
+import dev.reprise.runtime.connect.Connectors;
+import dev.reprise.runtime.connect.OutputUrl;
+import dev.reprise.runtime.sink.CommittedParts;
+import dev.reprise.runtime.sink.Destination;
+import dev.reprise.runtime.sink.ForeignEpoch;
+import dev.reprise.runtime.sink.OutgoingPart;
+import dev.reprise.runtime.sink.PublishingNodes;
+import dev.reprise.runtime.sink.Receipt;
+import dev.reprise.store.Parallel;
+import dev.reprise.store.StoreIdentity;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Deliveries;
+import dev.reprise.store.manifest.Deliveries.Delivery;
+import dev.reprise.store.manifest.Deliveries.Habit;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.Parent;
+import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.TaskSnapshot;
+import dev.reprise.store.manifest.Version;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A leader's tries at giving one committed epoch to its sinks. */
+final class EpochDelivery {
+  private static final Logger LOG = LoggerFactory.getLogger(EpochDelivery.class);
+
+  private final Context context;
+  private final Manifest manifest;
+  private final Epoch epoch;
+  private final Deliveries before;
+
+  /** The outputs of which nobody can have been given this epoch yet. */
+  private final Set<String> fresh = ConcurrentHashMap.newKeySet();
+
+  /** Those whose sinks must take it, whoever gives it, since they have another of its number. */
+  private final Set<String> owed = ConcurrentHashMap.newKeySet();
+
+  private final Map<String, Habit> habits = new ConcurrentHashMap<>();
+  private final Set<Destination> handedOver = ConcurrentHashMap.newKeySet();
+
+  /** {@code own} says whether this leader committed the epoch. */
+  EpochDelivery(
+      Context context, Manifest manifest, History history, Epoch epoch, Deliveries before, boolean own) {
+    this.context = context;
+    this.manifest = manifest;
+    this.epoch = epoch;
+    this.before = before;
+    for (Target target : targets(history)) {
+      if (own) {
+        fresh.add(target.output());
+      }
+      if (before.of(target.output()).owedEpoch() == epoch.number()) {
+        owed.add(target.output());
+      }
+    }
+  }
+
+  long epoch() {
+    return epoch.number();
+  }
+
+  /** Where each of its outputs goes. */
+  List<Target> targets(History history) {
+    return targets(history, epoch);
+  }
+
+  static List<Target> targets(History history, Epoch epoch) {
+    List<Target> targets = new ArrayList<>();
+    for (String name : new TreeSet<>(history.version(epoch.attempt()).submission().outputs().keySet())) {
+      Submission to = history.destination(epoch, name).submission();
+      targets.add(Target.of(to, name, requireNonNull(to.outputs().get(name))));
+    }
+    return targets;
+  }
+
+  /** A try that may still be running has been given up. */
+  void abandonTry() {
+    fresh.clear();
+  }
+
+  /** The record while the epoch is unpublished. */
+  Deliveries meanwhile() {
+    Deliveries record = before;
+    for (String output : owed) {
+      Delivery was = before.of(output);
+      record = record.with(output, new Delivery(was.epoch(), was.url(), was.habit(), epoch()));
+    }
+    return record;
+  }
+
+  /** Blocks until the epoch is out, and returns the record as it then is. */
+  Deliveries run(History history, OutputSinks sinks) throws IOException {
+    Version version = history.version(epoch.attempt());
+    Submission submission = version.submission();
+    List<TaskSnapshot> snapshots =
+        epoch() == history.lastEpoch() ? history.snapshots() : manifest.snapshots(epoch);
+    Map<String, List<OutgoingPart>> parts =
+        OutgoingPart.of(submission.name(), version.plan(), epoch, snapshots);
+    List<Target> targets = targets(history);
+    for (Target target : targets) {
+      String name = target.output();
+      Version to = history.destination(epoch, name);
+      if (OutputUrl.parse(requireNonNull(submission.outputs().get(name))).atOnce()) {
+        parts.remove(name);
+      } else if (parts.containsKey(name) && to.firstAttempt() > epoch.attempt()) {
+        parts.put(name, OutgoingPart.registeredAsIn(to.plan(), name, parts.get(name)));
+      }
+    }
+    Set<String> reached = new TreeSet<>(parts.keySet());
+    if (!targets.isEmpty()) {
+      handOverFromParent(history, sinks, targets);
+      reached.addAll(handOverFromEarlierVersion(history, sinks, targets));
+    }
+    sinks.closeAllBut(targets);
+    PublishingNodes publishers =
+        context.errands.publishers(history.nodes(), places(history, version, snapshots));
+    Parallel.forEach(
+        context.env.threads(),
+        targets.stream().filter(target -> parts.containsKey(target.output())).toList(),
+        target -> {
+          var given = partsFor(history, target, requireNonNull(parts.get(target.output())));
+          give(history, sinks, target, given, publishers);
+        });
+    return after(targets, reached);
+  }
+
+  private CommittedParts partsFor(History history, Target target, List<OutgoingPart> parts)
+      throws IOException {
+    Submission submission = target.submission();
+    return CommittedParts.of(
+        target.to(), publisher(submission.name(), submission.id()), history, epoch, before, parts);
+  }
+
+  private String publisher(String name, @Nullable String id) throws IOException {
+    return name + "-" + (id != null ? id : StoreIdentity.shortOf(context.env.store()));
+  }
+
+  private void give(
+      History history, OutputSinks sinks, Target target, CommittedParts parts, PublishingNodes nodes)
+      throws IOException {
+    String output = target.output();
+    boolean mustTake = fresh.contains(output) || owed.contains(output);
+    var receipt = new Receipt(epoch());
+    try {
+      sinks.use(history, target, sink -> sink.publish(parts, nodes, receipt));
+    } finally {
+      if (receipt.refused()) {
+        owed.add(output);
+      } else if (receipt.handedOut()) {
+        fresh.remove(output);
+      }
+    }
+    if (mustTake && receipt.skipped() && (receipt.claimed() || !discards(history, target))) {
+      owed.add(output);
+      throw ForeignEpoch.skipped(target.to(), epoch());
+    }
+    if (mustTake) {
+      habits.put(output, receipt.skipped() ? Habit.DISCARDS : Habit.READS);
+    }
+    fresh.remove(output);
+    owed.remove(output);
+  }
+
+  /**
+   * A sink that throws its output away looks like one that skips. It is known by doing so from a
+   * version's first attempt on, since a store that has been restored begins a later one.
+   */
+  private boolean discards(History history, Target target) {
+    Habit habit = habit(target);
+    Version to = history.destination(epoch, target.output());
+    return !owed.contains(target.output())
+        && (habit == Habit.UNKNOWN ? epoch.attempt() <= to.firstAttempt() : habit == Habit.DISCARDS);
+  }
+
+  private Habit habit(Target target) {
+    Delivery was = before.of(target.output());
+    return was.url() != null && samePlace(was.url(), target.url()) ? was.habit() : Habit.UNKNOWN;
+  }
+
+  /**
+   * A sink knows a pipeline by its name, its output's and its options. Where this epoch carries on
+   * in a place under others, the old ones get a note, which a restored store finds.
+   *
+   * @return the outputs under whose names it left one
+   */
+  private Set<String> handOverFromEarlierVersion(
+      History history, OutputSinks sinks, List<Target> targets) throws IOException {
+    Set<String> noted = new TreeSet<>();
+    for (var earlier : new TreeMap<>(before.outputs()).entrySet()) {
+      String url = earlier.getValue().url();
+      Target heir = url == null || Connectors.isFolder(url) ? null : heir(targets, url);
+      if (url != null && heir != null) {
+        Target old = Target.of(heir.submission(), earlier.getKey(), url);
+        if (targets.stream().noneMatch(target -> target.to().equals(old.to()))) {
+          handOver(history, sinks, old, partsFor(history, old, List.of()));
+          noted.add(old.output());
+        }
+      }
+    }
+    return noted;
+  }
+
+  /** The same for a fork, whose first epoch stands for its parent's state. */
+  private void handOverFromParent(History history, OutputSinks sinks, List<Target> targets)
+      throws IOException {
+    Parent parent = history.version(epoch.attempt()).submission().parent();
+    if (parent == null || epoch() != 1) {
+      return;
+    }
+    for (var output : new TreeMap<>(parent.outputs()).entrySet()) {
+      Target heir = heir(targets, output.getValue());
+      if (heir != null) {
+        var to = new Destination(parent.name(), output.getKey(), output.getValue());
+        handOver(
+            history,
+            sinks,
+            new Target(to, heir.submission()),
+            CommittedParts.afterEnd(to, publisher(parent.name(), parent.id()), parent));
+      }
+    }
+  }
+
+  private static @Nullable Target heir(List<Target> targets, String url) {
+    return targets.stream().filter(target -> samePlace(target.url(), url)).findFirst().orElse(null);
+  }
+
+  static boolean samePlace(String url, String other) {
+    return UpgradeCheck.place(url).equals(UpgradeCheck.place(other));
+  }
+
+  /** A connector's old options may have been changed just because they no longer work. */
+  private void handOver(History history, OutputSinks sinks, Target old, CommittedParts next)
+      throws IOException {
+    if (handedOver.contains(old.to())) {
+      return;
+    }
+    try {
+      sinks.use(history, old, sink -> sink.handOver(next));
+    } catch (IOException | IllegalArgumentException e) {
+      if (Connectors.isFolder(old.url())) {
+        throw e;
+      }
+      LOG.warn(
+          "The output '{}' of {} can't be told that another carries on in its place, so it may not"
+              + " notice if the store is restored from an earlier backup: {}",
+          old.output(),
+          old.to().pipeline(),
+          e.toString());
+    }
+    handedOver.add(old.to());
+  }
+
+  private Deliveries after(List<Target> targets, Set<String> reached) {
+    Map<String, Delivery> outputs = new TreeMap<>();
+    before.outputs().forEach((name, was) ->
+        outputs.put(
+            name,
+            new Delivery(reached.contains(name) ? epoch() : was.epoch(), null, Habit.UNKNOWN, 0)));
+    for (Target target : targets) {
+      String name = target.output();
+      long last = reached.contains(name) ? epoch() : before.of(name).epoch();
+      outputs.put(name, new Delivery(last, target.url(), habits.getOrDefault(name, habit(target)), 0));
+    }
+    return new Deliveries(before.floor(), outputs);
+  }
+
+  /** Where the task that staged each part now runs. */
+  private static Map<StoredObject, Integer> places(
+      History history, Version version, List<TaskSnapshot> snapshots) {
+    List<Integer> ofTask =
+        Seating.placeOfTask(Math.max(1, history.nodes().size()), history.vacancies(), version.plan());
+    Map<StoredObject, Integer> places = new HashMap<>();
+    for (TaskSnapshot task : snapshots) {
+      int place = ofTask.get(version.plan().tasks(task.operator()).get(task.index()).id());
+      task.staged().forEach(part -> places.put(part.object(), place));
+    }
+    return places;
+  }
+}

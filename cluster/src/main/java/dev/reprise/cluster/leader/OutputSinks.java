@@ -1,0 +1,111 @@
+package dev.reprise.cluster.leader;
+
+import dev.reprise.cluster.protocol.Environment;
+import dev.reprise.runtime.connect.Connectors;
+import dev.reprise.runtime.connect.OutputUrl;
+import dev.reprise.runtime.sink.ConnectorSink;
+import dev.reprise.runtime.sink.Destination;
+import dev.reprise.runtime.sink.FolderSink;
+import dev.reprise.runtime.sink.PartSink;
+import dev.reprise.store.Parallel;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Submission;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A leader's open sinks. Only its blocking work uses them. */
+final class OutputSinks {
+  /** A sink may come from the pipeline's jar, so an upgrade opens it again. */
+  record Target(Destination to, Submission submission) {
+    static Target of(Submission submission, String output, String url) {
+      return new Target(new Destination(submission.name(), output, url), submission);
+    }
+
+    String output() {
+      return to.output();
+    }
+
+    String url() {
+      return to.url();
+    }
+  }
+
+  private final Environment env;
+  private final Map<Target, PartSink> sinks = new ConcurrentHashMap<>();
+  private final Set<Thread> calling = new HashSet<>();
+  private boolean abandoned;
+
+  OutputSinks(Environment env) {
+    this.env = env;
+  }
+
+  /** A sink that fails is opened again, with its secrets as they then are. */
+  void use(History history, Target target, Parallel.Action<PartSink> call) throws IOException {
+    enter();
+    PartSink sink = sinks.remove(target);
+    try {
+      sink = sink != null ? sink : open(history, target);
+      call.apply(sink);
+    } catch (Throwable e) {
+      leave();
+      try (var _ = sink) {
+        throw e;
+      }
+    }
+    sinks.put(target, sink);
+    leave();
+  }
+
+  private synchronized void enter() throws InterruptedIOException {
+    if (abandoned) {
+      throw new InterruptedIOException("the output has been redirected");
+    }
+    calling.add(Thread.currentThread());
+  }
+
+  private synchronized void leave() {
+    calling.remove(Thread.currentThread());
+    if (abandoned) {
+      Thread.interrupted();
+    }
+  }
+
+  /** Interrupts the calls that are under way, and begins no more. It does not block. */
+  synchronized void abandon() {
+    abandoned = true;
+    calling.forEach(Thread::interrupt);
+  }
+
+  void closeAllBut(Collection<Target> kept) throws IOException {
+    for (Target target : Set.copyOf(sinks.keySet())) {
+      PartSink sink = kept.contains(target) ? null : sinks.remove(target);
+      if (sink != null) {
+        sink.close();
+      }
+    }
+  }
+
+  private PartSink open(History history, Target target) throws IOException {
+    return Connectors.isFolder(target.url())
+        ? new FolderSink(
+            env.outputs(),
+            env.open(OutputUrl.parse(target.url()).url()),
+            target.to,
+            inherited(history, target),
+            env.threads())
+        : new ConnectorSink(env.outputs(), env::sink, target.submission, target.to, env.threads());
+  }
+
+  /** Whether an earlier release may have published to the place. */
+  private static boolean inherited(History history, Target target) {
+    return history.versions().stream()
+        .anyMatch(version ->
+            version.plan().operators().stream().allMatch(operator -> operator.rules() == 0)
+                && version.submission().outputs().containsValue(target.url()));
+  }
+}

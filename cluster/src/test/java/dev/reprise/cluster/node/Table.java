@@ -1,0 +1,93 @@
+package dev.reprise.cluster.node;
+
+import static dev.reprise.cluster.node.TestCluster.eventually;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import dev.reprise.api.connect.Connector;
+import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.cluster.client.Job;
+import dev.reprise.cluster.pipelines.Tabling;
+import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.fixtures.PipelineJar;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The input of a pipeline "p" of {@link Tabling}, which a test adds to, and its output's folder. */
+final class Table {
+  final Path folder;
+  private final Path dir;
+  private final Path input;
+  private int sent;
+
+  Table(Path dir) throws IOException {
+    this.dir = dir;
+    folder = Files.createDirectories(dir.resolve("table"));
+    input = Files.createDirectories(dir.resolve("in")).resolve("rows.jsonl");
+  }
+
+  /** The folder as a user's own sink. */
+  String url() {
+    return "table://" + folder;
+  }
+
+  void submit(ClusterClient client, String url) throws Exception {
+    Path services = Files.createDirectories(dir.resolve("library/META-INF/services"));
+    Files.writeString(services.resolve(Connector.class.getName()), Tabling.class.getName());
+    send();
+    client.submit(
+        new Job(
+            "p",
+            PipelineJar.of(dir, Tabling.class, dir.resolve("library")),
+            Map.of("output", "out"),
+            Map.of("rows", input.getParent() + "?follow=true"),
+            Map.of("out", url),
+            1,
+            Duration.ofMillis(100),
+            null));
+  }
+
+  void send() throws IOException {
+    Files.write(input, List.of(row(sent++)), CREATE, APPEND);
+  }
+
+  /** Waits until the pipeline has published all that was sent. */
+  void awaitPublished(ClusterClient client, String pipeline) throws Exception {
+    eventually(() -> {
+      PipelineStatus status = client.status(pipeline);
+      return status.sourceRecords() == sent && status.published() == status.epoch();
+    });
+  }
+
+  static void awaitProblem(ClusterClient client, String text) throws Exception {
+    eventually(() -> String.valueOf(client.status("p").problem()).contains(text));
+  }
+
+  List<String> sent() {
+    return IntStream.range(0, sent).mapToObj(Table::row).toList();
+  }
+
+  /** The rows in a folder, in the order of their files' names. */
+  static List<String> rows(Path folder) throws IOException {
+    List<String> rows = new ArrayList<>();
+    try (Stream<Path> files = Files.list(folder)) {
+      for (Path file : files.sorted().toList()) {
+        if (!file.getFileName().toString().startsWith(".")) {
+          rows.addAll(Files.readAllLines(file));
+        }
+      }
+    }
+    return rows;
+  }
+
+  private static String row(int n) {
+    return "{\"n\":" + n + "}";
+  }
+}

@@ -1,0 +1,97 @@
+package dev.reprise.cluster.node;
+
+import static dev.reprise.cluster.node.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.cluster.client.Upgrade;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Committed epochs that a sink does not take yet are never overtaken, and have a way out. */
+class WaitingOutputTest {
+  @TempDir Path dir;
+  private TestCluster cluster;
+  private ClusterClient client;
+  private Table table;
+
+  @BeforeEach
+  void start() throws Exception {
+    cluster = new TestCluster(dir, 1);
+    client = cluster.client;
+    table = new Table(dir);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  private Path submitToATableThatFails() throws Exception {
+    Path fails = Files.createFile(table.folder.resolve("fails"));
+    table.submit(client, table.url());
+    Table.awaitProblem(client, "locked");
+    return fails;
+  }
+
+  private Upgrade atLeastOnce() {
+    return Upgrade.of(null, Map.of(), Map.of("out", table.url() + "?delivery=at-least-once"));
+  }
+
+  @Test
+  void anAtLeastOnceOutputStartsOnlyOnceTheEarlierEpochsAreOut() throws Exception {
+    Path fails = submitToATableThatFails();
+    long attempt = client.status("p").attempt();
+    assertThat(client.upgrade("p", atLeastOnce()).attempt()).isEqualTo(attempt);
+    table.send();
+    Files.delete(fails);
+    table.awaitPublished(client, "p");
+    assertThat(Table.rows(table.folder)).isEqualTo(table.sent());
+  }
+
+  @Test
+  void epochsThatAreRedirectedToAtLeastOnceDeliveryGoThatWay() throws Exception {
+    submitToATableThatFails();
+    client.upgrade("p", atLeastOnce().redirecting(List.of("out")));
+    table.send();
+    table.awaitPublished(client, "p");
+    assertThat(Table.rows(table.folder)).isEqualTo(table.sent());
+  }
+
+  @Test
+  void aForkCarriesOnInAPlaceOnlyOnceItsParentHasPublishedAll() throws Exception {
+    Path fails = submitToATableThatFails();
+    client.cancel("p");
+    Upgrade same = Upgrade.of(null, Map.of(), Map.of());
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.fork("p", "next", same))
+        .withMessageContaining("has yet to publish");
+
+    Files.delete(fails);
+    client.await("p");
+    client.fork("p", "next", same);
+    table.send();
+    table.awaitPublished(client, "next");
+    assertThat(Table.rows(table.folder)).isEqualTo(table.sent());
+  }
+
+  @Test
+  void aRedirectGetsPastASinkThatNeverReturns() throws Exception {
+    Files.createFile(table.folder.resolve("hangs"));
+    table.submit(client, table.url());
+    eventually(() -> Files.exists(table.folder.resolve("hanging")));
+    Path rescued = dir.resolve("rescued");
+    client.upgrade(
+        "p", Upgrade.of(null, Map.of(), Map.of("out", "" + rescued)).redirecting(List.of("out")));
+    table.awaitPublished(client, "p");
+    assertThat(Table.rows(rescued)).isEqualTo(table.sent());
+    eventually(() -> !Files.exists(table.folder.resolve("hanging")));
+  }
+}

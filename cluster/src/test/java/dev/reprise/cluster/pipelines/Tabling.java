@@ -1,0 +1,85 @@
+package dev.reprise.cluster.pipelines;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import dev.reprise.api.Message;
+import dev.reprise.api.Pipeline;
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.api.connect.Address;
+import dev.reprise.api.connect.Connector;
+import dev.reprise.api.connect.Sink;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CountDownLatch;
+
+/**
+ * Copies numbers to the output that the parameter "output" names. As a connector, it appends them
+ * to the file "rows" of a folder, skips the epochs that it has, and checks nothing. Other files in
+ * that folder make {@code publish} misbehave: "fails", "hangs" and "discards".
+ */
+public final class Tabling implements PipelineDefinition, Connector {
+  public record Row(long n) {}
+
+  @Override
+  public void define(Pipeline pipeline) {
+    pipeline.read("rows", Row.class).untimed().writeTo(pipeline.parameter("output"));
+  }
+
+  @Override
+  public String scheme() {
+    return "table";
+  }
+
+  @Override
+  public Sink sink(Address address) {
+    return new Table(Path.of(address.place()));
+  }
+
+  private record Table(Path folder) implements Sink, Sink.Writer {
+    @Override
+    public void publish(Output output) throws IOException {
+      if (Files.exists(folder.resolve("fails"))) {
+        throw new IOException("the table is locked");
+      }
+      if (Files.exists(folder.resolve("hangs"))) {
+        hang();
+      }
+      Path newest = folder.resolve("." + output.publisher());
+      if (Files.exists(folder.resolve("discards"))
+          || (Files.exists(newest) && Long.parseLong(Files.readString(newest)) >= output.epoch())) {
+        return;
+      }
+      for (Part part : output.parts()) {
+        part.readInto(this);
+      }
+      Files.writeString(newest, "" + output.epoch());
+    }
+
+    private void hang() throws IOException {
+      Files.writeString(folder.resolve("hanging"), "");
+      try {
+        new CountDownLatch(1).await();
+      } catch (InterruptedException _) {
+        Files.delete(folder.resolve("hanging"));
+        throw new InterruptedIOException();
+      }
+    }
+
+    @Override
+    public Writer writer() {
+      return this;
+    }
+
+    @Override
+    public void accept(String id, Message message) throws IOException {
+      Files.writeString(folder.resolve("rows"), new String(message.value(), UTF_8) + "\n", CREATE, APPEND);
+    }
+
+    @Override
+    public void flush() {}
+  }
+}

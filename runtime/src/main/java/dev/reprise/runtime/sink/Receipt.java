@@ -1,0 +1,81 @@
+package dev.reprise.runtime.sink;
+
+import dev.reprise.api.connect.Sink;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a sink did in one try at an epoch. A sink skips what it has, and need not check that it is
+ * this store's. But one that skips an epoch which nobody has been given must have another's.
+ */
+public final class Receipt {
+  private final long epoch;
+  private final Set<String> touched = ConcurrentHashMap.newKeySet();
+  private volatile boolean handedOut;
+  private volatile boolean leftUnread;
+  private volatile boolean vouched;
+  private volatile boolean claimed;
+  private volatile boolean refused;
+
+  public Receipt(long epoch) {
+    this.epoch = epoch;
+  }
+
+  /** Whether the sink can have any of the epoch by now. */
+  public boolean handedOut() {
+    return handedOut;
+  }
+
+  /** Whether it passed over parts, without showing that it has this very epoch or a later one. */
+  public boolean skipped() {
+    return leftUnread && !vouched;
+  }
+
+  /** Whether it said that it has this epoch or a later one, but not when that committed. */
+  public boolean claimed() {
+    return claimed;
+  }
+
+  /** Whether a check found an epoch that is not the pipeline's. */
+  public boolean refused() {
+    return refused;
+  }
+
+  void handOut() {
+    handedOut = true;
+  }
+
+  void leaveUnread() {
+    leftUnread = true;
+  }
+
+  void touch(OutgoingPart part) {
+    touched.add(part.name());
+    handOut();
+  }
+
+  /** The sink has returned from these parts. */
+  void finish(CommittedParts given) {
+    if (!given.parts().stream().map(OutgoingPart::name).allMatch(touched::contains)) {
+      leaveUnread();
+    }
+  }
+
+  public void check(Sink.Commits commits, long found, @Nullable Instant committed)
+      throws IOException {
+    try {
+      commits.check(found, committed);
+    } catch (ForeignEpoch e) {
+      refused = true;
+      throw e;
+    }
+    if (found >= epoch && committed != null) {
+      vouched = true;
+    } else if (found >= epoch) {
+      claimed = true;
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package dev.reprise.store.manifest;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pipeline from whose end a fork carries on.
+ *
+ * @param id as in its {@link Submission}
+ * @param outputs the URLs of its last version
+ */
+public record Parent(
+    String name, @Nullable String id, Map<String, String> outputs, long lastEpoch, long endMillis) {
+  public static Parent of(History ended) {
+    Submission last = ended.version().submission();
+    return new Parent(last.name(), last.id(), last.outputs(), ended.lastEpoch(), ended.endMillis());
+  }
+}
