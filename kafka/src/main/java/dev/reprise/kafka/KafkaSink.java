@@ -110,8 +110,11 @@ final class KafkaSink implements ParallelSink {
       return 0;
     }
     String millis = stored.metadata().substring(EPOCH.length()).strip();
-    output.commits().check(
-        stored.offset(), millis.isEmpty() ? null : Instant.ofEpochMilli(Long.parseLong(millis)));
+    output
+        .commits()
+        .check(
+            stored.offset(),
+            millis.isEmpty() ? null : Instant.ofEpochMilli(Long.parseLong(millis)));
     return stored.offset();
   }
 

@@ -39,6 +39,9 @@ final class Lane implements AutoCloseable {
       return new Options(
           settings.number("batch.size", 256 << 10),
           Duration.ofMillis(settings.number("transaction.timeout.ms", 60_000)),
+          // lz4 saved a quarter of the bytes and no clear time, so it is off: it costs CPU for no
+          // measured gain in speed. Turn it on where the network or the brokers' disks are the
+          // limit. See journal/many-machines.md.
           Compression.of(settings.option("compression.type", "none")).build());
     }
 
@@ -49,8 +52,11 @@ final class Lane implements AutoCloseable {
     }
   }
 
-  /** What is sent before any answer is waited for. */
+  /** The most that is sent before any answer is waited for. */
   private static final int ROUND_BYTES = 2 << 20;
+
+  private static final int FIRST_ROUND_BYTES = 16 << 10;
+  private static final int LEAST_ROUND_BYTES = 1 << 10;
 
   private final Options options;
   private final Topics topics;
@@ -58,6 +64,12 @@ final class Lane implements AutoCloseable {
   private final BrokerClient brokerClient;
   private final List<ProducerBatch> batches = new ArrayList<>();
   private @Nullable Transactions producer;
+
+  /**
+   * A broker takes a round that passes a quota, and then keeps its sender waiting for as long as
+   * that needs, which can outlast the transaction. So rounds grow only while none is throttled.
+   */
+  private int roundLimit = FIRST_ROUND_BYTES;
 
   /** The last that this producer has finished. */
   private long finished;
@@ -120,6 +132,7 @@ final class Lane implements AutoCloseable {
 
     private int roundBytes;
     private long roundMillis = System.currentTimeMillis();
+    private boolean throttled;
     private boolean open;
     private long openedAt;
 
@@ -171,7 +184,7 @@ final class Lane implements AutoCloseable {
     }
 
     private void add(ProducerBatch batch, byte[] recordId, Message message) throws IOException {
-      if (roundBytes >= ROUND_BYTES || !tryAdd(batch, recordId, message)) {
+      if (roundBytes >= roundLimit || !tryAdd(batch, recordId, message)) {
         sendRound();
         // Short transactions can't time out, however large the epoch.
         if (open && System.nanoTime() - openedAt > options.transactionTimeout.toNanos() / 10) {
@@ -201,6 +214,12 @@ final class Lane implements AutoCloseable {
         }
       }
       sendBatches(filled);
+      if (throttled) {
+        roundLimit = Math.max(roundLimit / 2, LEAST_ROUND_BYTES);
+      } else if (roundBytes >= roundLimit / 2) {
+        roundLimit = Math.min(roundLimit * 2, ROUND_BYTES);
+      }
+      throttled = false;
       roundBytes = 0;
       roundMillis = System.currentTimeMillis();
     }
@@ -210,7 +229,7 @@ final class Lane implements AutoCloseable {
         openedAt = open ? openedAt : System.nanoTime();
         open = true;
         openBatches += filled.size();
-        producer.send(filled, places);
+        throttled |= producer.send(filled, places);
         filled.clear();
       }
     }

@@ -148,8 +148,12 @@ final class Transactions {
                 .setGroupId(id)));
   }
 
-  /** Adds these partitions' batches to the transaction, which it opens if need be. */
-  void send(Map<Integer, ProducerBatch> batches, Map<TopicPartition, Topics.Place> places)
+  /**
+   * Adds these partitions' batches to the transaction, which it opens if need be.
+   *
+   * @return whether a broker throttled it
+   */
+  boolean send(Map<Integer, ProducerBatch> batches, Map<TopicPartition, Topics.Place> places)
       throws IOException {
     join(
         batches.keySet().stream()
@@ -184,7 +188,9 @@ final class Transactions {
       request.topicData().add(data);
       requests.put(leader, ProduceRequest.builder(request, /* useTransactionV1Version= */ true));
     });
+    boolean throttled = false;
     for (AbstractResponse answer : brokerClient.ask(requests)) {
+      throttled |= answer.throttleTimeMs() > 0;
       errorIn(answer).maybeThrow();
       for (var topicAnswer : ((ProduceResponse) answer).data().responses()) {
         for (var each : topicAnswer.partitionResponses()) {
@@ -196,6 +202,7 @@ final class Transactions {
         }
       }
     }
+    return throttled;
   }
 
   /**

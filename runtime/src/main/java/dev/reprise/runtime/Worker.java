@@ -44,7 +44,8 @@ public final class Worker implements AutoCloseable {
     state.paceCompaction();
     this.recorder = new Recorder(limits.recorderBytes, logDisk);
     this.uploads = new UploadQueue(store, recorder::urgent);
-    this.outputs = new NodeOutputs(store, Stores::open, () -> System.nanoTime() / 1_000_000);
+    this.outputs =
+        new NodeOutputs(store, Stores::open, cacheDir, () -> System.nanoTime() / 1_000_000);
     this.output = new OutputMemory(limits.outputBytes, outputs.kept);
   }
 

@@ -10,7 +10,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.SdkPlugin;
@@ -28,11 +27,6 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  * </pre>
  */
 final class DeferredUpload implements Content.Target {
-  /** How much of other servers' objects may be in this process's heap at once. */
-  private static final int MAX_BYTES_IN_MEMORY = 32 << 20;
-
-  private static final Semaphore IN_MEMORY = new Semaphore(MAX_BYTES_IN_MEMORY, true);
-
   /** A second try would hide that the first had no answer, and may have been half done. */
   private static final SdkPlugin NO_RETRIES =
       settings ->
@@ -102,12 +96,12 @@ final class DeferredUpload implements Content.Target {
       ticket = id + " " + S3Errors.confirmed(part.copyPartResult()).eTag();
       return;
     }
-    int bytes = Math.clamp(original.length(), 0, MAX_BYTES_IN_MEMORY);
-    IN_MEMORY.acquireUninterruptibly(bytes);
+    int bytes = Math.clamp(original.length(), 0, S3Store.MAX_BYTES_IN_MEMORY);
+    store.inMemory.acquireUninterruptibly(bytes);
     try {
       put(original.crc32c(), ByteBuffer.wrap(Checked.read(source, original)));
     } finally {
-      IN_MEMORY.release(bytes);
+      store.inMemory.release(bytes);
     }
   }
 

@@ -138,7 +138,7 @@ final class PlainHttp {
   }
 
   private void connect(SplicingSocket socket) throws IOException {
-    socket.connect(InetAddress.getAllByName(endpoint.getHost())[0], port(), patience);
+    socket.connect(InetAddress.getAllByName(endpoint.getHost()), port(), patience);
   }
 
   private SdkHttpRequest.Builder request(SdkHttpMethod method, String key) {

@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -53,6 +54,9 @@ final class S3Store implements Deferring {
   /** How long the server may stay silent before a try fails. */
   static final Duration PATIENCE = Duration.ofSeconds(20);
 
+  /** How much of other servers' objects one store's uploads may have in the heap at once. */
+  static final int MAX_BYTES_IN_MEMORY = 32 << 20;
+
   private static final int READ_BYTES = 128 << 10;
   private static final int CREATE_TRIES = 10;
   private static final int CONFLICT = 409;
@@ -79,6 +83,9 @@ final class S3Store implements Deferring {
   private interface BodyReader<T> {
     T read(GetObjectResponse response, InputStream body) throws IOException;
   }
+
+  /** Each store has its own, so that one which stalls holds up no other. */
+  final Semaphore inMemory = new Semaphore(MAX_BYTES_IN_MEMORY, true);
 
   private final S3Url url;
   private final S3Client client;

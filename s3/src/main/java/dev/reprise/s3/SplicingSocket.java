@@ -11,11 +11,16 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Reference;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * A blocking TCP connection that sends native buffers without copying them: {@code vmsplice} lends
@@ -53,6 +58,11 @@ final class SplicingSocket implements AutoCloseable {
   private static final int HEAD_BYTES = 2 << 10;
   private static final int SCRATCH_BYTES = 64 << 10;
 
+  /** These are tried last, since one that is silent costs each connection its whole patience. */
+  private static final Set<InetSocketAddress> FAILED = ConcurrentHashMap.newKeySet();
+
+  private static final int MOST_FAILED = 1024;
+
   private final Arena arena;
   private final MemorySegment scratch;
   private final List<Integer> descriptors = new ArrayList<>();
@@ -66,8 +76,33 @@ final class SplicingSocket implements AutoCloseable {
     scratch = arena.allocate(SCRATCH_BYTES, Long.BYTES);
   }
 
-  /** Connects. From here on, any call fails once it has made no progress for {@code patience}. */
-  void connect(InetAddress host, int port, Duration patience) throws IOException {
+  /**
+   * Connects to any of a server's addresses. From here on, any call fails once it has made no
+   * progress for {@code patience}.
+   */
+  void connect(InetAddress[] addresses, int port, Duration patience) throws IOException {
+    List<InetSocketAddress> places = new ArrayList<>();
+    Stream.of(addresses).forEach(address -> places.add(new InetSocketAddress(address, port)));
+    Set<InetSocketAddress> failed = Set.copyOf(FAILED);
+    places.sort(Comparator.comparing(failed::contains));
+    for (InetSocketAddress place : places) {
+      try {
+        connect(place.getAddress(), port, patience);
+        FAILED.remove(place);
+        return;
+      } catch (IOException e) {
+        if (FAILED.size() >= MOST_FAILED) {
+          FAILED.clear();
+        }
+        FAILED.add(place);
+        if (place.equals(places.getLast())) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private void connect(InetAddress host, int port, Duration patience) throws IOException {
     byte[] ip = host.getAddress();
     short family = ip.length == 4 ? AF_INET : AF_INET6;
     socket = own(SOCKET.call(family, SOCK_STREAM | O_CLOEXEC, 0));

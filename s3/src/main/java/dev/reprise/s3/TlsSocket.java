@@ -37,7 +37,7 @@ final class TlsSocket extends InputStream {
 
   /** Fails unless the server's certificate is trusted, and is for the host. */
   void connect(Duration patience) throws IOException {
-    socket.connect(InetAddress.getByName(engine.getPeerHost()), engine.getPeerPort(), patience);
+    socket.connect(InetAddress.getAllByName(engine.getPeerHost()), engine.getPeerPort(), patience);
     engine.beginHandshake();
     while (true) {
       HandshakeStatus status = engine.getHandshakeStatus();

@@ -8,6 +8,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -18,6 +19,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One store over several independent servers. An object's name fixes its server, so
@@ -30,12 +32,15 @@ public final class ShardedStore implements Deferring {
   /** Hidden, so that the readers of an output folder pass it over. */
   private static final String LABEL = ".shard";
 
-  /** Where release 0.2.0 kept the label. The first write to a server moves it. */
+  /** Where release 0.2.0 kept the label. An output's moves at the first write to its server. */
   private static final String OLD_LABEL = "shard";
 
   /** Folders that are listed in every epoch or election stay whole, so that takes one request. */
   private static final Pattern WHOLE =
       Pattern.compile("cluster/|pipelines/[^/]+/manifest/|\\.reprise/[^/]+/");
+
+  /** The folders by which a store is known. Others beside them may be inputs or outputs. */
+  private static final Set<String> STORES_OWN = Set.of("cluster", "pipelines", "private", "probes");
 
   private final String url;
   private final int count;
@@ -43,6 +48,7 @@ public final class ShardedStore implements Deferring {
   private final Map<Integer, Store> opened = new ConcurrentHashMap<>();
   private final Set<Integer> labelled = ConcurrentHashMap.newKeySet();
   private final AtomicInteger pinged;
+  private volatile boolean allAgree;
 
   /** Each server is opened when it is first needed, but the first at once, to check the URL. */
   public ShardedStore(String url, int count, IntFunction<Store> opener) {
@@ -215,14 +221,15 @@ public final class ShardedStore implements Deferring {
     int place = place(name);
     Store shard = shard(place);
     if (!labelled.contains(place)) {
-      String expected = "server %d of %d".formatted(place + 1, count);
-      String found = label(shard, expected);
-      if (!found.equals(expected)) {
-        throw new IOException(
-            "%s is %s in this URL, but it is labelled '%s'; a store's servers and their order can't change"
-                .formatted(shard.url(), expected, found));
+      if (!shard.has(LABEL)) {
+        if (!shard.has(OLD_LABEL)) {
+          checkAllLabels();
+        }
+        shard.create(LABEL, checkedLabel(place).getBytes(UTF_8));
       }
-      if (shard.has(OLD_LABEL)) {
+      checkedLabel(place);
+      // A store's stays, so that release 0.2.0 can still open one that this release only touched.
+      if (!STORES_OWN.contains(name.split("/", 2)[0]) && shard.has(OLD_LABEL)) {
         shard.delete(OLD_LABEL);
       }
       labelled.add(place);
@@ -235,21 +242,42 @@ public final class ShardedStore implements Deferring {
     return server.has(OLD_LABEL) || server.has(LABEL);
   }
 
-  private static String label(Store shard, String ifUnused) throws IOException {
-    if (!shard.has(LABEL)) {
+  /** An empty server fits any list, so only the others can show that the list has changed. */
+  private void checkAllLabels() throws IOException {
+    if (!allAgree) {
+      Parallel.forEach(Thread::startVirtualThread, holders(""), this::checkedLabel);
+      allAgree = true;
+    }
+  }
+
+  /** The label that a server must have. Throws if it has another, or is in use and has none. */
+  private String checkedLabel(int place) throws IOException {
+    Store shard = shard(place);
+    String expected = "server %d of %d".formatted(place + 1, count);
+    String found = labelOf(shard);
+    if (found == null
+        && shard.folders("").stream()
+            .anyMatch(it -> STORES_OWN.contains(it) || it.equals(".reprise"))) {
+      // Another node may have labelled and used it meanwhile, and then its label stands.
+      found = Objects.requireNonNullElse(labelOf(shard), "a store of its own");
+    }
+    if (found != null && !found.equals(expected)) {
+      throw new IOException(
+          "%s is %s in this URL, but it is labelled '%s'; a store's servers and their order can't change"
+              .formatted(shard.url(), expected, found));
+    }
+    return expected;
+  }
+
+  private static @Nullable String labelOf(Store shard) throws IOException {
+    // An old label is deleted only once the new one is there.
+    for (String name : List.of(LABEL, OLD_LABEL, LABEL)) {
       try {
-        shard.create(LABEL, shard.read(OLD_LABEL));
+        return new String(shard.read(name), UTF_8);
       } catch (NoSuchFileException _) {
-        if (shard.folders("").isEmpty()) {
-          shard.create(LABEL, ifUnused.getBytes(UTF_8));
-        }
+        // It may be under the next name.
       }
     }
-    // Another node may have labelled and used it meanwhile, and then its label stands.
-    try {
-      return new String(shard.read(LABEL), UTF_8);
-    } catch (NoSuchFileException _) {
-      return "a store of its own";
-    }
+    return null;
   }
 }

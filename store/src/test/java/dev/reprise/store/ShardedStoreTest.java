@@ -66,6 +66,43 @@ class ShardedStoreTest {
   }
 
   @Test
+  void aLongerListIsRefusedBeforeAnEmptyServerIsLabelled() throws IOException {
+    new ShardedStore("two", 2, servers::get).put("cluster/identity");
+    for (int i = 0; i < 20; i++) {
+      String name = "probes/" + i;
+      assertThatThrownBy(() -> new ShardedStore("five", 5, servers::get).put(name))
+          .hasMessageContaining("of 2'");
+    }
+    for (Store added : servers.subList(2, 5)) {
+      assertThat(added.list("", "")).isEmpty();
+    }
+  }
+
+  @Test
+  void anOutputUnderTheStoresPrefixDoesNotMakeAServerAnotherStore() throws IOException {
+    for (Store server : servers) {
+      server.put("out/p-e1");
+    }
+    for (int i = 0; i < 50; i++) {
+      store.put("pipelines/p/data/" + i);
+    }
+    assertThat(store.list("pipelines/", "")).hasSize(50);
+  }
+
+  @Test
+  void aStoreKeepsTheLabelsThatRelease020Needs() throws IOException {
+    for (int i = 0; i < 4; i++) {
+      servers.get(i).put("shard", UTF_8.encode("server %d of 4".formatted(i + 1)));
+    }
+    for (int i = 0; i < 20; i++) {
+      Stores.probe(store);
+    }
+    for (Store server : servers.subList(0, 4)) {
+      assertThat(server.has("shard")).isTrue();
+    }
+  }
+
+  @Test
   void labelsAreHiddenAndThoseOfRelease020AreMoved() throws IOException {
     for (int i = 0; i < 2; i++) {
       servers

@@ -40,7 +40,7 @@ public interface Sink extends Closeable {
     void check(long epoch, @Nullable Instant committed) throws IOException;
   }
 
-  /** Some consecutive records of one task. Any thread may read them. */
+  /** Some consecutive records of one task. Any threads may read parts, side by side. */
   interface Part {
     /** How many {@link #share shares} an epoch has at most, for each node that ran it. */
     int SHARES_A_NODE = 4;
@@ -86,7 +86,8 @@ public interface Sink extends Closeable {
   /**
    * Returns once the output is durable. Epochs come in order, but after a failure one may come
    * again, even later than its successors and while another node is publishing too. So it is
-   * exactly once only if the sink skips or overwrites what it already has.
+   * exactly once only if the sink skips or overwrites what it already has. An overwrite must be
+   * atomic, as a rename is: a late call may be killed halfway, and nobody gives its epoch again.
    */
   void publish(Output output) throws IOException;
 

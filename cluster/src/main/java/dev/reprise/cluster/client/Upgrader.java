@@ -136,7 +136,11 @@ final class Upgrader {
               : repair == null ? other.copy(store, name, id) : repair.copy(other, store, id);
       request =
           forks
-              ? new Request.Submit(id, carriesOn(start) ? submission.following(Parent.of(history)) : submission, plan, origin)
+              ? new Request.Submit(
+                  id,
+                  carriesOn(start) ? submission.following(Parent.of(history)) : submission,
+                  plan,
+                  origin)
               : new Request.Upgrade(
                   id,
                   Request.Seen.in(history, change.kept()),

@@ -60,7 +60,12 @@ final class EpochDelivery {
 
   /** {@code own} says whether this leader committed the epoch. */
   EpochDelivery(
-      Context context, Manifest manifest, History history, Epoch epoch, Deliveries before, boolean own) {
+      Context context,
+      Manifest manifest,
+      History history,
+      Epoch epoch,
+      Deliveries before,
+      boolean own) {
     this.context = context;
     this.manifest = manifest;
     this.epoch = epoch;
@@ -86,7 +91,8 @@ final class EpochDelivery {
 
   static List<Target> targets(History history, Epoch epoch) {
     List<Target> targets = new ArrayList<>();
-    for (String name : new TreeSet<>(history.version(epoch.attempt()).submission().outputs().keySet())) {
+    for (String name :
+        new TreeSet<>(history.version(epoch.attempt()).submission().outputs().keySet())) {
       Submission to = history.destination(epoch, name).submission();
       targets.add(Target.of(to, name, requireNonNull(to.outputs().get(name))));
     }
@@ -156,7 +162,11 @@ final class EpochDelivery {
   }
 
   private void give(
-      History history, OutputSinks sinks, Target target, CommittedParts parts, PublishingNodes nodes)
+      History history,
+      OutputSinks sinks,
+      Target target,
+      CommittedParts parts,
+      PublishingNodes nodes)
       throws IOException {
     String output = target.output();
     boolean mustTake = fresh.contains(output) || owed.contains(output);
@@ -189,7 +199,9 @@ final class EpochDelivery {
     Habit habit = habit(target);
     Version to = history.destination(epoch, target.output());
     return !owed.contains(target.output())
-        && (habit == Habit.UNKNOWN ? epoch.attempt() <= to.firstAttempt() : habit == Habit.DISCARDS);
+        && (habit == Habit.UNKNOWN
+            ? epoch.attempt() <= to.firstAttempt()
+            : habit == Habit.DISCARDS);
   }
 
   private Habit habit(Target target) {
@@ -272,14 +284,18 @@ final class EpochDelivery {
 
   private Deliveries after(List<Target> targets, Set<String> reached) {
     Map<String, Delivery> outputs = new TreeMap<>();
-    before.outputs().forEach((name, was) ->
-        outputs.put(
-            name,
-            new Delivery(reached.contains(name) ? epoch() : was.epoch(), null, Habit.UNKNOWN, 0)));
+    before
+        .outputs()
+        .forEach((name, was) ->
+            outputs.put(
+                name,
+                new Delivery(
+                    reached.contains(name) ? epoch() : was.epoch(), null, Habit.UNKNOWN, 0)));
     for (Target target : targets) {
       String name = target.output();
       long last = reached.contains(name) ? epoch() : before.of(name).epoch();
-      outputs.put(name, new Delivery(last, target.url(), habits.getOrDefault(name, habit(target)), 0));
+      outputs.put(
+          name, new Delivery(last, target.url(), habits.getOrDefault(name, habit(target)), 0));
     }
     return new Deliveries(before.floor(), outputs);
   }
@@ -288,7 +304,8 @@ final class EpochDelivery {
   private static Map<StoredObject, Integer> places(
       History history, Version version, List<TaskSnapshot> snapshots) {
     List<Integer> ofTask =
-        Seating.placeOfTask(Math.max(1, history.nodes().size()), history.vacancies(), version.plan());
+        Seating.placeOfTask(
+            Math.max(1, history.nodes().size()), history.vacancies(), version.plan());
     Map<StoredObject, Integer> places = new HashMap<>();
     for (TaskSnapshot task : snapshots) {
       int place = ofTask.get(version.plan().tasks(task.operator()).get(task.index()).id());

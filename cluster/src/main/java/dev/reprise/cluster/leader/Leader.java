@@ -281,6 +281,9 @@ public final class Leader {
     if (read.fence().outranks(fence)) {
       LOG.info("{} has a later leader than {}", pipeline, fence);
       stop();
+    } else if (history != null && read.change() < history.change()) {
+      LOG.warn("The manifest of {} has gone back, as when a store is restored", pipeline);
+      handOver();
     } else if (!stopped) {
       if (history != null) {
         restarts.adopt(history, read, attempt);

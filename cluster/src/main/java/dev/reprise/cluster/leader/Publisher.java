@@ -223,7 +223,9 @@ final class Publisher {
       try {
         if (Connectors.isFolder(output.getValue())) {
           sinks.use(
-              history, Target.of(submission, output.getKey(), output.getValue()), PartSink::prepare);
+              history,
+              Target.of(submission, output.getKey(), output.getValue()),
+              PartSink::prepare);
         }
       } catch (IOException | IllegalArgumentException _) {
         // It is reported if it ever has output.

@@ -176,6 +176,7 @@ final class Sweeper {
     history.versions().forEach(version -> unusedJars.remove(version.submission().code().name()));
     sweeps.run(
         () -> {
+          manifest.checkHolds(history);
           for (String jar : unusedJars) {
             store.delete(jar);
           }

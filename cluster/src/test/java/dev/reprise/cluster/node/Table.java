@@ -20,7 +20,9 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The input of a pipeline "p" of {@link Tabling}, which a test adds to, and its output's folder. */
+/**
+ * The input of a pipeline "p" of {@link Tabling}, which a test adds to, and its output's folder.
+ */
 final class Table {
   final Path folder;
   private final Path dir;

@@ -76,7 +76,8 @@ public final class Tabling implements PipelineDefinition, Connector {
 
     @Override
     public void accept(String id, Message message) throws IOException {
-      Files.writeString(folder.resolve("rows"), new String(message.value(), UTF_8) + "\n", CREATE, APPEND);
+      Files.writeString(
+          folder.resolve("rows"), new String(message.value(), UTF_8) + "\n", CREATE, APPEND);
     }
 
     @Override

@@ -74,6 +74,13 @@ public abstract class Outside {
     CURRENT.set(null);
   }
 
+  /** Leaves the one that this thread has entered, if any, and returns it to be entered again. */
+  public static @Nullable Outside stepOut() {
+    Outside entered = CURRENT.get();
+    CURRENT.set(null);
+    return entered;
+  }
+
   /** The number that production gave the event being handled, or a negative one if it had none. */
   protected abstract long event();
 

@@ -4,6 +4,7 @@ import dev.reprise.api.connect.Sink;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.MessageLines;
+import dev.reprise.engine.effects.Outside;
 import dev.reprise.formats.OutgoingValues;
 import dev.reprise.store.manifest.Encoding;
 import java.io.IOException;
@@ -20,6 +21,7 @@ public final class AtLeastOnceSender {
   private final Sink.Writer writer;
   private final Sink.Receiver finishing;
   private long sent;
+  private @Nullable RuntimeException failure;
 
   /** It closes the sink. */
   public AtLeastOnceSender(Sink sink, @Nullable Encoding encoding) throws IOException {
@@ -44,20 +46,43 @@ public final class AtLeastOnceSender {
     return count;
   }
 
+  /**
+   * A buffer may fill in the middle of an event. The sink is no part of that: it draws none of the
+   * event's random values, and its failure is kept from the pipeline's code, for the next call.
+   */
   public void send(Bytes lines, String ids) {
+    Outside event = Outside.stepOut();
     try {
-      sent = pass(lines, ids, sent, finishing);
+      if (failure == null) {
+        sent = pass(lines, ids, sent, finishing);
+      }
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      failure = new UncheckedIOException(e);
+    } catch (RuntimeException e) {
+      failure = e;
+    } finally {
+      if (event != null) {
+        event.enter();
+      }
+    }
+    if (event == null) {
+      throwIfFailed();
     }
   }
 
   public void endEpoch() {
+    throwIfFailed();
     try {
       writer.flush();
       sent = 0;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private void throwIfFailed() {
+    if (failure != null) {
+      throw failure;
     }
   }
 

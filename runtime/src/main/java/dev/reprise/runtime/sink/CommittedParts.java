@@ -3,7 +3,6 @@ package dev.reprise.runtime.sink;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.connect.Sink;
-import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Deliveries;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
@@ -71,12 +70,12 @@ public record CommittedParts(
   }
 
   /** {@code progress} is called as each part has been read. */
-  Sink.Output forSink(Store store, KeptParts kept, Receipt receipt, Runnable progress) {
+  Sink.Output forSink(FetchedParts bytes, Receipt receipt, Runnable progress) {
     return new Sink.Output(
         publisher,
         epoch,
         committed(),
-        StagedOutput.of(store, kept, parts, receipt, progress),
+        StagedOutput.of(bytes, parts, receipt, progress),
         (found, time) -> receipt.check(this::checkOwn, found, time));
   }
 
@@ -92,10 +91,12 @@ public record CommittedParts(
 
   private void check(long found, @Nullable Instant committed, long last) throws ForeignEpoch {
     Long own = commits.get(found);
-    boolean foreign =
-        own != null && committed != null
-            ? own != committed.toEpochMilli()
-            : found < epoch ? found > last : own == null;
+    boolean foreign;
+    if (own != null && committed != null) {
+      foreign = own != committed.toEpochMilli();
+    } else {
+      foreign = found < epoch ? found > last : own == null;
+    }
     if (foreign) {
       throw ForeignEpoch.found(to, found);
     }

@@ -43,11 +43,13 @@ public final class ConnectorSink implements PartSink {
   @Override
   public void publish(CommittedParts parts, PublishingNodes publishers, Receipt receipt)
       throws IOException {
-    Sink.Output output = parts.forSink(here.store, here.kept, receipt, () -> {});
+    Sink.Output output = unfetched(parts, receipt);
     if (atOnce) {
       write(output);
     } else if (!(loaded.sink() instanceof ParallelSink sink)) {
-      loaded.sink().publish(output);
+      try (FetchedParts bytes = here.fetch(parts, () -> {})) {
+        loaded.sink().publish(parts.forSink(bytes, receipt, () -> {}));
+      }
       receipt.finish(parts);
     } else if (sink.has(output)) {
       receipt.leaveUnread();
@@ -75,6 +77,10 @@ public final class ConnectorSink implements PartSink {
     }
   }
 
+  private Sink.Output unfetched(CommittedParts parts, Receipt receipt) {
+    return parts.forSink(new FetchedParts(here.store, here.kept), receipt, () -> {});
+  }
+
   /** An epoch that was committed for another kind of delivery, and has been redirected here. */
   private void write(Sink.Output output) throws IOException {
     writer = writer != null ? writer : loaded.sink().writer();
@@ -87,7 +93,7 @@ public final class ConnectorSink implements PartSink {
   @Override
   public void handOver(CommittedParts next) throws IOException {
     if (!atOnce) {
-      loaded.sink().handOver(next.forSink(here.store, here.kept, new Receipt(next.epoch()), () -> {}));
+      loaded.sink().handOver(unfetched(next, new Receipt(next.epoch())));
     }
   }
 

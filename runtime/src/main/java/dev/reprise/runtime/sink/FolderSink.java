@@ -43,17 +43,18 @@ public final class FolderSink implements PartSink {
     if (claimed == null) {
       claimed =
           OutputFolder.lead(
-              here.store, to.pipeline(), to.output(), folder, inherited, here.unusedTickets);
+              here.store, to.pipeline(), to.output(), folder, inherited, here.underWay);
     }
     return claimed;
   }
 
   @Override
-  public void publish(CommittedParts output, PublishingNodes publishers, Receipt receipt) throws IOException {
+  public void publish(CommittedParts output, PublishingNodes publishers, Receipt receipt)
+      throws IOException {
     Map<String, Content> files = new TreeMap<>();
     var makers = new Makers(output.epoch(), publishers, receipt);
     for (OutgoingPart part : output.parts()) {
-      PartFile file = PartFile.of(here.store, part, to);
+      PartFile file = here.fileOf(part, to);
       files.put(file.name(), file);
       makers.files.computeIfAbsent(publishers.placeOf(part), _ -> new ArrayList<>()).add(file);
     }

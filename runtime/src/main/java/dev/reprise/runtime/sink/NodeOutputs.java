@@ -2,20 +2,25 @@ package dev.reprise.runtime.sink;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.reprise.runtime.connect.OutputUrl;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.MarksUnderWay;
 import dev.reprise.store.manifest.OutputFolder;
-import dev.reprise.store.manifest.UnusedTickets;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,26 +38,57 @@ public final class NodeOutputs implements AutoCloseable {
 
   private record Key(Destination to, String part) {}
 
+  /** How many of one output's files a node may have in its heap, on their way to the folder. */
+  private static final int FILES_IN_HEAP = 4;
+
   public final KeptParts kept;
   final Store store;
   final OpenFolders folders;
-  final UnusedTickets unusedTickets = new UnusedTickets();
+  final MarksUnderWay underWay = new MarksUnderWay();
   private final OpenSinks sinks;
+  private final @Nullable Path disk;
   private final LongSupplier millis;
+  private final Map<Destination, Semaphore> filesInHeap = new ConcurrentHashMap<>();
   private final Map<Key, EarlyCopy> copies = new LinkedHashMap<>();
 
-  /** {@code millis} never falls. */
+  /** For a node with no disk. */
   public NodeOutputs(Store store, Opener opener, LongSupplier millis) {
+    this(store, opener, null, millis);
+  }
+
+  /** {@code disk} is a folder for files that have no name, and {@code millis} never falls. */
+  public NodeOutputs(Store store, Opener opener, @Nullable Path disk, LongSupplier millis) {
+    this.disk = disk;
     this.store = store;
     this.millis = millis;
     folders = new OpenFolders(store, opener, millis);
     kept = new KeptParts(millis);
-    sinks = new OpenSinks(store, kept, millis);
+    sinks = new OpenSinks(this, millis);
+  }
+
+  PartFile fileOf(OutgoingPart part, Destination to) {
+    Semaphore inHeap = filesInHeap.computeIfAbsent(to, _ -> new Semaphore(FILES_IN_HEAP));
+    return new PartFile(store, part, OutputUrl.parse(to.url()).compression(), inHeap);
+  }
+
+  /** The bytes for a call to a sink, which the caller closes once that has returned. */
+  FetchedParts fetch(CommittedParts parts, Runnable progress) throws IOException {
+    var fetched = new FetchedParts(store, kept);
+    try {
+      // Reprise's own sink only appends, so a late call can destroy nothing.
+      if (disk != null && !parts.to().url().startsWith("kafka:")) {
+        fetched.fetch(parts.parts(), disk, progress);
+      }
+      return fetched;
+    } catch (IOException | RuntimeException e) {
+      fetched.close();
+      throw e;
+    }
   }
 
   /** Notes a copy that the caller will {@link EarlyCopy#make}. */
   public synchronized EarlyCopy expect(Destination to, long epoch, OutgoingPart part) {
-    var copy = new EarlyCopy(to, epoch, PartFile.of(store, part, to), folders, millis);
+    var copy = new EarlyCopy(to, epoch, fileOf(part, to), folders, millis);
     copies.put(new Key(to, part.name()), copy);
     return copy;
   }
@@ -93,17 +129,31 @@ public final class NodeOutputs implements AutoCloseable {
       OutputFolder folder, PublishingErrand.Hide errand, Executor threads, Runnable progress)
       throws IOException {
     Map<String, String> tickets = new ConcurrentSkipListMap<>();
-    Parallel.forEach(
-        threads,
-        errand.parts(),
-        part -> {
-          PartFile file = PartFile.of(store, part, errand.to());
-          String early = take(errand.to(), part);
-          boolean there = early != null && folder.holds(file.name(), early);
-          tickets.put(file.name(), there ? early : folder.hide(errand.epoch(), file.name(), file));
-          progress.run();
-        });
+    try {
+      Parallel.forEach(
+          threads,
+          errand.parts(),
+          part -> {
+            PartFile file = fileOf(part, errand.to());
+            String early = take(errand.to(), part);
+            boolean there = early != null && folder.holds(file.name(), early);
+            tickets.put(
+                file.name(), there ? early : folder.hide(errand.epoch(), file.name(), file));
+            progress.run();
+          });
+    } catch (IOException e) {
+      // No leader will hear of these, and they may be what fills the folder.
+      try (Closeable _ = () -> discard(folder, tickets)) {
+        throw e;
+      }
+    }
     return tickets;
+  }
+
+  private static void discard(OutputFolder folder, Map<String, String> tickets) throws IOException {
+    for (var ticket : tickets.entrySet()) {
+      folder.discard(ticket.getKey(), ticket.getValue());
+    }
   }
 
   private synchronized @Nullable String take(Destination to, OutgoingPart part) {

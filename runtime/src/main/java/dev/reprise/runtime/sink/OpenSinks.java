@@ -2,7 +2,6 @@ package dev.reprise.runtime.sink;
 
 import dev.reprise.api.connect.ParallelSink;
 import dev.reprise.api.connect.Sink;
-import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -22,16 +21,14 @@ final class OpenSinks {
 
   private record Idle(LoadedSink sink, long sinceMillis) {}
 
-  private final Store store;
-  private final KeptParts parts;
+  private final NodeOutputs node;
   private final LongSupplier millis;
 
   /** One that is in use is not here, so each takes one call at a time. */
   private final Map<Key, Idle> idle = new ConcurrentHashMap<>();
 
-  OpenSinks(Store store, KeptParts parts, LongSupplier millis) {
-    this.parts = parts;
-    this.store = store;
+  OpenSinks(NodeOutputs node, LongSupplier millis) {
+    this.node = node;
     this.millis = millis;
   }
 
@@ -40,7 +37,9 @@ final class OpenSinks {
       throws IOException {
     var key = new Key(errand.to(), errand.submission().code(), errand.shares().publisher());
     var receipt = new Receipt(errand.shares().epoch());
-    send(key, errand, errand.shares().forSink(store, parts, receipt, progress), opener);
+    try (FetchedParts bytes = node.fetch(errand.shares(), progress)) {
+      send(key, errand, errand.shares().forSink(bytes, receipt, progress), opener);
+    }
     receipt.finish(errand.shares());
     return receipt.skipped();
   }

@@ -4,7 +4,6 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.formats.Compression;
 import dev.reprise.formats.OutputFile;
-import dev.reprise.runtime.connect.OutputUrl;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Content;
 import dev.reprise.store.Store;
@@ -14,14 +13,15 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
-/** The file that a part becomes in a folder. */
-record PartFile(Store store, OutgoingPart part, Compression compression) implements Content {
-  /** The parts that a node may have in its heap at once, to turn them into files. */
-  private static final Semaphore IN_HEAP = new Semaphore(4);
-
-  static PartFile of(Store store, OutgoingPart part, Destination to) {
-    return new PartFile(store, part, OutputUrl.parse(to.url()).compression());
-  }
+/**
+ * The file that a part becomes in a folder.
+ *
+ * @param inHeap bounds its output's files that have been made and not yet written
+ */
+record PartFile(Store store, OutgoingPart part, Compression compression, Semaphore inHeap)
+    implements Content {
+  /** All outputs share these, so nothing that can stall for one of them is done under one. */
+  private static final Semaphore CONVERTING = new Semaphore(4);
 
   String name() {
     return name(part.name(), part.encoding(), compression);
@@ -70,20 +70,30 @@ record PartFile(Store store, OutgoingPart part, Compression compression) impleme
   }
 
   private void convert(Lines staged, Target target) throws IOException {
-    IN_HEAP.acquireUninterruptibly();
+    inHeap.acquireUninterruptibly();
     try {
-      Bytes lines = staged.read();
-      Encoding encoding = part.encoding();
-      if (encoding == null) {
-        target.put(compression.apply(ByteBuffer.wrap(lines.array(), lines.from(), lines.length())));
-        return;
+      int permits = part.encoding() instanceof Encoding.Registered ? 0 : 1;
+      ByteBuffer file;
+      CONVERTING.acquireUninterruptibly(permits);
+      try {
+        file = convert(staged.read());
+      } finally {
+        CONVERTING.release(permits);
       }
-      var file = new OutputFile(encoding, part.name(), compression);
-      part.pass(lines, file);
-      target.put(file.finish());
+      target.put(file);
     } finally {
-      IN_HEAP.release();
+      inHeap.release();
     }
+  }
+
+  private ByteBuffer convert(Bytes lines) throws IOException {
+    Encoding encoding = part.encoding();
+    if (encoding == null) {
+      return compression.apply(ByteBuffer.wrap(lines.array(), lines.from(), lines.length()));
+    }
+    var file = new OutputFile(encoding, part.name(), compression);
+    part.pass(lines, file);
+    return file.finish();
   }
 
   private static Bytes join(ByteBuffer[] pieces) {

@@ -10,7 +10,8 @@ public interface PartSink extends Closeable {
   default void prepare() throws IOException {}
 
   /** As {@link Sink#publish}. */
-  void publish(CommittedParts output, PublishingNodes publishers, Receipt receipt) throws IOException;
+  void publish(CommittedParts output, PublishingNodes publishers, Receipt receipt)
+      throws IOException;
 
   /** As {@link Sink#handOver}. */
   void handOver(CommittedParts next) throws IOException;

@@ -14,32 +14,47 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
-/**
- * A committed part in the store, as a sink sees it.
- *
- * @param buffers shared by the epoch's parts, which bounds the heap that publishing takes
- * @param progress is called each time that it has been read
- */
-public record StagedOutput(
-    Store store,
-    KeptParts kept,
-    OutgoingPart part,
-    BlockingQueue<ByteWriter> buffers,
-    Receipt receipt,
-    Runnable progress)
-    implements Sink.Part {
+/** A committed part in the store, as a sink sees it. */
+public final class StagedOutput implements Sink.Part {
   private static final int READ_AT_ONCE = 4;
   private static final int MEGABYTE = 1 << 20;
   private static final int MAX_PART_BYTES = 1 << 30;
 
-  public static List<Sink.Part> of(
-      Store store, KeptParts kept, List<OutgoingPart> parts, Receipt receipt, Runnable progress) {
+  /** Those that hold the buffers may be waiting for this reader, as in a merge. */
+  private static final long BUFFER_PATIENCE_MILLIS = 1_000;
+
+  private final FetchedParts bytes;
+  private final OutgoingPart part;
+
+  /** Shared by the epoch's parts, which bounds the heap that publishing takes. */
+  private final BlockingQueue<ByteWriter> buffers;
+
+  private final Receipt receipt;
+  private final Runnable progress;
+
+  private StagedOutput(
+      FetchedParts bytes,
+      OutgoingPart part,
+      BlockingQueue<ByteWriter> buffers,
+      Receipt receipt,
+      Runnable progress) {
+    this.bytes = bytes;
+    this.part = part;
+    this.buffers = buffers;
+    this.receipt = receipt;
+    this.progress = progress;
+  }
+
+  /** {@code progress} is called each time that one has been read. */
+  static List<Sink.Part> of(
+      FetchedParts bytes, List<OutgoingPart> parts, Receipt receipt, Runnable progress) {
     BlockingQueue<ByteWriter> buffers =
         new LinkedBlockingQueue<>(Stream.generate(ByteWriter::new).limit(READ_AT_ONCE).toList());
     return parts.stream()
-        .<Sink.Part>map(part -> new StagedOutput(store, kept, part, buffers, receipt, progress))
+        .<Sink.Part>map(part -> new StagedOutput(bytes, part, buffers, receipt, progress))
         .toList();
   }
 
@@ -69,23 +84,17 @@ public record StagedOutput(
     receipt.touch(part);
     ByteWriter buffer;
     try {
-      buffer = buffers.take();
+      buffer = buffers.poll(BUFFER_PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
     }
+    // Growing a buffer would double it.
+    if (buffer == null || buffer.array().length < part.object().length()) {
+      buffer = new ByteWriter();
+    }
     try {
-      // Growing a buffer would double it.
-      if (buffer.array().length < part.object().length()) {
-        buffer = new ByteWriter();
-      }
-      StoredObject object = part.object();
-      byte[] array = roomFor(object, buffer);
-      part.pass(
-          kept.moveInto(object, array)
-              ? checked(object, array, length(object))
-              : read(store, object, buffer),
-          receiver);
+      part.pass(bytes.read(part.object(), buffer), receiver);
       progress.run();
     } finally {
       buffers.add(buffer);
@@ -99,7 +108,7 @@ public record StagedOutput(
     return checked(object, array, store.read(object.name(), 0, into));
   }
 
-  private static byte[] roomFor(StoredObject object, ByteWriter buffer) throws Damaged {
+  static byte[] roomFor(StoredObject object, ByteWriter buffer) throws Damaged {
     int length = length(object);
     return buffer.reserve(length < MEGABYTE ? length : Math.ceilDiv(length, MEGABYTE) * MEGABYTE);
   }

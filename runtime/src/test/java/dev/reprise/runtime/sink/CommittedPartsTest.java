@@ -15,9 +15,16 @@ class CommittedPartsTest {
   /** Epoch 100 is being given, the sink's last was 7, and only 99 to 101 have known times. */
   @ParameterizedTest
   @CsvSource({
-    "7, 1, true", "7, , true", "8, 1, false", "8, , false",
-    "99, 99, true", "99, 1, false", "99, , false",
-    "101, 101, true", "101, 1, false", "102, 102, false"
+    "7, 1, true",
+    "7, , true",
+    "8, 1, false",
+    "8, , false",
+    "99, 99, true",
+    "99, 1, false",
+    "99, , false",
+    "101, 101, true",
+    "101, 1, false",
+    "102, 102, false"
   })
   void anEpochPassesOnlyIfThisHistoryCanHaveGivenIt(long found, Long millis, boolean passes) {
     var parts =
@@ -29,8 +36,13 @@ class CommittedPartsTest {
             new Deliveries(0, Map.of()),
             7,
             List.of());
-    var output = parts.forSink(new MemoryStore(), new KeptParts(() -> 0), new Receipt(100), () -> {});
+    var output =
+        parts.forSink(
+            new FetchedParts(new MemoryStore(), new KeptParts(() -> 0)),
+            new Receipt(100),
+            () -> {});
     Instant time = millis == null ? null : Instant.ofEpochMilli(millis);
-    assertThat(catchIOException(() -> output.commits().check(found, time)) == null).isEqualTo(passes);
+    assertThat(catchIOException(() -> output.commits().check(found, time)) == null)
+        .isEqualTo(passes);
   }
 }

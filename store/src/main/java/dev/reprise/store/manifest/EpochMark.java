@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * emptied a mark whose tickets were used.
  *
  * @param committedMillis when the epoch committed, or 0 if that is not known
- * @param madeMillis when the oldest copy was begun
+ * @param madeMillis when it was made, at which time its copies were there
  * @param tickets by each file's name, what brings its copy into view
  * @param sample one of the epoch's files, which tells whether a reader moves them away. Release
  *     0.3.0 left it out

@@ -78,7 +78,10 @@ public final class Manifest {
     return refresh(History.EMPTY);
   }
 
-  /** Reads only what has been added since {@code known}. */
+  /**
+   * Reads only what has been added since {@code known}. If the store has been put back to before
+   * that, the result has an earlier change.
+   */
   public History refresh(History known) throws IOException {
     Marks before = marks();
     while (true) {
@@ -95,7 +98,7 @@ public final class Manifest {
         continue;
       }
       if ((tail.isEmpty() ? marks().boundary() : boundary(from)) <= from) {
-        return fold(base, tail);
+        return tail.isEmpty() && !summarised && !holds(known) ? read() : named(fold(base, tail));
       }
       before = marksSince(before, "its summary");
     }
@@ -155,6 +158,9 @@ public final class Manifest {
     var change = new Change(base.change() + 1, fence, nowMillis, entries);
     History next = base.after(change);
     long number = change.number();
+    if (!holds(base)) {
+      return new Appended(read(), false);
+    }
     boolean created = store.create(changeName(number), VersionedJson.seal(change));
     if (created && boundary(base.change()) < number) {
       return new Appended(next, true);
@@ -167,8 +173,43 @@ public final class Manifest {
     return new Appended(latest, false);
   }
 
+  /** Throws if the store has been put back to before this history, which may then harm it. */
+  public void checkHolds(History history) throws IOException {
+    if (!holds(history)) {
+      throw new IOException(
+          "the manifest of %s has lost change %d, as when a store is restored from a backup"
+              .formatted(pipeline, history.change()));
+    }
+  }
+
+  /** A boundary that a listing missed is soon seen, as it is raised before any change goes. */
+  private boolean holds(History history) throws IOException {
+    long last = history.change();
+    if (last == 0 || store.has(changeName(last))) {
+      return true;
+    }
+    for (int tries = 0; tries < LISTINGS; tries++) {
+      if (marks().boundary() >= last) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Its leader and its sweeps would act on another pipeline's objects. */
+  private History named(History history) throws Damaged {
+    String own = history.versions().isEmpty() ? pipeline : history.version().submission().name();
+    if (!own.equals(pipeline)) {
+      throw new Damaged(
+          "%s holds the manifest of %s. A pipeline's folder can't be renamed or copied within a store, so move it back or out of the store"
+              .formatted(Layout.pipeline(pipeline), own));
+    }
+    return history;
+  }
+
   /** Stores {@code history}, so that readers need only the changes after it. */
   public void summarise(History history) throws IOException {
+    checkHolds(history);
     store.put(
         marks + SUMMARY + Layout.number(history.change()),
         ByteBuffer.wrap(VersionedJson.seal(history)));

@@ -8,6 +8,7 @@ import dev.reprise.store.RenamingStore;
 import dev.reprise.store.Store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.Collection;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -43,7 +43,8 @@ public final class OutputFolder {
   /** What follows {@link #marks} in the name of a mark, or of what belongs to one. */
   private static final Pattern NOTE = Pattern.compile("\\d{" + Layout.DIGITS + "}(-[^/]+)?");
 
-  private static final Pattern ANY_MARK = Pattern.compile("([^/]+)/\\.(\\d{" + Layout.DIGITS + "})");
+  private static final Pattern ANY_MARK =
+      Pattern.compile("([^/]+)/\\.(\\d{" + Layout.DIGITS + "})");
 
   private final FolderClaim claim;
   private final Store folder;
@@ -51,18 +52,18 @@ public final class OutputFolder {
   private final String output;
   private final String hidden;
   private final String marks;
-  private final UnusedTickets unusedTickets;
+  private final MarksUnderWay underWay;
 
   /** Whether this instance's own mark counted last time, so that no other try is likely. */
   private boolean alone;
 
   private boolean othersChecked;
 
-  private OutputFolder(FolderClaim claim, String pipeline, String output, UnusedTickets unused)
+  private OutputFolder(FolderClaim claim, String pipeline, String output, MarksUnderWay underWay)
       throws IOException {
     this.claim = claim;
     folder = claim.folder();
-    unusedTickets = unused;
+    this.underWay = underWay;
     this.output = output;
     hidden = FolderClaim.hidden(pipeline);
     marks = hidden + output + "/.";
@@ -104,7 +105,7 @@ public final class OutputFolder {
     /**
      * Shows whichever of a mark's copies are still hidden, and says how it went for each file.
      *
-     * @param unused see {@link UnusedTickets}. This keeps it up to date, even if it throws
+     * @param unused see {@link MarksUnderWay.OfMark}. This keeps it up to date, even if it throws
      */
     Map<String, Outcome> show(
         String mark, Map<String, String> tickets, Set<String> unused, Executor threads)
@@ -142,7 +143,7 @@ public final class OutputFolder {
       throws IOException {
     var claim = new FolderClaim(store, pipeline, folder);
     claim.take();
-    return new OutputFolder(claim, pipeline, output, new UnusedTickets());
+    return new OutputFolder(claim, pipeline, output, new MarksUnderWay());
   }
 
   /**
@@ -156,7 +157,7 @@ public final class OutputFolder {
       String output,
       Store folder,
       boolean inherited,
-      UnusedTickets unused)
+      MarksUnderWay underWay)
       throws IOException {
     var claim = new FolderClaim(store, pipeline, folder);
     if (inherited) {
@@ -164,7 +165,7 @@ public final class OutputFolder {
     }
     claim.take();
     claim.note();
-    return new OutputFolder(claim, pipeline, output, unused);
+    return new OutputFolder(claim, pipeline, output, underWay);
   }
 
   /** Opens, for a helper, a folder that has been claimed. */
@@ -172,7 +173,7 @@ public final class OutputFolder {
       throws IOException {
     var claim = new FolderClaim(store, pipeline, folder);
     claim.join();
-    return new OutputFolder(claim, pipeline, output, new UnusedTickets());
+    return new OutputFolder(claim, pipeline, output, new MarksUnderWay());
   }
 
   /** Whether anything has been published here, even if it has been moved away. */
@@ -217,15 +218,18 @@ public final class OutputFolder {
     List<String> notes = notes();
     String newest = newestMark(notes);
     if (!newest.isEmpty() && (!alone || newest.compareTo(mark) >= 0)) {
-      commits.check(output,
-          Long.parseLong(newest.substring(marks.length())), read(newest, Set.of()).committed());
+      commits.check(
+          output,
+          Long.parseLong(newest.substring(marks.length())),
+          read(newest, Set.of()).committed());
     }
     boolean wasAlone = alone;
     alone = false;
     if (newest.compareTo(mark) > 0 && !notes.contains(mark)) {
       return;
     }
-    Set<String> unused = unusedTickets.of(folder.url() + marks, mark);
+    MarksUnderWay.OfMark memory = underWay.of(folder.url() + marks, mark + " " + committed);
+    Set<String> unused = memory.unused();
     var showing = new Showing(folder, hiding, mark, notes, unused);
     boolean allHelped = false;
     EpochMark own = null;
@@ -233,13 +237,15 @@ public final class OutputFolder {
       Map<String, Content> due = new TreeMap<>(files);
       Set<String> inDoubt = Showing.inDoubt(mark, notes);
       due.keySet().removeIf(file -> !inDoubt.isEmpty() && !inDoubt.contains(file));
+      allHelped = gather(memory.gathered(), epoch, due, helpers, threads) && inDoubt.isEmpty();
+      var tickets = new TreeMap<>(memory.gathered());
+      tickets.keySet().retainAll(due.keySet());
       var made =
           new EpochMark(
               committed.toEpochMilli(),
               System.currentTimeMillis(),
-              new ConcurrentHashMap<>(),
-              due.keySet().stream().findFirst().orElse(null));
-      allHelped = gather(made.tickets(), epoch, due, helpers, threads) && inDoubt.isEmpty();
+              tickets,
+              tickets.isEmpty() ? null : tickets.firstKey());
       unused.addAll(made.tickets().values());
       own = folder.create(mark, Json.bytes(made)) ? made : null;
     }
@@ -280,7 +286,9 @@ public final class OutputFolder {
       if (mark.matches() && !mark.group(1).equals(output)) {
         try {
           commits.check(
-              mark.group(1), Long.parseLong(mark.group(2)), read(object.name(), Set.of()).committed());
+              mark.group(1),
+              Long.parseLong(mark.group(2)),
+              read(object.name(), Set.of()).committed());
         } catch (NoSuchFileException _) {
           // Its output shares the folder, and has moved on.
         }
@@ -309,7 +317,10 @@ public final class OutputFolder {
     }
   }
 
-  /** Gets a ticket for each file, and returns whether the helpers gave them all. */
+  /**
+   * Gets a ticket for each file, and returns whether the helpers gave them all. It keeps those of
+   * earlier tries, or else tries that fail would fill the folder with copies.
+   */
   private boolean gather(
       Map<String, String> tickets,
       long epoch,
@@ -317,21 +328,33 @@ public final class OutputFolder {
       Helpers helpers,
       Executor threads)
       throws IOException {
-    Map<String, String> offered = helpers.hide();
+    boolean first = tickets.isEmpty();
+    if (first) {
+      tickets.putAll(helpers.hide());
+    }
     List<Boolean> helped =
         Parallel.map(
             threads,
             List.copyOf(files.entrySet()),
             file -> {
-              String ticket = offered.get(file.getKey());
-              if (ticket != null && (!hiding.isAPath() || holds(file.getKey(), ticket))) {
-                tickets.put(file.getKey(), ticket);
-                return true;
+              String ticket = tickets.get(file.getKey());
+              if (ticket != null
+                  && ((first && !hiding.isAPath()) || stillHolds(file.getKey(), ticket))) {
+                return first;
               }
               tickets.put(file.getKey(), hide(epoch, file.getKey(), file.getValue()));
               return false;
             });
     return !helped.contains(false);
+  }
+
+  private boolean stillHolds(String file, String ticket) throws IOException {
+    try {
+      return holds(file, ticket);
+    } catch (AccessDeniedException _) {
+      // A bucket need not allow the question.
+      return false;
+    }
   }
 
   private String mark(long epoch) {

@@ -46,7 +46,17 @@ public record Submission(
 
   public Submission following(Parent ended) {
     return new Submission(
-        name, code, parameters, inputs, outputs, epochMillis, capture, retention, redirected, id, ended);
+        name,
+        code,
+        parameters,
+        inputs,
+        outputs,
+        epochMillis,
+        capture,
+        retention,
+        redirected,
+        id,
+        ended);
   }
 
   /** Why a pipeline can't have this name, or null if it can. */
@@ -69,7 +79,18 @@ public record Submission(
       Retention retention,
       @Nullable Map<String, Long> redirected,
       @Nullable String id) {
-    this(name, code, parameters, inputs, outputs, epochMillis, capture, retention, redirected, id, null);
+    this(
+        name,
+        code,
+        parameters,
+        inputs,
+        outputs,
+        epochMillis,
+        capture,
+        retention,
+        redirected,
+        id,
+        null);
   }
 
   /** A submission that redirects no output. */
@@ -82,7 +103,8 @@ public record Submission(
       long epochMillis,
       List<String> capture,
       Retention retention) {
-    this(name, code, parameters, inputs, outputs, epochMillis, capture, retention, null, null, null);
+    this(
+        name, code, parameters, inputs, outputs, epochMillis, capture, retention, null, null, null);
   }
 
   /** The same, with the default retention. */

@@ -66,6 +66,32 @@ class ManifestTest {
   }
 
   @Test
+  void aWriterAddsNothingToAStoreThatHasBeenPutBack() throws IOException {
+    History backedUp = history;
+    append(commit(1, 1));
+    append(commit(1, 2));
+    for (Store.Listed later :
+        store.list("pipelines/p/manifest/changes/", "pipelines/p/manifest/changes/0000000001")) {
+      store.delete(later.name());
+    }
+
+    assertThat(manifest.append(history, FIRST, 0, List.of(commit(1, 3))))
+        .isEqualTo(new Manifest.Appended(backedUp, false));
+    assertThat(manifest.refresh(history)).isEqualTo(backedUp);
+    assertThatThrownBy(() -> manifest.summarise(history)).hasMessageContaining("restored");
+    assertThat(store.list("", "")).hasSize(1);
+  }
+
+  @Test
+  void aFolderThatWasRenamedIsNoPipeline() throws IOException {
+    String first = "/manifest/changes/0000000001";
+    store.create("pipelines/p-old" + first, store.read("pipelines/p" + first));
+    assertThatThrownBy(new Manifest(store, "p-old")::read)
+        .isInstanceOf(Damaged.class)
+        .hasMessageContaining("holds the manifest of p.");
+  }
+
+  @Test
   void aLaterLeaderFencesAnEarlierOne() throws IOException {
     assertThat(manifest.append(history, SECOND, 0, List.of(start(2))).written()).isTrue();
 

@@ -13,6 +13,7 @@ import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.RenamingStore;
 import dev.reprise.store.Store;
+import dev.reprise.store.StoreFull;
 import dev.reprise.store.StoreIdentity;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -27,6 +28,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -275,6 +277,35 @@ class OutputFolderTest {
   }
 
   @Test
+  void triesThatFailLeaveOneCopyOfEachFile(@TempDir Path dir) throws IOException {
+    Store folder = new DirectoryStore(dir);
+    var refusals = new AtomicInteger(5);
+    Map<String, Content> files = new TreeMap<>();
+    for (String name : List.of("p-0", "p-1", "p-2")) {
+      files.put(
+          name,
+          target -> {
+            if (name.equals("p-2") && refusals.getAndDecrement() > 0) {
+              throw new StoreFull(folder.url(), name);
+            }
+            target.put(UTF_8.encode(name));
+          });
+    }
+    OutputFolder led = lead(folder, "out", false);
+    Interruption publish =
+        () ->
+            led.publish(
+                1, Instant.EPOCH, files, commits, helper(folder, "out", 1, files), Runnable::run);
+    while (refusals.get() > 0) {
+      assertThatIOException().isThrownBy(publish::run);
+      assertThat(folder.list(".reprise/p/out/", "")).hasSize(2);
+    }
+    publish.run();
+    takeFiles(folder);
+    assertThat(taken).containsExactly("p-0", "p-1", "p-2");
+  }
+
+  @Test
   void aMarkThatNamesOtherFilesMovesNone(@TempDir Path dir) throws IOException {
     Store folder = new DirectoryStore(dir);
     folder.put("another/file");
@@ -369,7 +400,7 @@ class OutputFolderTest {
   }
 
   private OutputFolder lead(Store folder, String output, boolean inherited) throws IOException {
-    return OutputFolder.lead(store, "p", output, folder, inherited, new UnusedTickets());
+    return OutputFolder.lead(store, "p", output, folder, inherited, new MarksUnderWay());
   }
 
   private void publish(Store folder, String output, int epoch) throws IOException {

@@ -27,6 +27,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -672,6 +673,28 @@ class KafkaIT {
     rig.submit("reused", "copy", "?follow=false", "");
     rig.client.await("reused");
     assertThat(rig.values("reused-out")).hasSize(20);
+  }
+
+  /** Sent in one round, the epoch would be throttled for longer than its transaction may last. */
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void aProduceQuotaOnlySlowsTheOutput() throws Exception {
+    rig.kafka.create("trickle", 4);
+    rig.kafka.admin().fenceProducers(List.of("reprise-test-trickle-0")).all().get();
+    rig.kafka.admin().listConsumerGroupOffsets("reprise-test-trickle-0").all().get();
+    var client = new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, "trickling"));
+    var rate = new ClientQuotaAlteration.Op("producer_byte_rate", 10_000.0);
+    var quota = new ClientQuotaAlteration(client, List.of(rate));
+    rig.kafka.admin().alterClientQuotas(List.of(quota)).all().get();
+    var options = Map.of("client.id", "trickling", "transaction.timeout.ms", "20000");
+    var address = new Address(rig.broker.address() + "/trickle", options, "test", "trickle");
+    List<Sink.Part> parts =
+        IntStream.range(1, 15).<Sink.Part>mapToObj(n -> new Part(n, -1, null)).toList();
+    try (Sink sink = new KafkaConnector().sink(address)) {
+      sink.publish(new Sink.Output("test", 1, Instant.now(), parts));
+    }
+    assertThat(rig.values("trickle").stream().sorted().toList())
+        .isEqualTo(items(1000, 15_000).stream().sorted().toList());
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.reprise.faults.kafka;
 
 import static dev.reprise.api.Aggregate.count;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import dev.reprise.api.Envelope;
 import dev.reprise.api.Format;
@@ -109,7 +110,9 @@ public final class Pipelines implements PipelineDefinition {
         for (Sink.Part part : output.parts()) {
           List<String> lines = new ArrayList<>();
           part.readInto((_, message) -> lines.add(new String(message.value(), UTF_8)));
-          Files.write(Path.of(address.place(), part.name()), lines);
+          // A call that is killed halfway must leave what an earlier one wrote.
+          Path draft = Files.createTempFile(Path.of(address.place()), ".", "");
+          Files.move(Files.write(draft, lines), draft.resolveSibling(part.name()), ATOMIC_MOVE);
         }
       };
     }

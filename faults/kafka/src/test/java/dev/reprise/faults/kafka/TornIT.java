@@ -136,7 +136,10 @@ class TornIT {
                 }
                 int n = (epoch - 1) * RECORDS + i;
                 byte[] key = keys.apply(n) == null ? null : keys.apply(n).getBytes(UTF_8);
-                receiver.accept("" + n, new Message(key, new byte[i == RECORDS - 1 ? lastRecordBytes : 100], List.of(), -1));
+                receiver.accept(
+                    "" + n,
+                    new Message(
+                        key, new byte[i == RECORDS - 1 ? lastRecordBytes : 100], List.of(), -1));
               }
             }
           };
@@ -148,7 +151,8 @@ class TornIT {
     Sink open() throws IOException {
       return new KafkaConnector()
           .sink(
-              new Address(brokers.address() + "/" + topic, Map.of("batch.size", "16000"), "p", topic));
+              new Address(
+                  brokers.address() + "/" + topic, Map.of("batch.size", "16000"), "p", topic));
     }
 
     private static void take(Step step) throws IOException {
