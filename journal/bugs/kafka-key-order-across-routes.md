@@ -8,7 +8,7 @@
 
 **Fix.** Equal ports of a task all write to the first one's route. The plan keeps its ports, so running pipelines carry on. This is the rule `ONE_ROUTE`.
 
-**Test.** `OutputOrderTest`.
+**Test.** `OutputOrderTest` fails on 0.3.0.
 
 **What remains.** Ways to one output with different schemas or kinds of format still have a route each, since a part has one encoding. The manual says so.
 

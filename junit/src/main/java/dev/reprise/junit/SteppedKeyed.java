@@ -42,7 +42,7 @@ final class SteppedKeyed extends SteppedTask {
 
   SteppedKeyed(Stepper stepper, Plan.Task self, Plan written, List<TaskSnapshot> snapshots) {
     super(stepper, self);
-    long watermark = own(snapshots).map(TaskSnapshot::watermark).orElse(Long.MIN_VALUE);
+    long watermark = TaskStart.watermark(self.operator(), snapshots);
     this.inbox = new Inbox(stepper.plan.channels(self), _ -> NOBODY, watermark);
     this.pacer = new InputPacer(stepper.define(), stepper.plan, self.operator());
     var start = new TaskStart(stepper.store, written, snapshots, stepper.plan, self);

@@ -156,4 +156,31 @@ class HotKeysTest {
     assertThatThrownBy(() -> TestPipeline.of(() -> sessions).run())
         .hasMessageContaining("visits can't spread its keys");
   }
+
+  @Test
+  void anAggregateMayReadATable() {
+    PipelineDefinition weighing =
+        pipeline -> {
+          var weights =
+              pipeline.read("weights", Long.class).untimed().keyBy(_ -> "w").broadcast("table");
+          pipeline
+              .read("in", Event.class)
+              .eventTime(Event::ts, ofMillis(0))
+              .keyBy(Key.class, Event::key)
+              .reading(weights)
+              .window(Windows.tumbling(ofMillis(100)))
+              .spreading(HOT::equals)
+              .aggregate(
+                  "sum",
+                  Long.class,
+                  Aggregate.sum(it -> it.n * weights.get("w")),
+                  (_, _, sum) -> sum)
+              .writeTo("out");
+        };
+    try (var test = TestPipeline.of(() -> weighing)) {
+      test.send("weights", 10L).run().send("in", new Event(HOT, 1, 1)).run();
+      test.send("in", new Event(HOT, 2, 2)).finish();
+      assertThat(test.output("out", Long.class)).containsExactly(30L);
+    }
+  }
 }

@@ -3,7 +3,6 @@ package dev.reprise.runtime;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.engine.graph.Dataflow;
-import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.task.ClockTimerIndex;
 import dev.reprise.engine.task.InputPacer;
 import dev.reprise.engine.task.KeyedTask;
@@ -20,7 +19,6 @@ import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.Run;
-import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -61,8 +59,7 @@ final class KeyedRunner extends TaskRunner {
 
   KeyedRunner(RunningTasks owner, Plan.Task self) {
     super(owner, self);
-    long watermark =
-        EndOfInput.resumed(restored().stream().mapToLong(TaskSnapshot::watermark).toArray());
+    long watermark = TaskStart.watermark(self.operator(), owner.assignment.restore());
     this.inbox = new Inbox(owner.assignment.plan().channels(self), owner::peerOf, watermark);
   }
 
@@ -115,14 +112,16 @@ final class KeyedRunner extends TaskRunner {
 
   @Override
   long step(long now) {
-    boolean firing = task.timersDue();
+    // What was due at the snapshot must find a table that an upgrade has added as of its time.
+    boolean held = task.timersDue() && inbox.awaitsTables();
+    boolean firing = task.timersDue() && !held;
     if (firing) {
       fireSlice();
     }
     if (!task.timersDue()) {
       caughtUpAt = now;
     }
-    long sleep = clockTimerIndex == null ? Long.MAX_VALUE : ring(clockTimerIndex);
+    long sleep = clockTimerIndex == null || held ? Long.MAX_VALUE : ring(clockTimerIndex);
     Inbox.Arrival arrival = current != null ? current : poll();
     for (LogEntry.Cause next;
         (next = pacer.next(task, now - caughtUpAt > PATIENCE_NANOS)) != null; ) {

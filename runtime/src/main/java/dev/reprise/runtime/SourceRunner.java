@@ -76,7 +76,8 @@ final class SourceRunner extends TaskRunner {
   private volatile boolean bounded;
 
   /**
-   * Whether its consumers' watermark is sure to rise. An input with no time may hold it for ever.
+   * Whether its consumers' watermark is sure to rise. An input with no time may hold it for ever,
+   * and so may one that does not end.
    */
   private boolean patient;
 
@@ -125,8 +126,8 @@ final class SourceRunner extends TaskRunner {
     patient =
         bounded
             && dataflow.stages().stream()
-                .noneMatch(
-                    it -> it.logic() instanceof Logic.Source<?> in && in.eventTime() == null);
+                .noneMatch(it -> it.logic() instanceof Logic.Source<?> in && in.eventTime() == null)
+            && othersAreBounded();
     intake = new SourceIntake(source, self, restored(), input.idle(), causes());
     if (!intake.restoredCursors().isEmpty()) {
       source.committed(intake.restoredCursors());
@@ -138,6 +139,19 @@ final class SourceRunner extends TaskRunner {
     task = new SourceTask(dataflow, plan, start).refusingFutureTimes();
     taskEffects.scoutWith(dataflow, start, null, (copy, _) -> new SourceTask(copy, plan, start));
     return task;
+  }
+
+  private boolean othersAreBounded() throws IOException {
+    for (var other : owner.assignment.submission().inputs().entrySet()) {
+      if (!other.getKey().equals(self.operator().name())) {
+        try (Source its = owner.connectors().source(other.getKey(), other.getValue())) {
+          if (!its.bounded()) {
+            return false;
+          }
+        }
+      }
+    }
+    return true;
   }
 
   private void take(LogEntry.Lines lines) {

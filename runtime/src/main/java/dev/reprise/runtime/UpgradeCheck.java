@@ -62,6 +62,7 @@ public final class UpgradeCheck {
           check(before, after);
           checkInput(read.get(name), reads.get(name));
           checkTime(after, plan, snapshots);
+          checkEarlyDays(before, after, snapshots);
           Lifetimes.checkAsNew(before, after, snapshots);
         }
       } catch (IllegalArgumentException e) {
@@ -98,6 +99,17 @@ public final class UpgradeCheck {
       throw new IllegalArgumentException(
           "its input had ended, so every new record would be late. Go back to before that with"
               + " --from-epoch");
+    }
+  }
+
+  private static void checkEarlyDays(
+      Plan.Operator was, Plan.Operator is, List<TaskSnapshot> snapshots) {
+    if (was.stateSchema() != null
+        && watermarks(was, snapshots).anyMatch(it -> it > Long.MIN_VALUE && it < 0)
+        && ZoneHistory.differBefore1970(
+            StateUpgrade.parse(was.stateSchema()), StateUpgrade.parse(is.stateSchema()))) {
+      throw new IllegalArgumentException(
+          "its open windows are from before 1970, and were cut by other rules for their zone");
     }
   }
 

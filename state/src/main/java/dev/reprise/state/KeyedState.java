@@ -20,6 +20,9 @@ public interface KeyedState extends AutoCloseable {
   long NO_WAKE = Timer.NO_WAKE;
   int MAX_VALUE_BYTES = 16 << 20;
 
+  /** A part of a tree may hold two entries of the largest size. */
+  int MAX_PART_BYTES = 2 * MAX_VALUE_BYTES + (1 << 20);
+
   static void checkSize(int length) {
     if (length > MAX_VALUE_BYTES) {
       throw new IllegalArgumentException(

@@ -192,7 +192,9 @@ final class TaskState implements KeyedState {
   @Override
   public void writePart(long id, byte @Nullable [] bytes) {
     int length = bytes == null ? 0 : bytes.length;
-    KeyedState.checkSize(length);
+    if (length > MAX_PART_BYTES) {
+      KeyedState.checkSize(length);
+    }
     mayHaveParts = true;
     byte[] partKey = partKey(id);
     long partHash = PartKeys.hash(hash, partKey);

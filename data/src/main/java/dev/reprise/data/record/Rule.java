@@ -12,6 +12,10 @@ public enum Rule {
   CLOCK_TIMERS(4),
   /** A key's own timer waits for the earlier ones of its sets. */
   TIMER_ORDER(4),
+  /** In which order a window merges its panes, when they move to a tree, and what is spread. */
+  PANES(4),
+  /** An iterator of a list sees what is added after the list was emptied. */
+  EMPTIED_LISTS(4),
   /** Which series of timers is stopped as endless. */
   TIMER_LIMIT(4),
   /** From when the lifetime of state counts. */

@@ -83,11 +83,7 @@ public final class Dataflow {
 
   /** What an untimed record writes has the time 0, and would expire never or at once. */
   private void checkTimed(String operator, List<String> sources) {
-    List<String> untimed =
-        sources.stream()
-            .filter(
-                name -> stage(name).logic() instanceof Logic.Source<?> it && it.eventTime() == null)
-            .toList();
+    List<String> untimed = sources.stream().filter(this::isUntimedSource).toList();
     if (untimed.equals(sources)) {
       throw new IllegalArgumentException(
           "the state of %s would never expire, since expireAfter goes by event time and its input is untimed. Give the input an eventTime, or remove the state from a clock timer"
@@ -97,6 +93,15 @@ public final class Dataflow {
           "what the records of %s write in %s would expire at once, since expireAfter goes by event time and that input is untimed. Give it an eventTime, read it as a broadcast table, or remove the state from a timer"
               .formatted(untimed.getFirst(), operator));
     }
+  }
+
+  /** Whether none of the records that reach an operator, other than as a table, has a time. */
+  public boolean isUntimed(Plan plan, String operator) {
+    return sources(plan, operator).allMatch(this::isUntimedSource);
+  }
+
+  private boolean isUntimedSource(String name) {
+    return stage(name).logic() instanceof Logic.Source<?> it && it.eventTime() == null;
   }
 
   /** The inputs whose records reach an operator, other than as a table. */

@@ -157,11 +157,13 @@ public sealed interface Logic {
 
   /**
    * The results of a window that leaves it to the next operator to say what is late. It passes on
-   * the records whose window has closed, and those that come before it has any watermark: if an
-   * upgrade has added it, the next operator is ahead of it until then.
+   * the records whose window has closed, and those that come before it has any watermark.
    */
   interface PassingLate<K, R> extends WindowedFlow.Result<K, List<Object>, R> {
     R ofLate(K key, Object record);
+
+    /** Whether it passes every record on, since the aggregates may read a table that it lacks. */
+    boolean passesAll();
   }
 
   /**

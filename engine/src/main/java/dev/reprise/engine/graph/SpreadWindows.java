@@ -35,7 +35,8 @@ record SpreadWindows<K, T>(Feeds<K, T> feeds, Windows windows, Predicate<? super
   private record Passed<K, T>(K key, Either<T, List<Object>> value) {}
 
   /** The results of NAME-hot, whose keys are a hot key's bytes and then a number. */
-  private record PaneResults<K>(Codec<K> keys) implements Logic.PassingLate<byte[], Object> {
+  private record PaneResults<K>(Codec<K> keys, boolean passesAll)
+      implements Logic.PassingLate<byte[], Object> {
     @Override
     public Object of(byte[] key, Window pane, List<Object> totals) {
       return new Passed<>(keys.read(new ByteReader(key)), new Either.Right<>(totals));
@@ -69,7 +70,7 @@ record SpreadWindows<K, T>(Feeds<K, T> feeds, Windows windows, Predicate<? super
             panes(),
             0,
             aggregates,
-            new PaneResults<>(Codecs.of(keyType)),
+            new PaneResults<>(Codecs.of(keyType), !feeds.tables().isEmpty()),
             List.of());
     merged.add(
         new Feeds.Feed<>(

@@ -13,20 +13,26 @@ import java.time.zone.ZoneOffsetTransitionRule;
 import java.time.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A time zone's rules, as the schema of a calendar window's state holds them. Laws change, and each
- * JDK has its own copy. So every node and every replay goes by the copy that was submitted. Before
- * 1970, a zone has the offset that it had then.
+ * JDK has its own copy. So every node and every replay goes by the copy that was submitted. The
+ * rules from before 1970 are a second property. Without that, a zone has the offset that it had
+ * then.
  *
  * <pre>
  * zone ; its offset in 1970 ; then each change as "second offset", and each yearly rule in 9 words
+ * the zone's first offset ; then each change before 1970
  * </pre>
  */
 public final class ZoneHistory {
   private static final String PROPERTY = "zoneRules";
+  private static final String EARLIER = "zoneRulesBefore1970";
 
   private ZoneHistory() {}
 
@@ -35,6 +41,7 @@ public final class ZoneHistory {
     Windows.Calendar calendar = windows.calendar();
     if (calendar != null) {
       state.addProp(PROPERTY, write(calendar.zone()));
+      state.addProp(EARLIER, writeEarlier(calendar.zone()));
     }
     return state;
   }
@@ -46,8 +53,32 @@ public final class ZoneHistory {
 
   /** Those that were noted, unless the code has since chosen another zone. */
   public static ZoneRules rules(ZoneId zone, @Nullable String recordedState) {
-    String noted = recordedState == null ? null : notedOn(new Schema.Parser().parse(recordedState));
-    return read(noted != null && noted.startsWith(zone + ";") ? noted : write(zone));
+    Schema state = recordedState == null ? null : new Schema.Parser().parse(recordedState);
+    String noted = state == null ? null : notedOn(state);
+    return state != null && noted != null && noted.startsWith(zone + ";")
+        ? read(noted, state.getProp(EARLIER))
+        : read(write(zone), writeEarlier(zone));
+  }
+
+  /** Whether two versions could cut the time before 1970 otherwise. */
+  public static boolean differBefore1970(Schema was, Schema is) {
+    return !Objects.equals(was.getProp(EARLIER), is.getProp(EARLIER));
+  }
+
+  private static String writeEarlier(ZoneId zone) {
+    List<ZoneOffsetTransition> changes = zone.getRules().getTransitions();
+    ZoneOffset first =
+        changes.isEmpty()
+            ? zone.getRules().getOffset(Instant.EPOCH)
+            : changes.getFirst().getOffsetBefore();
+    return Stream.concat(
+            Stream.of(first.getId()),
+            changes.stream().filter(it -> it.toEpochSecond() <= 0).map(ZoneHistory::write))
+        .collect(Collectors.joining(";"));
+  }
+
+  private static String write(ZoneOffsetTransition change) {
+    return change.toEpochSecond() + " " + change.getOffsetAfter();
   }
 
   private static String write(ZoneId zone) {
@@ -57,7 +88,7 @@ public final class ZoneHistory {
     List<ZoneOffsetTransition> changes = rules.getTransitions();
     for (ZoneOffsetTransition change : changes) {
       if (change.toEpochSecond() > 0) {
-        items.add(change.toEpochSecond() + " " + change.getOffsetAfter());
+        items.add(write(change));
       }
     }
     for (ZoneOffsetTransitionRule rule : rules.getTransitionRules()) {
@@ -77,8 +108,12 @@ public final class ZoneHistory {
     return String.join(";", items);
   }
 
-  private static ZoneRules read(String text) {
-    List<String> items = List.of(text.split(";", -1));
+  private static ZoneRules read(String text, @Nullable String earlier) {
+    List<String> items = new ArrayList<>(List.of(text.split(";", -1)));
+    if (earlier != null) {
+      items.remove(1);
+      items.addAll(1, List.of(earlier.split(";", -1)));
+    }
     ZoneOffset first = ZoneOffset.of(items.get(1));
     List<ZoneOffsetTransition> changes = new ArrayList<>();
     List<ZoneOffsetTransitionRule> yearly = new ArrayList<>();

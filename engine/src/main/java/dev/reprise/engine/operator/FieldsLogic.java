@@ -105,6 +105,9 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
             .add(timers);
       } else {
         collections.add(trees.getLast());
+        if (slot.follows(Rule.EMPTIED_LISTS)) {
+          trees.getLast().keepCountUntilLoaded();
+        }
       }
     }
     ownTimerWaits = slot.follows(Rule.TIMER_ORDER);

@@ -6,6 +6,8 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.state.collection.PartTree;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,7 @@ final class PaneTree<T> {
     this.topLevel = (63 - Long.numberOfLeadingZeros(edges.panesInWindow())) / LEVEL_BITS;
     this.parts = parts;
     this.tree = new PartTree(parts);
+    tree.allowLargeEntries();
   }
 
   /** Takes a key's value, which has {@code count} panes inline or else none and a tree. */
@@ -84,15 +87,49 @@ final class PaneTree<T> {
         break;
       }
       long pane = number(found);
-      int shift = LEVEL_BITS * highestLevel;
-      while (((pane >> shift) << shift) < from || (((pane >> shift) + 1) << shift) > endPane) {
-        shift -= LEVEL_BITS;
-      }
+      int shift = blockShift(pane, from, endPane, highestLevel);
       totals =
           each.merge(
               totals,
               shift == 0 ? each.read(found.value()) : block(shift / LEVEL_BITS, pane >> shift));
       from = ((pane >> shift) + 1) << shift;
+    }
+    return Objects.requireNonNull(totals);
+  }
+
+  /** The largest block that holds a pane and lies within a range has 2 to this power panes. */
+  private static int blockShift(long pane, long from, long endPane, int highestLevel) {
+    int shift = LEVEL_BITS * highestLevel;
+    while (((pane >> shift) << shift) < from || (((pane >> shift) + 1) << shift) > endPane) {
+      shift -= LEVEL_BITS;
+    }
+    return shift;
+  }
+
+  /** Reads the totals of a pane that is inline. */
+  Object[] read(ByteReader totals) {
+    return each.read(totals);
+  }
+
+  /**
+   * Merges a window's inline panes, by number, in the same blocks. A merge that rounds, as a sum of
+   * doubles does, then gives the same result however many panes were open.
+   */
+  Object[] totals(NavigableMap<Long, Object[]> panes, long start, long end) {
+    return totals(panes, edges.paneOf(start), edges.paneOf(end), topLevel);
+  }
+
+  private Object[] totals(NavigableMap<Long, Object[]> panes, long from, long endPane, int level) {
+    Object[] totals = null;
+    for (Map.Entry<Long, Object[]> pane;
+        (pane = panes.ceilingEntry(from)) != null && pane.getKey() < endPane; ) {
+      int shift = blockShift(pane.getKey(), from, endPane, level);
+      long first = (pane.getKey() >> shift) << shift;
+      from = first + (1L << shift);
+      totals =
+          each.merge(
+              totals,
+              shift == 0 ? pane.getValue() : totals(panes, first, from, shift / LEVEL_BITS - 1));
     }
     return Objects.requireNonNull(totals);
   }

@@ -13,12 +13,15 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Varints;
 import dev.reprise.data.codec.Codec;
 import dev.reprise.data.codec.Codecs;
+import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.output.Outbox;
 import dev.reprise.state.KeyedState;
 import dev.reprise.state.memory.OpenValue;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WindowLogic<K, T, R> implements InPlaceLogic {
   private static final int MOST_INLINE_PANES = 24;
+  private static final int MOST_INLINE_BYTES = 1 << 20;
 
   private final WindowEdges edges;
   private final long lateness;
@@ -44,6 +48,12 @@ public final class WindowLogic<K, T, R> implements InPlaceLogic {
   private final Emitter<R> out;
   private final Emitter<T> late;
   private final List<Aggregate<T, ?>> aggregates;
+  private final int mostInlineBytes;
+
+  /** Whether the order of merging could show, and so must be that of a tree. */
+  private final boolean mergesInBlocks;
+
+  private final boolean passesAll;
   private @Nullable PaneTree<T> many;
 
   // The last record's pane and the end of its first window, which spares most records a division.
@@ -80,6 +90,13 @@ public final class WindowLogic<K, T, R> implements InPlaceLogic {
     this.out = out;
     this.late = late;
     this.aggregates = windowed.aggregates();
+    boolean newRules = slot.follows(Rule.PANES);
+    this.mostInlineBytes = newRules ? MOST_INLINE_BYTES : Integer.MAX_VALUE;
+    this.mergesInBlocks =
+        newRules
+            && edges.panesInWindow() > 2
+            && !aggregates.stream().allMatch(TotalBytes::isOfLongs);
+    this.passesAll = newRules && result instanceof Logic.PassingLate<K, R> it && it.passesAll();
   }
 
   private void moveToPaneOf(long time) {
@@ -137,7 +154,7 @@ public final class WindowLogic<K, T, R> implements InPlaceLogic {
     long time = outbox.time();
     moveToPaneOf(time);
     if (result instanceof Logic.PassingLate<K, R> passing
-        && (paneFirstEnd - 1 <= slot.watermark || slot.watermark == Long.MIN_VALUE)) {
+        && (passesAll || paneFirstEnd - 1 <= slot.watermark || slot.watermark == Long.MIN_VALUE)) {
       out.emit(passing.ofLate(keyCodec.read(slot.key()), record));
       return;
     }
@@ -152,11 +169,15 @@ public final class WindowLogic<K, T, R> implements InPlaceLogic {
     slot.wake = Math.min(slot.wake, paneFirstEnd - 1);
   }
 
+  private boolean staysInline(long count, ByteReader panes) {
+    return count > 0 && count <= MOST_INLINE_PANES && panes.remaining() <= mostInlineBytes;
+  }
+
   /** Most records belong in their key's newest pane, which needs no search. */
   private boolean addToNewest(T record, ByteReader panes) {
     int start = panes.position();
     long count = panes.readVarint() >>> 1;
-    if (count == 0 || count > MOST_INLINE_PANES || panes.readZigzag() != paneStart) {
+    if (!staysInline(count, panes) || panes.readZigzag() != paneStart) {
       return false;
     }
     ByteWriter to = slot.replace();
@@ -204,7 +225,7 @@ public final class WindowLogic<K, T, R> implements InPlaceLogic {
       return to;
     }
     long count = panes.readZigzag();
-    if (count == 0 || count > MOST_INLINE_PANES) {
+    if (!staysInline(count, panes)) {
       PaneTree<T> tree = tree(count, panes);
       tree.add(record, paneStart, slot.watermark);
       tree.write(to);
@@ -236,12 +257,16 @@ public final class WindowLogic<K, T, R> implements InPlaceLogic {
     to.writeByte(0);
   }
 
-  private PaneTree<T> tree(long count, ByteReader panes) {
+  private PaneTree<T> tree() {
     if (many == null) {
       many = new PaneTree<>(aggregates, edges, slot.parts());
     }
-    many.load(count, panes);
     return many;
+  }
+
+  private PaneTree<T> tree(long count, ByteReader panes) {
+    tree().load(count, panes);
+    return tree();
   }
 
   private void writePane(T record, @Nullable ByteReader totals, ByteWriter to) {
@@ -262,6 +287,7 @@ public final class WindowLogic<K, T, R> implements InPlaceLogic {
     }
     int first = panes.position();
     boolean empty = true;
+    NavigableMap<Long, Object[]> own = mergesInBlocks ? new TreeMap<>() : null;
     int keptEnd = first;
     long kept = 0;
     long oldestToCome = NO_PANE;
@@ -270,11 +296,13 @@ public final class WindowLogic<K, T, R> implements InPlaceLogic {
     long keptFrom = keptFrom(end);
     for (long i = 0; i < count; i++) {
       long start = panes.readZigzag();
-      if (start < end && start >= windowStart) {
+      if (start >= end || start < windowStart) {
+        totalBytes.skip(panes);
+      } else if (own != null) {
+        own.put(edges.paneOf(start), tree().read(panes));
+      } else {
         totalBytes.gather(panes, empty);
         empty = false;
-      } else {
-        totalBytes.skip(panes);
       }
       if (start >= keptFrom) {
         kept++;
@@ -282,7 +310,9 @@ public final class WindowLogic<K, T, R> implements InPlaceLogic {
         oldestToCome = start >= nextStart ? start : oldestToCome;
       }
     }
-    if (!empty) {
+    if (own != null && !own.isEmpty()) {
+      emit(end, tree().totals(own, windowStart, end));
+    } else if (!empty) {
       var totals = new Object[aggregates.size()];
       totalBytes.gathered(totals, 0);
       emit(end, totals);

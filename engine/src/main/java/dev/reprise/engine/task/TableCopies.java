@@ -107,17 +107,11 @@ public final class TableCopies {
     }
     List<Plan.Operator> untimed =
         plan.tablesReadBy(task.operator().name()).stream()
-            .filter(table -> untimed(dataflow, plan, table))
+            .filter(table -> dataflow.isUntimed(plan, table.name()))
             .toList();
     List<Plan.Channel> channels = untimed.isEmpty() ? List.of() : plan.channels(task);
     return IntStream.range(0, channels.size())
         .filter(channel -> untimed.contains(channels.get(channel).producer().operator()));
-  }
-
-  private static boolean untimed(Dataflow dataflow, Plan plan, Plan.Operator operator) {
-    return dataflow.stage(operator.name()).logic() instanceof Logic.Source<?> source
-        ? source.eventTime() == null
-        : plan.feeding(operator.name()).stream().anyMatch(it -> untimed(dataflow, plan, it));
   }
 
   /** The keys that stand for the tables that an operator reads. */

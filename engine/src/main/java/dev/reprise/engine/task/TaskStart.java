@@ -3,6 +3,7 @@ package dev.reprise.engine.task;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.data.record.Keys;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.upgrade.StartingState;
 import dev.reprise.state.Cell;
 import dev.reprise.state.KeyedState;
@@ -32,6 +33,29 @@ public record TaskStart(
   /** A keyed task that is ready for its first cause, with the state that its runner must close. */
   public record Opened(
       KeyedTask task, KeyedState state, @Nullable ClockTimerIndex clockTimerIndex) {}
+
+  /**
+   * The watermark that a task of an operator starts at. A table has none until its inputs have
+   * given it again, since an upgrade may have added one that its readers must wait for. An operator
+   * that begins to add up a window's hot keys must not be behind that window, which would drop its
+   * totals.
+   */
+  public static long watermark(Plan.Operator operator, List<TaskSnapshot> snapshots) {
+    if (operator.kind() == Plan.Kind.BROADCAST) {
+      return Long.MIN_VALUE;
+    }
+    long[] own = watermarks(operator.name(), snapshots);
+    String window = operator.ports().isEmpty() ? "" : operator.ports().getFirst().target();
+    boolean addsUp = operator.kind() == Plan.Kind.WINDOW && operator.name().equals(window + "-hot");
+    return EndOfInput.resumed(own.length == 0 && addsUp ? watermarks(window, snapshots) : own);
+  }
+
+  private static long[] watermarks(String operator, List<TaskSnapshot> snapshots) {
+    return snapshots.stream()
+        .filter(it -> it.operator().equals(operator))
+        .mapToLong(TaskSnapshot::watermark)
+        .toArray();
+  }
 
   /** The task's keys' state. */
   public StartingState state() {

@@ -15,6 +15,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Windows that are the days of a time zone. */
@@ -103,6 +104,29 @@ class CalendarTest {
 
       assertThatThrownBy(() -> test.upgrade(() -> days(ZoneId.of("UTC"))))
           .hasMessageContaining("DAYS in Europe/Paris");
+    }
+  }
+
+  @Test
+  void daysBefore1970StartAtMidnightToo() {
+    ZoneId zone = ZoneId.of("America/New_York");
+    PipelineDefinition starts =
+        pipeline ->
+            pipeline
+                .read("in", Instant.class)
+                .eventTime(Instant::toEpochMilli, Duration.ZERO)
+                .keyBy(_ -> "all")
+                .window(Windows.calendar(DAYS, zone))
+                .aggregate("days", Long.class, Aggregate.count(), (_, window, _) -> window.start())
+                .writeTo("out");
+    List<Instant> midnights =
+        Stream.of("1850-03-01", "1944-01-10", "1969-07-20", "1969-12-31", "1970-07-01")
+            .map(day -> LocalDate.parse(day).atStartOfDay(zone).toInstant())
+            .toList();
+    try (var test = TestPipeline.of(() -> starts)) {
+      test.send("in", 0, midnights.stream().map(it -> it.plusSeconds(60)).toList());
+      assertThat(test.finish().output("out", Long.class))
+          .isEqualTo(midnights.stream().map(Instant::toEpochMilli).toList());
     }
   }
 }

@@ -44,6 +44,11 @@ public final class Inbox {
   /** Those of them that have yet to send anything. */
   private final BitSet unheard = new BitSet();
 
+  /** The channels of tables that have yet to reach the watermark that the task started at. */
+  private final BitSet tablesBehind = new BitSet();
+
+  private final long start;
+
   /** Arrivals of one channel, which wait until it is known whether that is alone. */
   private final ArrayDeque<Arrival> early = new ArrayDeque<>();
 
@@ -59,6 +64,11 @@ public final class Inbox {
     this.grants = new Grants(channels.size());
     this.aligned = new boolean[channels.size()];
     this.watermarks = new Watermarks(groups(channels), watermark);
+    this.start = EndOfInput.plain(watermark);
+    for (int channel = 0; start > Long.MIN_VALUE && channel < channels.size(); channel++) {
+      tablesBehind.set(
+          channel, channels.get(channel).producer().operator().kind() == Plan.Kind.BROADCAST);
+    }
   }
 
   /** The tasks of a keyed operator all hear the same channels, so when one has woken, all will. */
@@ -75,6 +85,7 @@ public final class Inbox {
   /** From now on, a channel holds the watermark back no more than one that has ended. */
   public void ignoreTimeOf(int channel) {
     watermarks.take(channel, Long.MAX_VALUE, 0);
+    tablesBehind.clear(channel);
   }
 
   /**
@@ -87,6 +98,11 @@ public final class Inbox {
       paced.set(channel, channels.get(channel).producer().operator().name().equals(source));
     }
     unheard.or(paced);
+  }
+
+  /** Whether a table that holds the watermark back has yet to reach the one that was restored. */
+  public boolean awaitsTables() {
+    return !tablesBehind.isEmpty();
   }
 
   /** Whether no other channel holds the watermark back. */
@@ -150,6 +166,9 @@ public final class Inbox {
   private void take(int channel, Batch batch, long arrivedAt) {
     long before = watermarks.of(channel);
     watermarks.take(channel, batch.watermark(), arrivedAt);
+    if (batch.watermark() >= start || Idleness.is(batch.watermark())) {
+      tablesBehind.clear(channel);
+    }
     if (batch.barrier() != null) {
       aligned[channel] = true;
       alignedCount++;

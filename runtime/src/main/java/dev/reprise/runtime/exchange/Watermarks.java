@@ -6,8 +6,8 @@ import java.util.BitSet;
 
 /**
  * Combines the watermarks of a task's channels into one that never falls: the lowest of those that
- * are not idle. With all idle it is the highest, so the order in which they fell quiet is of no
- * account. It never passes the results that an idle channel still owes.
+ * are not idle. With all idle or ended it is the highest, so the order in which they fell quiet is
+ * of no account. It never passes the results that an idle channel still owes.
  *
  * <p>Times in nanoseconds are those at which batches arrived, so a slow task ends no grace early.
  */
@@ -25,6 +25,13 @@ final class Watermarks {
 
   private long merged;
   private long highest;
+
+  /**
+   * The highest at which a channel has ended, leaving out times in the future, such as those of
+   * bookings. They would make a live input's records late after its first quiet minute.
+   */
+  private long highestEnded = Long.MIN_VALUE;
+
   private long limit = Long.MAX_VALUE;
   private boolean idle;
   private boolean inGrace;
@@ -77,6 +84,9 @@ final class Watermarks {
     } else {
       byChannel[channel] = Math.max(before, said);
       highest = Math.max(highest, EndOfInput.last(said));
+      if (said == Long.MAX_VALUE && before <= System.currentTimeMillis()) {
+        highestEnded = Math.max(highestEnded, before);
+      }
       if (said <= before || (before > merged && said != Long.MAX_VALUE)) {
         return;
       }
@@ -93,7 +103,7 @@ final class Watermarks {
     }
     long lowest = Long.MAX_VALUE;
     long lowestIdle = Long.MAX_VALUE;
-    long highestIdle = Long.MIN_VALUE;
+    long highestIdle = highestEnded;
     limit = Long.MAX_VALUE;
     for (int channel = 0; channel < byChannel.length; channel++) {
       if (idleChannels.get(channel) && !awakeGroups.get(groups[channel])) {

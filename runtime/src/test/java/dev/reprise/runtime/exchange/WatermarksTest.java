@@ -75,4 +75,13 @@ class WatermarksTest {
     all.take(0, 90, nanos);
     assertThat(all.merged()).isEqualTo(10);
   }
+
+  @Test
+  void aChannelThatEndedBeforeTheRestFellIdleCountsUnlessItIsInTheFuture() {
+    Watermarks all = at(Long.MIN_VALUE, 50, System.currentTimeMillis() + 86_400_000);
+    all.take(1, Long.MAX_VALUE, nanos);
+    all.take(2, Long.MAX_VALUE, nanos);
+    all.take(0, Batch.IDLE, nanos);
+    assertThat(all.merged()).isEqualTo(50);
+  }
 }

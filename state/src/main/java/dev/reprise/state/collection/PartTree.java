@@ -3,6 +3,7 @@ package dev.reprise.state.collection;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.record.Keys;
+import dev.reprise.state.KeyedState;
 import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,8 @@ public final class PartTree {
   private byte[] root = TreeNode.EMPTY;
   private int nodeBytes = NODE_BYTES;
   private boolean byTime;
+  private boolean keepsCount;
+  private int mostValueBytes = MAX_ENTRY_BYTES;
   private long size;
   private long appended;
   private long changes;
@@ -55,7 +58,18 @@ public final class PartTree {
   public static PartTree byTime(Parts parts) {
     var tree = new PartTree(parts);
     tree.byTime = true;
+    tree.allowLargeEntries();
     return tree;
+  }
+
+  /** For the engine's own trees, whose entries are a record or a total, with a little more. */
+  public void allowLargeEntries() {
+    mostValueBytes = KeyedState.MAX_VALUE_BYTES + 1024;
+  }
+
+  /** Has appends go on counting if it is emptied, so that an open cursor sees them. */
+  public void keepCountUntilLoaded() {
+    keepsCount = true;
   }
 
   /**
@@ -207,10 +221,10 @@ public final class PartTree {
 
   /** An entry that is replaced keeps the later of its two times, and its value is returned. */
   public @Nullable ByteReader put(byte[] key, long time, byte[] value) {
-    if (key.length > Keys.MAX_BYTES || value.length > MAX_ENTRY_BYTES) {
+    if (key.length > Keys.MAX_BYTES || value.length > mostValueBytes) {
       throw new IllegalArgumentException(
           "an entry in state has a key of %,d bytes and a value of %,d; the most are %,d and %,d"
-              .formatted(key.length, value.length, Keys.MAX_BYTES, MAX_ENTRY_BYTES));
+              .formatted(key.length, value.length, Keys.MAX_BYTES, mostValueBytes));
     }
     setRoot(put(root, key, time, value));
     return removed;
@@ -265,7 +279,7 @@ public final class PartTree {
     changes++;
     if (TreeNode.isEmpty(node)) {
       root = TreeNode.EMPTY;
-      appended = 0;
+      appended = keepsCount ? appended : 0;
     } else if (node.length > ROOT_BYTES) {
       // Unsplit, so that the new root is small however long the keys are.
       long id = parts.newId();
