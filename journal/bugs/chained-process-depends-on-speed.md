@@ -10,6 +10,6 @@
 
 **Test.** `SameResultsTest` failed on all three of its chained seeds before, and passed with `-Dseeds=120` after.
 
-**A bug of the fix for the end of input.** After a restart, a source task with no partition said the operator's last watermark just before its end. A batch that came between the two was not paced. It showed in 2 of about 300 real runs. Such a task now says only its end, which `aSourceTaskWithNoPartitionHasNoLastWatermarkToSay` checks.
+**A bug of the fix for the end of input.** After a restart, a source task with no partition said the operator's last watermark just before its end. A batch that came between the two was not paced. It showed in 2 of about 300 real runs, and a tester of the fixes, a model, showed it with `restart-of-a-bounded-job-misses-timers`. Such a task now says only its end, which `aSourceTaskWithNoPartitionHasNoLastWatermarkToSay` checks.
 
 **Cost.** Such an operator sends a batch for each new time, and records a cause for each timer. Not measured.

@@ -11,6 +11,8 @@
 | `timers/early-clock-timer-falls-in-1970`, `timers/early-clock-timer-loses-its-state` | Totals were published for 1970, and state was erased. | With no watermark, the time was 0. | A timer that is set while there is no watermark keeps the time of the event that set it. |
 | `known/clock-timers-dropped` | A queue that a timer worked off was left in state, and the job said that it had finished. | Timers that were set after the end were dropped. | They fire as long as each round leaves the key's lists and maps smaller. Those that are still dropped are counted in the snapshot. |
 
+A tester of the fixes, a model, found two cases that the first version missed. In `queue-expires-at-the-end`, clock timers fired only one round before a later event-time timer let the queue expire; they now work it off there too. In `timers-of-both-kinds-never-end`, a clock timer and an event-time timer set each other for ever, each round being a new event; a clock timer that is set after the key's have ended is now dropped, unless its lists and maps have shrunk.
+
 This is the rule `CLOCK_TIMERS`. `CountedClockTimers` keeps the old ways for old captures.
 
 **Test.** `ClockTimerRulesTest` and `BeforeARecordTest`. Each row has a test there that fails on 0.3.0, but for the clock between waiting records, which has none.

@@ -14,6 +14,8 @@ Scripts: `operators/timers-missed-after-idle`, `operators/idle-operator-loses-it
 | The grace was timed by when the consumer took a batch. A channel that woke behind its barrier was not noticed. | It is timed by arrivals, and a batch that is held for the next epoch wakes its channel. |
 | A quiet file was judged by a listing up to 10 s old, and listings paused for 30 times as long as they took. | The pause is at most 2 s, and evidence older than 3 s does not count. |
 
+**A bug of the fix** (`held-records-cost-the-next-grace`, found by a tester of the fixes, a model). With an `idle` under 5 s, a channel's word that it was idle again waited behind its records. So the next channel to wake started no grace, and a record that was on time was late. That word now ends the wait. `InboxTest.recordsThatWaitedCostTheNextWakingNoGrace` shows it.
+
 **Test.** Two tests of `IdlenessTest` fail on 0.3.0: `aTimerThatIsDueFiresBeforeTheRecordsOfAFileThatWakes` and `anIdleOperatorsOpenWindowIsNotPassedAndHoldsNothingEarlierBack`. `InboxTest` and `WatermarksTest` have the grace and the limits, with a clock of their own. The listing has only its script.
 
 **What was set aside.** Keeping a task with any timer awake at its own watermark would stall a join for a timer that is a month away. Moving an idle task's watermark on with its consumer's would keep the join going, but would fire that task's timers early, and make its own records late for its other outputs.

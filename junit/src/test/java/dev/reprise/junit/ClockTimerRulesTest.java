@@ -98,20 +98,51 @@ class ClockTimerRulesTest {
     }
   }
 
-  @Test
-  void atTheEndTimersGoOnWhileTheyWorkOffAQueue() {
-    PipelineDefinition paced =
+  @ParameterizedTest
+  @ValueSource(longs = {0, 60_000})
+  void atTheEndTimersOfBothKindsThatSetEachOtherStop(long pause) {
+    PipelineDefinition code =
         pipeline ->
             times(pipeline, 1)
+                .process(
+                    "op",
+                    Long.class,
+                    Long.class,
+                    (time, state, _) -> state.wakeAt(time + 10),
+                    (_, state, _) -> {
+                      assertThat(state.set(state.orElse(0L) + 1)).isLessThan(100);
+                      if (state.get(CLOCK).firing() == null) {
+                        state.get(CLOCK).set("next", pipeline.clock().millis() + pause);
+                      } else {
+                        state.wakeAt(state.time() + 10);
+                      }
+                    })
+                .writeTo("out");
+    try (var test = TestPipeline.of(() -> code)) {
+      assertThat(test.send("in", 1L).finish().lines("out")).isEmpty();
+    }
+  }
+
+  /** The event-time timer comes when the queue would have expired. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void atTheEndTimersGoOnWhileTheyWorkOffAQueue(boolean expiring) {
+    PipelineDefinition paced =
+        pipeline ->
+            (expiring ? times(pipeline, 1).expireAfter(ofDays(1)) : times(pipeline, 1))
                 .process(
                     "pace",
                     Long.class,
                     Long.class,
                     (time, state, _) -> {
                       state.get(QUEUE).add(time);
+                      state.wakeAt(time + DAY);
                       state.get(CLOCK).set("next", pipeline.clock().millis() + 200);
                     },
                     (_, state, out) -> {
+                      if (state.get(CLOCK).firing() == null || state.get(QUEUE).size() == 0) {
+                        return;
+                      }
                       out.emit(state.get(QUEUE).first());
                       state.get(QUEUE).removeFirst();
                       state.get(CLOCK).set("next", pipeline.clock().millis() + 200);

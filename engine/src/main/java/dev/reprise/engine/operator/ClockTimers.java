@@ -140,7 +140,7 @@ public sealed class ClockTimers permits CountedClockTimers {
   }
 
   /** Fires each that is now set, whatever the clock says, unless an earlier one cancels it. */
-  final void fireEach() {
+  private void fireEach() {
     List<Due> all = new ArrayList<>();
     sets.forEach(set -> set.entries().forEach(timer -> all.add(new Due(set, timer))));
     all.sort(Comparator.comparingLong(Due::time));
@@ -149,14 +149,28 @@ public sealed class ClockTimers permits CountedClockTimers {
 
   /**
    * The input has ended, so nothing waits for the clock. The timers that these set fire too, as
-   * long as they work off the key's {@code entries}. Any others would never stop, and are dropped.
+   * long as they work off the key's {@code entries}.
    */
-  void end(LongSupplier entries) {
+  final void workOff(LongSupplier entries) {
     long before;
     do {
       before = entries.getAsLong();
       fireEach();
-    } while (any() && entries.getAsLong() > 0 && entries.getAsLong() < before);
+    } while (any() && worksOff(before, entries.getAsLong()));
+  }
+
+  static boolean worksOff(long entriesBefore, long entries) {
+    return entries > 0 && entries < entriesBefore;
+  }
+
+  /** Fires them for the last time. */
+  void end(LongSupplier entries) {
+    workOff(entries);
+    drop();
+  }
+
+  /** Those that are left after the end would never stop. */
+  final void drop() {
     outbox.countDroppedTimers(size());
     sets.forEach(TimerSet::clear);
   }

@@ -70,6 +70,9 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
   private long treeChanges;
   private long wakesSet;
 
+  /** How many entries the key had when this event last ended its clock timers, or -1. */
+  private long entriesAtEnd;
+
   @SuppressWarnings("unchecked")
   public // The dataflow's builder has matched the types.
   static <K, T, S, R> KeyedLogic of(
@@ -157,6 +160,7 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
       series += timers.size();
     }
     timerChain.begin(outbox.time(), series);
+    entriesAtEnd = -1;
     fire(outbox.time());
     while (timerChain.hasLinks() && timerChain.reaches(firstDue())) {
       if (moveToFirstDue()) {
@@ -164,6 +168,17 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
       }
     }
     timerChain.end();
+    // Timers of the two kinds may set each other, and each round would be a new event.
+    if (clockTimers != null
+        && !countsTurns
+        && entriesAtEnd >= 0
+        && !ClockTimers.worksOff(entriesAtEnd, entries())) {
+      clockTimers.drop();
+    }
+  }
+
+  private long entries() {
+    return collections.stream().mapToLong(PartTree::size).sum();
   }
 
   /** Returns false if clock timers, which had to fire before state expired, have left none. */
@@ -195,7 +210,8 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
       }
     }
     if (now == END && clockTimers != null && firstDue() == NO_WAKE) {
-      clockTimers.end(() -> collections.stream().mapToLong(PartTree::size).sum());
+      entriesAtEnd = entries();
+      clockTimers.end(this::entries);
     }
     if (now == END && process.onEnd() != null && firstDue() == NO_WAKE && holdsState()) {
       process.onEnd().handle(keyCodec.read(slot.key()), this, out);
@@ -272,7 +288,7 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
       clockTimers.begin(due);
     }
     expire();
-    if (clockTimers != null) {
+    if (clockTimers != null && (due || countsTurns || !slot.isPastTheEnd(outbox.time()))) {
       clockTimers.ring(due);
     }
   }
@@ -298,7 +314,7 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
         return;
       }
       if (earliestWritten() <= Logic.MAX_TIME && earliestWritten() + lifetime <= firstDue()) {
-        clockTimers.fireEach();
+        clockTimers.workOff(this::entries);
       }
     }
     expireAt(Math.min(slot.watermark, firstDue()));

@@ -136,6 +136,9 @@ public final class Inbox {
         held.add(next);
       } else if (isEarly(next)) {
         early.add(next);
+        if (Idleness.is(next.batch.watermark())) {
+          watermarks.endGrace(); // All are idle again, so the next to wake must start another.
+        }
       } else {
         take(next.channel, next.batch, next.nanos);
         return next;

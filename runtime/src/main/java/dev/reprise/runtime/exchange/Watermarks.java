@@ -63,9 +63,13 @@ final class Watermarks {
   /** Ends the grace if it is over. All that arrived before this time must have been noted. */
   void passTime(long nanos) {
     if (inGrace && graceLeft(nanos) <= 0) {
-      inGrace = false;
-      merge();
+      endGrace();
     }
+  }
+
+  void endGrace() {
+    inGrace = false;
+    merge();
   }
 
   long graceLeft(long nanos) {

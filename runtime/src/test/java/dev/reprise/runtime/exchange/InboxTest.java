@@ -112,6 +112,23 @@ class InboxTest {
   }
 
   @Test
+  void recordsThatWaitedCostTheNextWakingNoGrace() {
+    inbox.awaitTasksOf("in");
+    bothFallIdle();
+    add(0, 1, 20, false);
+    say(0, Batch.IDLE, false);
+    nanos += 3_000_000_000L;
+    add(1, 2, 90, false);
+    nanos += 3_000_000_000L;
+    add(1, 3, 95, false);
+    add(0, 4, 50, false);
+    while (inbox.poll() != null) {
+      assertThat(inbox.watermark()).isLessThanOrEqualTo(50);
+    }
+    assertThat(inbox.watermark()).isEqualTo(50);
+  }
+
+  @Test
   void aSlowTaskEndsNoGraceForWhatHasArrived() {
     bothFallIdle();
     add(0, 1, 20, false);
