@@ -42,6 +42,10 @@ public interface WindowedFlow<K, T> {
    * Has each task add up its own records of the keys that {@code hot} chooses, so that no one task
    * must handle them all. That adds an operator, with {@code -hot} after this one's name. The
    * aggregates must not depend on the order of records. It is not for sessions.
+   *
+   * <p>With 69% of the records on one key, it was 1.4 times as fast on 28 cores, and slower on 8
+   * (journal/hot-keys.md). It is off unless called because it makes each record dearer. Call it
+   * when the one task that has a hot key is the limit.
    */
   WindowedFlow<K, T> spreading(Predicate<? super K> hot);
 

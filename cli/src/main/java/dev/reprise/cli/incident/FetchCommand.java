@@ -58,6 +58,9 @@ public final class FetchCommand extends PipelineCommand {
   @Option(names = "--epochs", paramLabel = "N", description = "With --chain: " + EPOCHS_HELP)
   @Nullable Integer reach;
 
+  // It gains records that a fix adds upstream, and is off because the bundle then grows with the
+  // data. Use it for a fix that lets dropped input through. That growth was not measured; see
+  // journal/chains.md.
   @Option(
       names = "--wide",
       description =

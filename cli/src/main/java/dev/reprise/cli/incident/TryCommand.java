@@ -62,6 +62,9 @@ public final class TryCommand extends PipelineCommand {
       description = "Write every line to withdraw or to add to a new file.")
   @Nullable Path corrections;
 
+  // It spares the logs' way to this machine, a gain that was not measured. It is off because it
+  // takes
+  // a node's cores. Use it when the store is far from here. See journal/history.md.
   @Option(
       names = "--on-node",
       description = "Run on the spare cores of one of the cluster's nodes, and not here.")

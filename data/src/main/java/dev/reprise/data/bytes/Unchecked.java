@@ -10,7 +10,9 @@ import sun.misc.Unsafe;
  * that is added to one costs nothing, and to an int two instructions.
  *
  * <p>That takes {@code --sun-misc-unsafe-memory-access=allow}, as nodes run. Elsewhere every access
- * is checked after all, so that tests find a range that was wrong.
+ * is checked after all, so that tests find a range that was wrong. The launcher turns it on, and a
+ * JVM that only runs tests should leave it off. Its gain was not measured alone: with four other
+ * changes it took a scan from 750 ns to 674 (journal/instructions-a-record.md).
  */
 @SuppressWarnings("removal")
 public final class Unchecked {

@@ -7,8 +7,14 @@ import java.util.Locale;
  * Where an output goes, and Reprise's own options for it.
  *
  * @param url without the options
- * @param atOnce {@code delivery=at-least-once}: tasks send records as they make them
- * @param compression {@code compression=zstd} or {@code gzip}, which only a folder has
+ * @param atOnce {@code delivery=at-least-once}: tasks send records as they make them, and not once
+ *     their epoch has committed. That gain in delay was not measured. It is off because a failure
+ *     repeats records. Turn it on for a reader that can bear repeats but can't wait an epoch. See
+ *     journal/kafka-clients.md.
+ * @param compression {@code compression=zstd} or {@code gzip}, which only a folder has. It makes
+ *     files smaller; neither that gain nor its cost in CPU was measured. It is off so that any
+ *     reader can open the files. Turn it on where their room or transfer is the limit. No journal
+ *     entry has its figures; journal/compressing-logs.md has zstd's on logs.
  */
 public record OutputUrl(String url, boolean atOnce, Compression compression) {
   public static OutputUrl parse(String url) {
