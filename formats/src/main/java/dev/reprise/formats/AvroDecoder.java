@@ -13,6 +13,7 @@ import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.codec.Shape;
 import dev.reprise.data.format.Decoder;
 import dev.reprise.data.json.BadLine;
+import dev.reprise.data.record.Rule;
 import dev.reprise.types.AvroClasses;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -33,19 +34,21 @@ final class AvroDecoder<T> implements Decoder<T> {
   private final Codec<T> codec;
   private final Schema own;
   private final Shape shape;
+  private final boolean generated;
   private final boolean registry;
-  private final boolean oldRules;
+  private final int rules;
   private final ByteReader in = new ByteReader();
   private final ByteWriter encoded = new ByteWriter();
   private final Map<String, AvroCopier> bySchema = new HashMap<>();
   private final Map<Integer, AvroCopier> byId = new HashMap<>();
   private Bytes context = Bytes.EMPTY;
 
-  AvroDecoder(Class<T> type, boolean registry, boolean oldRules) {
-    this.oldRules = oldRules;
+  AvroDecoder(Class<T> type, boolean registry, int rules) {
+    this.rules = rules;
     this.codec = Codecs.of(type);
-    String generated = AvroClasses.schemaOf(type);
-    this.own = generated == null ? codec.schema() : lenientParser().parse(generated);
+    String generatedFrom = AvroClasses.schemaOf(type);
+    this.generated = generatedFrom != null;
+    this.own = generatedFrom == null ? codec.schema() : lenientParser().parse(generatedFrom);
     this.shape = Shape.of(codec.schema());
     this.registry = registry;
   }
@@ -95,19 +98,39 @@ final class AvroDecoder<T> implements Decoder<T> {
     String text = new String(context.array(), UTF_8);
     String schema = registry ? schemaIn(text, id, "Avro") : text;
     try {
-      return bySchema.computeIfAbsent(
-          schema,
-          _ ->
-              ForeignAvro.of(
-                  schema.isEmpty()
-                      ? own
-                      : AvroSkip.checked(
-                          (oldRules ? new Schema.Parser() : lenientParser()).parse(schema)),
-                  shape,
-                  oldRules));
+      return bySchema.computeIfAbsent(schema, this::step);
     } catch (AvroRuntimeException e) {
       throw new BadLine("its schema is not valid Avro: " + e.getMessage(), e);
     }
+  }
+
+  private AvroCopier step(String schema) {
+    Schema.Parser parser = Rule.FOREIGN_FIELDS.isIn(rules) ? lenientParser() : new Schema.Parser();
+    Schema written = schema.isEmpty() ? own : AvroSkip.checked(parser.parse(schema));
+    if (!Rule.DECODING.isIn(rules)) {
+      return ForeignAvro.of(written, shape, rules, AvroDefaults.NONE);
+    }
+    AvroCopier step =
+        generated
+            ? ForeignAvro.of(
+                Schema.applyAliases(written, own), shape, rules, new AvroDefaults(shape, own))
+            : ForeignAvro.of(written, shape, rules, AvroDefaults.NONE);
+    return registry && isBare(written) ? withLength(step) : step;
+  }
+
+  /** Whether a registry's message has a value of this schema as it is, with no length. */
+  static boolean isBare(Schema schema) {
+    return schema.getType() == Schema.Type.BYTES;
+  }
+
+  private static AvroCopier withLength(AvroCopier step) {
+    return (in, out, depth) -> {
+      var sized = new ByteWriter();
+      int length = in.remaining();
+      sized.writeZigzag(length);
+      sized.write(in.array(), in.skip(length), length);
+      step.copy(new ByteReader(sized.toArray()), out, depth);
+    };
   }
 
   /** Finds what the registry said of an id. */

@@ -6,14 +6,17 @@ import dev.reprise.data.codec.AvroCopier;
 import dev.reprise.data.codec.AvroSkip;
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Scalars;
+import dev.reprise.data.codec.Schemas;
 import dev.reprise.data.codec.Shape;
 import dev.reprise.data.format.UnreadableLine;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.data.json.FieldSpelling;
 import dev.reprise.data.json.WrapperCheck;
 import dev.reprise.data.record.Records;
+import dev.reprise.data.record.Rule;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -34,14 +37,18 @@ final class ForeignAvro {
   /** The items of the value in hand that took no bytes, of which it can claim any number. */
   private int weightless;
 
+  private final int rules;
   private final boolean oldRules;
+  private final AvroDefaults defaults;
 
-  private ForeignAvro(boolean oldRules) {
-    this.oldRules = oldRules;
+  private ForeignAvro(int rules, AvroDefaults defaults) {
+    this.rules = rules;
+    this.oldRules = !Rule.FOREIGN_FIELDS.isIn(rules);
+    this.defaults = defaults;
   }
 
-  static AvroCopier of(Schema written, Shape wanted, boolean oldRules) {
-    var copier = new ForeignAvro(oldRules);
+  static AvroCopier of(Schema written, Shape wanted, int rules, AvroDefaults defaults) {
+    var copier = new ForeignAvro(rules, defaults);
     AvroCopier whole = copier.step(written, wanted, "value");
     return (in, out, depth) -> {
       copier.weightless = 0;
@@ -66,7 +73,10 @@ final class ForeignAvro {
     if (written.isUnion()) {
       return AvroCopier.union(
           written.getTypes().stream()
-              .map(it -> step(it, wanted, field))
+              .map(it ->
+                  isAnotherRecord(it, written, wanted)
+                      ? mismatch(it, wanted)
+                      : step(it, wanted, field))
               .toArray(AvroCopier[]::new));
     }
     Schema.Type type = written.getType();
@@ -98,13 +108,33 @@ final class ForeignAvro {
     };
   }
 
+  /** The records of a union may have the same fields, so only their names tell them apart. */
+  private boolean isAnotherRecord(Schema branch, Schema union, Shape wanted) {
+    Shape held = wanted.kind() == Kind.NULLABLE ? wanted.element() : wanted;
+    List<String> names =
+        union.getTypes().stream()
+            .filter(it -> it.getType() == Schema.Type.RECORD)
+            .map(Schema::getName)
+            .toList();
+    return Rule.DECODING.isIn(rules)
+        && held.kind() == Kind.RECORD
+        && branch.getType() == Schema.Type.RECORD
+        && names.size() > 1
+        && !(branch.getName().equals(held.toString())
+            && Collections.frequency(names, branch.getName()) == 1);
+  }
+
   private AvroCopier scalar(Schema written, Shape wanted, String field) {
     String misreading = oldRules ? null : ForeignUnits.misreading(written, wanted, field);
-    if (misreading == null) {
-      return ForeignScalars.of(written, wanted, oldRules);
+    String why =
+        misreading == null && Rule.DECODING.isIn(rules)
+            ? ForeignUnits.otherUnit(written, wanted, field)
+            : misreading;
+    if (why == null) {
+      return ForeignScalars.of(written, wanted, rules);
     }
     return (_, _, _) -> {
-      throw new IllegalArgumentException(misreading); // No dead letter: the record is good.
+      throw new IllegalArgumentException(why); // No dead letter: the record is good.
     };
   }
 
@@ -166,13 +196,21 @@ final class ForeignAvro {
                 ? (in, _, depth) -> AvroSkip.skip(field.schema(), in, depth)
                 : step(field.schema(), wanted.member(index).shape(), wanted.member(index).name()));
       }
+      for (int i = 0; i < wanted.memberCount(); i++) {
+        Schema.Field declared = defaults.fieldOf(wanted, i);
+        if (declared != null && fields.sources[i] == Fields.ABSENT) {
+          AvroCopier step = step(declared.schema(), wanted.member(i).shape(), declared.name());
+          byte[] value = AvroDefaults.encoded(declared);
+          fields.defaults.put(i, (_, out, depth) -> step.copy(new ByteReader(value), out, depth));
+        }
+      }
     }
     return Objects.requireNonNull(known.get(written));
   }
 
   /** For each written field, the wanted one, or -1. A field's own name comes before any other. */
   private int[] targets(Schema written, Shape wanted) {
-    int[] exact = written.getFields().stream().mapToInt(it -> indexOf(it.name(), wanted)).toArray();
+    int[] exact = written.getFields().stream().mapToInt(it -> indexOf(it, wanted)).toArray();
     int[] targets = exact.clone();
     var spelling = new FieldSpelling(wanted);
     for (int i = 0; i < exact.length && !oldRules; i++) {
@@ -182,6 +220,19 @@ final class ForeignAvro {
       }
     }
     return targets;
+  }
+
+  /** A field that was given another name has its Java name only in a schema that Reprise wrote. */
+  private int indexOf(Schema.Field field, Shape record) {
+    int index = indexOf(field.name(), record);
+    if (index < 0 || !Rule.DECODING.isIn(rules) || !record.member(index).jsonNameIsChosen()) {
+      return index;
+    }
+    String chosen = record.member(index).jsonName();
+    return field.getProp(Schemas.JSON_NAME) != null
+            || FieldSpelling.plain(chosen).equals(FieldSpelling.plain(field.name()))
+        ? index
+        : record.indexOf("", field.name());
   }
 
   /** Refuses a schema that has a field twice, or that is a wrapper around the record. */
@@ -230,6 +281,10 @@ final class ForeignAvro {
     private static final int ABSENT = -1;
 
     final List<AvroCopier> steps = new ArrayList<>();
+
+    /** What writes each wanted field that is absent and has a default. */
+    final Map<Integer, AvroCopier> defaults = new HashMap<>();
+
     private final Schema written;
     private final Shape wanted;
 
@@ -271,17 +326,20 @@ final class ForeignAvro {
         }
       }
       if (!inOrder) {
-        reorder(bounds, start, out);
+        reorder(bounds, start, in, out, inside);
       }
     }
 
-    private void reorder(int[] bounds, int start, ByteWriter out) {
+    private void reorder(int[] bounds, int start, ByteReader in, ByteWriter out, int depth) {
       byte[] values = Arrays.copyOfRange(out.array(), start, out.size());
       out.size(start);
       for (int i = 0; i < sources.length; i++) {
         Shape.Member field = wanted.member(i);
+        AvroCopier byDefault = defaults.get(i);
         if (sources[i] != ABSENT) {
           out.write(values, bounds[sources[i]], bounds[sources[i] + 1] - bounds[sources[i]]);
+        } else if (byDefault != null) {
+          byDefault.copy(in, out, depth);
         } else if (field.shape().kind() == Kind.NULLABLE) {
           Scalars.writeIndex(field.shape().nullBranch(), out);
         } else {

@@ -8,6 +8,7 @@ import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.codec.Shape;
 import dev.reprise.data.json.AsText;
 import dev.reprise.data.json.BadLine;
+import dev.reprise.data.record.Rule;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class ForeignScalars {
   private ForeignScalars() {}
 
-  static AvroCopier of(Schema written, Shape wanted, boolean oldRules) {
+  static AvroCopier of(Schema written, Shape wanted, int rules) {
+    boolean oldRules = !Rule.FOREIGN_FIELDS.isIn(rules);
     Kind kind = wanted.kind();
     if (written.getType() == Schema.Type.NULL) {
       return ForeignAvro.refusal("it is null; if it may be, declare it @Nullable or Optional");
@@ -37,6 +39,13 @@ final class ForeignScalars {
     if (kind == Kind.ENUM && written.getType() == Schema.Type.ENUM) {
       return constants(written, wanted);
     }
+    boolean fractions =
+        kind == Kind.FLOAT
+            || kind == Kind.DOUBLE
+            || (kind == Kind.DECIMAL && !ForeignUnits.hasUnit(written));
+    if (Rule.DECODING.isIn(rules) && isWhole(written) && fractions) {
+      return (in, out, _) -> Scalars.write(kind, exactly(in.readZigzag(), kind), out);
+    }
     Function<ByteReader, Object> read = reader(written, kind, oldRules);
     if (read != null) {
       return (in, out, _) -> Scalars.write(kind, read.apply(in), out);
@@ -46,6 +55,23 @@ final class ForeignScalars {
     }
     var text = new AsText(wanted, oldRules);
     return (in, out, _) -> text.parse((String) Scalars.read(Kind.STRING, in), out);
+  }
+
+  private static boolean isWhole(Schema written) {
+    return written.getType() == Schema.Type.INT || written.getType() == Schema.Type.LONG;
+  }
+
+  private static Object exactly(long whole, Kind kind) {
+    BigDecimal exact = BigDecimal.valueOf(whole);
+    if (kind == Kind.DECIMAL) {
+      return exact;
+    }
+    Number near = kind == Kind.FLOAT ? (Number) (float) whole : (Number) (double) whole;
+    if (new BigDecimal(near.doubleValue()).compareTo(exact) != 0) {
+      throw new BadLine(
+          "a %s can't hold %s".formatted(kind == Kind.FLOAT ? "float" : "double", exact));
+    }
+    return near;
   }
 
   /** The codec checks a number's range as it reads it. */
@@ -77,7 +103,7 @@ final class ForeignScalars {
   private static @Nullable Function<ByteReader, Object> reader(
       Schema written, Kind kind, boolean oldRules) {
     Schema.Type type = written.getType();
-    boolean whole = type == Schema.Type.INT || type == Schema.Type.LONG;
+    boolean whole = isWhole(written);
     ChronoUnit unit =
         oldRules && written.getProp("logicalType") == null ? null : ForeignUnits.ofInstant(written);
     return switch (kind) {

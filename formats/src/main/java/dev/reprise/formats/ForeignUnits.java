@@ -14,9 +14,11 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,12 @@ final class ForeignUnits {
   private static final Pattern MICROS = suffix("micros|microseconds|usec|us");
   private static final Pattern NANOS = suffix("nanos|nanoseconds|nsec|ns");
   private static final Pattern DAYS = suffix("days|day");
+
+  /** It leaves out words such as "day" and "us", which also end the names of other things. */
+  private static final Pattern NOT_MILLIS =
+      suffix("micros|microseconds|usec|nanos|nanoseconds|nsec|days");
+
+  private static final Set<Kind> NUMBERS = Set.of(Kind.INT, Kind.LONG, Kind.FLOAT, Kind.DOUBLE);
 
   private ForeignUnits() {}
 
@@ -122,6 +130,20 @@ final class ForeignUnits {
         : null;
   }
 
+  /**
+   * Why a time in milliseconds would be misread in a field whose name has another unit, or null.
+   */
+  static @Nullable String otherUnit(Schema written, Shape wanted, String field) {
+    String type = typeOf(written);
+    boolean millis =
+        Stream.of(ofInstant(written), ofTimeOfDay(type), ofLocalTimestamp(type))
+            .anyMatch(ChronoUnit.MILLIS::equals);
+    return millis && NUMBERS.contains(wanted.kind()) && NOT_MILLIS.matcher(field).find()
+        ? "field %s: Avro's %s counts milliseconds, and the field's name says otherwise; declare it a type of java.time, or rename it"
+            .formatted(field, type)
+        : null;
+  }
+
   private static @Nullable String unless(
       Pattern named, String unit, String suffix, Schema written, String field) {
     if (named.matcher(field).find()) {
@@ -135,6 +157,10 @@ final class ForeignUnits {
             unit,
             ofInstant(written) == null ? "" : "declare it an Instant, or ",
             suffix);
+  }
+
+  static boolean hasUnit(Schema written) {
+    return !typeOf(written).isEmpty();
   }
 
   private static String typeOf(Schema written) {

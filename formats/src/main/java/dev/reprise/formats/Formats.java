@@ -13,6 +13,7 @@ import dev.reprise.data.format.Decoders;
 import dev.reprise.data.json.JsonLines;
 import dev.reprise.data.json.LineWriter;
 import dev.reprise.data.record.Records;
+import dev.reprise.data.record.Rule;
 import dev.reprise.store.manifest.Encoding;
 import dev.reprise.types.AvroClasses;
 import java.util.Objects;
@@ -23,24 +24,26 @@ public final class Formats {
   private Formats() {}
 
   public static <T> Decoder<T> decoder(Format<? super T> format, Class<T> type) {
-    return decoder(format, type, false);
+    return decoder(format, type, Rule.CURRENT);
   }
 
-  /** With {@code oldRules}, it reads as release 0.2.0 did, so that its captures replay. */
-  public static <T> Decoder<T> decoder(Format<? super T> format, Class<T> type, boolean oldRules) {
-    return decoders(oldRules).withJson(format, type, json -> JsonLines.reader(json, oldRules));
+  /** Reads by that version of the rules, so that old captures replay. */
+  public static <T> Decoder<T> decoder(Format<? super T> format, Class<T> type, int rules) {
+    boolean oldRules = !Rule.FOREIGN_FIELDS.isIn(rules);
+    return decoders(rules).withJson(format, type, json -> JsonLines.reader(json, oldRules));
   }
 
-  public static Decoders decoders(boolean oldRules) {
-    return (format, type) -> notJson(format, type, oldRules);
+  public static Decoders decoders(int rules) {
+    return (format, type) -> notJson(format, type, rules);
   }
 
-  private static <T> Decoder<T> notJson(Format<?> format, Class<T> type, boolean oldRules) {
+  private static <T> Decoder<T> notJson(Format<?> format, Class<T> type, int rules) {
     return switch (format) {
       case Format.Text _ -> bytes -> type.cast(TextLines.line(bytes));
-      case Format.Csv csv -> new CsvDecoder<>(csv, Codecs.of(type), oldRules);
-      case Format.Avro _ -> new AvroDecoder<>(type, false, oldRules);
-      case Format.RegistryAvro _ -> new AvroDecoder<>(type, true, oldRules);
+      case Format.Csv csv ->
+          new CsvDecoder<>(csv, Codecs.of(type), !Rule.FOREIGN_FIELDS.isIn(rules));
+      case Format.Avro _ -> new AvroDecoder<>(type, false, rules);
+      case Format.RegistryAvro _ -> new AvroDecoder<>(type, true, rules);
       case Format.Protobuf _ -> new ProtobufDecoder<>(type, false);
       case Format.RegistryProtobuf _ -> new ProtobufDecoder<>(type, true);
       case Format.Custom<?> custom -> new CustomFormat<>(custom, type);

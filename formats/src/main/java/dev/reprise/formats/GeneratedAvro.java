@@ -37,12 +37,16 @@ final class GeneratedAvro {
           step(nullable ? own.element() : own, schema.getTypes().get(held)).asBranch(held);
       return nullable ? AvroCopier.union(AvroCopier.NOTHING.asBranch(1 - held), value) : value;
     }
+    if (schema.getType() == Schema.Type.STRING && own.kind() != Kind.STRING) {
+      return (in, out, _) -> Scalars.writeString(Scalars.read(own.kind(), in).toString(), out);
+    }
     return switch (own.kind()) {
       case RECORD -> record(own, schema);
       case LIST -> items(AvroCopier.NOTHING, step(own.element(), schema.getElementType()));
       case MAP ->
           items(
-              same(Schema.create(Schema.Type.STRING)), step(own.element(), schema.getValueType()));
+              step(own.key(), Schema.create(Schema.Type.STRING)),
+              step(own.element(), schema.getValueType()));
       case INSTANT, LOCAL_DATE_TIME -> {
         TimeUnit unit = unitOf(schema);
         yield (in, out, _) ->
@@ -55,10 +59,6 @@ final class GeneratedAvro {
         TimeUnit unit = unitOf(schema);
         yield (in, out, _) -> out.writeZigzag(unit.convert(in.readZigzag(), TimeUnit.NANOSECONDS));
       }
-      case UUID ->
-          schema.getType() == Schema.Type.STRING
-              ? (in, out, _) -> Scalars.writeString(Scalars.read(Kind.UUID, in).toString(), out)
-              : same(schema);
       case DECIMAL ->
           "decimal".equals(schema.getProp("logicalType")) ? decimal(schema) : same(schema);
       case BYTES ->

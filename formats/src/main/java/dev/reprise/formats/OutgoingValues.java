@@ -6,6 +6,8 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.codec.AvroCopier;
+import dev.reprise.data.codec.Kind;
+import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.codec.Shape;
 import dev.reprise.data.json.AsText;
 import dev.reprise.store.manifest.Encoding;
@@ -29,8 +31,11 @@ public final class OutgoingValues {
       case Encoding.RegistryAvro avro -> {
         String published = Objects.requireNonNullElse(avro.published(), avro.schema());
         int id = new SchemaRegistry(avro.url()).register(avro.subject(), published);
-        yield finishing(
-            avro.schema(), prefix(id).toArray(), writer(avro.schema(), avro.published()), receiver);
+        AvroCopier writer =
+            AvroDecoder.isBare(AvroDecoder.lenientParser().parse(published))
+                ? (in, out, _) -> out.write((byte[]) Scalars.read(Kind.BYTES, in))
+                : writer(avro.schema(), avro.published());
+        yield finishing(avro.schema(), prefix(id).toArray(), writer, receiver);
       }
       case Encoding.Protobuf protobuf ->
           finishing(protobuf.schema(), new byte[0], new ProtobufWriter(protobuf), receiver);

@@ -14,35 +14,32 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.lang.reflect.UndeclaredThrowableException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.StringJoiner;
 
 /**
  * Reads a message with its own class's parser. With a registry, its context has a line for each
- * schema in use: its id, and the names of its outermost messages, with spaces between.
+ * schema in use: its id, a space, and its {@link ProtobufNames}.
  */
 final class ProtobufDecoder<T> implements Decoder<T> {
-  private static final Pattern TOKEN =
-      Pattern.compile(
-          "//[^\\n]*|/\\*.*?\\*/|\"(?:[^\"\\\\]|\\\\.)*+\"|'(?:[^'\\\\]|\\\\.)*+'|[{}]|\\w+",
-          Pattern.DOTALL);
+  private record Names(List<String> outermost, Map<String, String> byIndexes) {}
 
   private final Class<T> type;
   private final MethodHandle parser;
   private final boolean registry;
   private final String outermost;
+  private final String fullName;
   private final ByteReader in = new ByteReader();
-  private final Map<Integer, List<String>> namesById = new HashMap<>();
+  private final Map<Integer, Names> namesById = new HashMap<>();
   private Bytes context = Bytes.EMPTY;
 
   ProtobufDecoder(Class<T> type, boolean registry) {
     this.type = type;
     this.registry = registry;
     this.outermost = ProtobufLayout.path(type).getFirst().text("getName");
+    this.fullName = ProtobufLayout.path(type).getLast().text("getFullName");
     try {
       Method getter = type.getMethod("parser");
       Method parse =
@@ -55,24 +52,6 @@ final class ProtobufDecoder<T> implements Decoder<T> {
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException(type.getName() + " has no parser: " + e, e);
     }
-  }
-
-  /** The outermost messages in the text of a .proto file, in order, as a context has them. */
-  static String messagesIn(String file) {
-    List<String> names = new ArrayList<>();
-    int depth = 0;
-    String before = "";
-    for (Matcher token = TOKEN.matcher(file); token.find(); ) {
-      String word = token.group();
-      if (!word.startsWith("/")) {
-        depth += word.equals("{") ? 1 : word.equals("}") ? -1 : 0;
-        if (depth == 0 && before.equals("message")) {
-          names.add(word);
-        }
-        before = word;
-      }
-    }
-    return String.join(" ", names);
   }
 
   @Override
@@ -113,16 +92,14 @@ final class ProtobufDecoder<T> implements Decoder<T> {
       throw new BadLine(
           "it does not start with a zero and a schema's id, as a registry's Protobuf does");
     }
-    List<String> names = namesById.computeIfAbsent(id, this::namesOf);
+    Names names = namesById.computeIfAbsent(id, this::namesOf);
     in.reset(bytes.array(), bytes.from() + AvroDecoder.PREFIX_BYTES, bytes.to());
     try {
       long count = in.readZigzag(); // None stands for the first message.
-      String name = names.get(count == 0 ? 0 : Scalars.readIndex(in, names.size()));
-      if (!name.equals(outermost)) {
-        throw new BadLine("its schema says that it is a " + name + ", not a " + outermost);
-      }
-      for (long i = 1; i < count; i++) {
-        in.readZigzag();
+      if (names.byIndexes.isEmpty()) {
+        checkOutermost(names.outermost, count);
+      } else {
+        checkFullName(names.byIndexes, count);
       }
     } catch (Malformed e) {
       throw new BadLine("it does not name one of its schema's messages: " + e.getMessage(), e);
@@ -130,8 +107,34 @@ final class ProtobufDecoder<T> implements Decoder<T> {
     return in.position();
   }
 
-  private List<String> namesOf(int id) {
-    return List.of(
-        AvroDecoder.schemaIn(new String(context.array(), UTF_8), id, "Protobuf").split(" ", -1));
+  private void checkFullName(Map<String, String> names, long count) {
+    var indexes = new StringJoiner("/").setEmptyValue("0");
+    for (long i = 0; i < count; i++) {
+      indexes.add(Long.toString(in.readZigzag()));
+    }
+    String name = names.get(indexes.toString());
+    if (name == null || count < 0) {
+      throw new Malformed("its indexes lead to none");
+    }
+    check(name, fullName);
+  }
+
+  private void checkOutermost(List<String> names, long count) {
+    check(names.get(count == 0 ? 0 : Scalars.readIndex(in, names.size())), outermost);
+    for (long i = 1; i < count; i++) {
+      in.readZigzag();
+    }
+  }
+
+  private static void check(String name, String own) {
+    if (!name.equals(own)) {
+      throw new BadLine("its schema says that it is a " + name + ", not a " + own);
+    }
+  }
+
+  private Names namesOf(int id) {
+    String line = AvroDecoder.schemaIn(new String(context.array(), UTF_8), id, "Protobuf");
+    List<String> entries = List.of(line.split(" ", -1));
+    return new Names(entries, ProtobufNames.byIndexes(entries));
   }
 }

@@ -127,7 +127,7 @@ public final class SchemaRegistry {
       return null;
     }
     if (sort.equals("PROTOBUF")) {
-      return ProtobufDecoder.messagesIn(reply.path("schema").asText());
+      return ProtobufNames.contextOf(reply.path("schema").asText());
     }
     try {
       return parse(reply, AvroDecoder.lenientParser(), new HashSet<>()).toString();

@@ -117,7 +117,7 @@ class ForeignFieldsTest {
       assertThat(JsonLines.reader(Customer.class, true).read(in))
           .isEqualTo(new Customer(null, null));
     }
-    Decoder<Timed> decoder = Formats.decoder(Format.avro(), Timed.class, true);
+    Decoder<Timed> decoder = Formats.decoder(Format.avro(), Timed.class, 0);
     String schema = record(time("'logicalType':'timestamp-micros'")).toString();
     decoder.context(Bytes.of(schema.getBytes(StandardCharsets.UTF_8)));
     assertThat(decoder.decode(Bytes.of(new byte[] {14}))).isEqualTo(new Timed(7));

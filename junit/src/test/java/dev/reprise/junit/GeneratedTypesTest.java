@@ -90,8 +90,7 @@ class GeneratedTypesTest {
   }
 
   /** Stages a record, and finishes it as a node does that has only the stored plan. */
-  private static <T> byte[] published(Format<Object> format, Class<T> type, T value)
-      throws IOException {
+  static <T> byte[] published(Format<Object> format, Class<T> type, T value) throws IOException {
     var staged = new ByteWriter();
     Formats.encoder(format, type).encode(value, staged);
     Encoding encoding =
@@ -181,7 +180,7 @@ class GeneratedTypesTest {
           boolean found = path[1].equals("schemas") || registered.containsKey(path[2]);
           String file =
               """
-              // message No {
+              package sample; // message No {
               option x = "message }"; message Other { message In {} }
               message /* a */ Trip{}\
               """;
@@ -224,7 +223,7 @@ class GeneratedTypesTest {
       byte[] other = published(format, Other.class, Other.newBuilder().setName("c1").build());
       assertThat(other).startsWith(0, 0, 0, 0, 7, 0, 10);
       assertThatThrownBy(() -> decoder.decode(Bytes.of(other)))
-          .hasMessage("its schema says that it is a Other, not a Trip");
+          .hasMessage("its schema says that it is a sample.Other, not a sample.Trip");
     } finally {
       server.stop(0);
     }

@@ -14,6 +14,7 @@ import dev.reprise.data.json.JsonLines;
 import dev.reprise.data.json.LineWriter;
 import dev.reprise.data.json.ScalarText;
 import dev.reprise.data.json.SchemaJson;
+import dev.reprise.data.record.Rule;
 import dev.reprise.formats.Formats;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -59,7 +60,8 @@ class SpellingsTest {
       Map<LocalDate, Integer> byDate) {}
 
   private static <T> T read(Format<Object> format, Class<T> type, String text, boolean oldRules) {
-    return Formats.decoder(format, type, oldRules).decode(Bytes.of(text.getBytes(UTF_8)));
+    return Formats.decoder(format, type, oldRules ? 0 : Rule.CURRENT)
+        .decode(Bytes.of(text.getBytes(UTF_8)));
   }
 
   private static <T> T json(Class<T> type, String text) {

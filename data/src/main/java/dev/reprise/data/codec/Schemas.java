@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * follows a sealed type's cases, so that even one case can be told from a plain record.
  */
 public final class Schemas {
-  static final String JSON_NAME = "jsonName";
+  public static final String JSON_NAME = "jsonName";
   static final String JSON_NAMES = "jsonNames";
   private static final Pattern BETWEEN_WORDS =
       Pattern.compile("(?<=[\\p{Ll}\\d])(?=\\p{Lu})|(?<=\\p{Lu})(?=\\p{Lu}\\p{Ll}{2})");

@@ -6,6 +6,8 @@ package dev.reprise.data.record;
  * choose the old or the new piece there.
  */
 public enum Rule {
+  /** Other programs' spellings of names, their wrappers and their units of time are known. */
+  FOREIGN_FIELDS(3),
   /** When timers see the end of input, and which watermarks a task emits after it. */
   END_OF_INPUT(4),
   /** Which clock timers fire before a record and at the end, and with what event time. */

@@ -108,7 +108,7 @@ public final class SourceTask implements Task {
         source.inputType(),
         start.hasOldRules(),
         type -> SkeletonLearner.of(dataflow.definedBy(), start.pipeline(), start.operator(), type),
-        Formats.decoders(start.hasOldRules()));
+        Formats.decoders(start.rules()));
   }
 
   /** What packs its lines for a log, as it decodes them. */

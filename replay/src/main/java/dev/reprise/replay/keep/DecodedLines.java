@@ -33,7 +33,7 @@ final class DecodedLines {
     static <T> Reader<T> of(Logic.Source<T> source, LogHeader log) {
       return new Reader<>(
           new RecordLines<>(
-              Formats.decoders(log.hasOldRules())
+              Formats.decoders(log.rules())
                   .withJson(source.format(), source.inputType(), JsonLines::reader)),
           JsonLines.writer(source.inputType()));
     }
