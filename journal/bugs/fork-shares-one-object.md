@@ -10,19 +10,24 @@ session's result did to its total was stored. A replay did the same, so no audit
 
 **Cause.** Copies were made for a few chosen functions, only of classes that the pipeline also stored, and never of a `byte[]`.
 
-**Fix.** Under `Rule.COPIES`, each step that calls the pipeline's code has a copying step before it, if its type can change at all. `GuardedLogic`
-does the same for joins, aggregates, a session's gap and the results of windows and sessions, as each task is built. Bytes now count as changeable,
-also in state and in broadcast tables. `DeepCopy` goes by the class of the value, so it takes a case of a sealed type, an `Either`, and a class that
-could not be stored.
+**Fix.** Under `Rule.COPIES`, a fork of a type that can change keeps a copy of each record. A later branch gets that copy if an earlier one changed
+anything, and otherwise the record itself. `GuardedLogic` gives copies to joins, aggregates, a session's gap and the results of windows and sessions, as
+each task is built, and copies what a `process` emits if it shares an object with its state. Bytes now count as changeable, also in state and in
+broadcast tables. `DeepCopy` goes by the class of the value, so it takes a case of a sealed type, an `Either`, and a class that could not be stored.
 
-**Test.** `SharedObjectsTest`. Nine of its eleven tests failed before; the other two guard what already held. `SamplesTest` replays a capture of 0.3.0
+**Test.** `SharedObjectsTest`. Nine of its first eleven tests failed before; the other two guard what already held. `SamplesTest` replays a capture of 0.3.0
 that has the sharing.
 
 **What failed on the way.** The first design copied through the stand-ins, as `map` already did. That would have emptied `transient` fields and turned
 a `PriorityQueue` into a list, in classes that only pass between steps and that work today. The first test of sessions passed without the fix: only a
 key's newest session is kept decoded, so another key has to move the watermark.
 
-**Limits.** A record's `List`, `Set` or `Map` counts as unchangeable, as it is once decoded. An object of the JDK's that is no array, collection,
-buffer, builder or counter, and has no public `clone`, is shared.
+The second design, which landed, copied before every step. A tester of the fixes, a model, broke it within minutes, with programs that 0.3.0 ran rightly
+(`copy-changes-what-a-record-holds.sh`, `copy-takes-all-that-a-record-refers-to.sh`): a buffer lost its position, a view lost its comparator, and a record
+that pointed into a catalogue lost the identity of its product, or overflowed the stack. Now a program that changes nothing gets no copies between steps.
+The wrapper also hid that an operator had no timer function, so an idle one held windows back (`idle-class-state-holds-windows.sh`).
 
-**Cost.** A step on a plain class makes a reflective copy of each record. Records with no arrays pay nothing. It was not measured.
+**Limits.** A record's `List`, `Set` or `Map` counts as unchangeable, as it is once decoded. An object of the JDK's that is no array, collection,
+buffer, builder or counter, and has no public `clone`, is shared, and so is a view of a set or a map that holds nothing changeable.
+
+**Cost.** A fork of a plain class makes a reflective copy of each record, and of all that it refers to. Records with no arrays pay nothing. It was not measured.

@@ -7,13 +7,18 @@ import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +64,38 @@ public final class DeepCopy {
         }
       };
 
+  /**
+   * No stored value is deeper. What is, such as a catalogue that a record points into, is shared.
+   */
+  private static final int MOST_DEPTH = 500;
+
+  /** A value that code is about to be given, and a copy in case the code changes it. */
+  public static final class Kept {
+    private final DeepCopy made = new DeepCopy();
+    private final Object original;
+    private final Object copy;
+
+    public Kept(Object original) {
+      this.original = original;
+      this.copy = made.whole(original);
+    }
+
+    public Object original() {
+      return original;
+    }
+
+    /** The value itself if nothing in it has changed, so that its objects keep their identity. */
+    public Object asItCame() {
+      return made.unchanged.stream().allMatch(BooleanSupplier::getAsBoolean) ? original : copy;
+    }
+  }
+
   private final IdentityHashMap<Object, Object> copies = new IdentityHashMap<>();
+
+  /** Each says whether one of the objects that were copied is still as it was. */
+  private final List<BooleanSupplier> unchanged = new ArrayList<>();
+
+  private int depth;
 
   private DeepCopy() {}
 
@@ -68,21 +104,109 @@ public final class DeepCopy {
     return MAY_CHANGE.get(type);
   }
 
-  @SuppressWarnings("unchecked")
   public static <T extends @Nullable Object> T of(T value) {
+    return isFixed(value) ? value : new DeepCopy().whole(value);
+  }
+
+  /** The value, or a copy if a change to it could also change {@code other}. */
+  @SuppressWarnings("ReferenceEquality")
+  public static <T extends @Nullable Object> T apartFrom(@Nullable Object other, T value) {
+    if (isFixed(value) || isFixed(other)) {
+      return value;
+    }
+    var ofOther = new DeepCopy();
+    var _ = ofOther.whole(other);
+    var ofValue = new DeepCopy();
+    T copy = ofValue.whole(value);
+    boolean shares =
+        ofValue.copies.entrySet().stream()
+            .anyMatch(
+                it -> it.getKey() != it.getValue() && ofOther.copies.containsKey(it.getKey()));
+    return shares ? copy : value;
+  }
+
+  private static boolean isFixed(@Nullable Object value) {
+    return value == null || !mayChange(value.getClass());
+  }
+
+  @SuppressWarnings({"unchecked", "NullAway"}) // Only null has null for a copy.
+  private <T extends @Nullable Object> T whole(T value) {
     try {
-      return value == null || !mayChange(value.getClass()) ? value : (T) new DeepCopy().make(value);
+      return (T) copy(value);
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException("can't copy a " + value.getClass().getName(), e);
     }
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private @Nullable Object copy(@Nullable Object value) throws ReflectiveOperationException {
-    if (value == null || !mayChange(value.getClass())) {
+    if (value == null || isFixed(value) || depth == MOST_DEPTH) {
       return value;
     }
-    Object made = copies.get(value);
-    return made != null ? made : make(value);
+    Object known = copies.get(value);
+    if (known != null) {
+      return known;
+    }
+    depth++;
+    Object made = make(value);
+    depth--;
+    copies.put(value, made);
+    if (made != value) {
+      List<@Nullable Object> before = contents(value);
+      unchanged.add(
+          before == null ? () -> areEqual(value, made) : () -> areSame(before, contents(value)));
+    }
+    return made;
+  }
+
+  /** What an object holds directly, or null if it holds no objects. */
+  private static @Nullable List<@Nullable Object> contents(Object value) {
+    List<Field> fields = FIELDS.get(value.getClass());
+    List<@Nullable Object> held = new ArrayList<>();
+    try {
+      switch (value) {
+        case Object[] it -> held.addAll(Arrays.asList(it));
+        case Object _ when !fields.isEmpty() -> {
+          for (Field field : fields) {
+            held.add(Modifier.isTransient(field.getModifiers()) ? null : field.get(value));
+          }
+        }
+        case Optional<?> _ -> {}
+        case Collection<?> it -> held.addAll(it);
+        case Map<?, ?> it -> {
+          held.addAll(it.keySet());
+          held.addAll(it.values());
+        }
+        default -> {
+          return null;
+        }
+      }
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("a field that was opened is closed", e);
+    }
+    return held;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean areSame(
+      List<@Nullable Object> before, @Nullable List<@Nullable Object> now) {
+    return now != null
+        && now.size() == before.size()
+        && IntStream.range(0, now.size())
+            .allMatch(i ->
+                now.get(i) == before.get(i)
+                    || (isFixed(now.get(i)) && Objects.equals(now.get(i), before.get(i))));
+  }
+
+  private static boolean areEqual(Object value, Object copy) {
+    return switch (value) {
+      case StringBuilder _, Number _ -> value.toString().equals(copy.toString());
+      case ByteBuffer it when copy instanceof ByteBuffer its ->
+          it.position() == its.position()
+              && it.limit() == its.limit()
+              && it.duplicate().clear().equals(its.duplicate().clear());
+      default -> Objects.deepEquals(value, copy);
+    };
   }
 
   @SuppressWarnings("UnnecessaryStringBuilder")
@@ -96,7 +220,11 @@ public final class DeepCopy {
       case Collection<?> it -> collection(it);
       case Map<?, ?> it -> map(it);
       case ByteBuffer it ->
-          ByteBuffer.allocate(it.remaining()).order(it.order()).put(it.duplicate()).flip();
+          ByteBuffer.allocate(it.capacity())
+              .order(it.order())
+              .put(it.duplicate().clear())
+              .limit(it.limit())
+              .position(it.position());
       case StringBuilder it -> new StringBuilder(it);
       case AtomicLong it -> new AtomicLong(it.get());
       case AtomicInteger it -> new AtomicInteger(it.get());
@@ -157,13 +285,12 @@ public final class DeepCopy {
       field.set(made, own);
       same &= own == held && Modifier.isFinal(field.getModifiers());
     }
-    copies.put(value, same ? value : made);
     return same ? value : made;
   }
 
   private Object collection(Collection<?> value) throws ReflectiveOperationException {
     Collection<@Nullable Object> made = EmptyLike.collection(value);
-    if (made == null) {
+    if (made == null || (value instanceof Set && isBareView(value, value))) {
       return value;
     }
     copies.put(value, made);
@@ -173,9 +300,16 @@ public final class DeepCopy {
     return made;
   }
 
+  /** A view may hide a comparator, so it is shared unless it holds something that can change. */
+  private static boolean isBareView(Object value, Collection<?> held) {
+    return value.getClass().getConstructors().length == 0
+        && !(value instanceof Cloneable)
+        && held.stream().allMatch(DeepCopy::isFixed);
+  }
+
   private Object map(Map<?, ?> value) throws ReflectiveOperationException {
     Map<@Nullable Object, @Nullable Object> made = EmptyLike.map(value);
-    if (made == null) {
+    if (made == null || (isBareView(value, value.keySet()) && isBareView(value, value.values()))) {
       return value;
     }
     copies.put(value, made);

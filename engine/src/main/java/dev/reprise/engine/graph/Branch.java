@@ -19,12 +19,19 @@ import java.util.stream.Stream;
 record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points) implements Flow<T> {
   /** A place in a stage's tree of steps. */
   record Point(Stage stage, Class<?> type, List<FusedStep> steps) {
-    /** Adds a step that calls the pipeline's functions, which may change their records. */
-    void addCalling(FusedStep step) {
-      steps.add(
-          DeepCopy.mayChange(type)
-              ? new FusedStep.Mapped<>(OwnCopy.OF_RECORD, List.of(step))
-              : step);
+    /** Adds a step, which sees nothing that the functions of earlier ones do to a record. */
+    void add(FusedStep step) {
+      if (!DeepCopy.mayChange(type)
+          || steps.stream().allMatch(FusedStep.ToSink.class::isInstance)) {
+        steps.add(step);
+        return;
+      }
+      List<FusedStep> fork =
+          List.of(
+              new FusedStep.Mapped<>(OwnCopy.ORIGINAL, List.copyOf(steps)),
+              new FusedStep.Mapped<>(OwnCopy.AS_IT_CAME, List.of(step)));
+      steps.clear();
+      steps.add(new FusedStep.Mapped<>(OwnCopy.KEPT, fork));
     }
   }
 
@@ -65,7 +72,7 @@ record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points) imp
     builder.mutableValues.encodes(type);
     var carried = new CarriedType.One<>(type);
     for (Point point : points) {
-      point.steps.add(new FusedStep.Forwarded<>(point.stage.portTo(name), carried));
+      point.add(new FusedStep.Forwarded<>(point.stage.portTo(name), carried));
     }
     return builder.add(name, Logic.Processed.passing(Long.class, carried), type);
   }
@@ -88,7 +95,7 @@ record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points) imp
     Formats.writer(format, type); // Refuses an unsupported type now, rather than on a node.
     var port = new Plan.Port(true, output, Formats.describe(format, type, output));
     for (Point point : points) {
-      point.steps.add(new FusedStep.ToSink<>(point.stage.addPort(port), type, format));
+      point.add(new FusedStep.ToSink<>(point.stage.addPort(port), type, format));
     }
   }
 
@@ -102,7 +109,7 @@ record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points) imp
     List<Point> after = new ArrayList<>();
     for (Point point : points) {
       after.add(new Point(point.stage, resultType, new ArrayList<>()));
-      point.addCalling(step.apply(after.getLast().steps));
+      point.add(step.apply(after.getLast().steps));
     }
     return new Branch<>(builder, resultType, after);
   }

@@ -2,6 +2,8 @@ package dev.reprise.engine.graph;
 
 import dev.reprise.api.Either;
 import dev.reprise.api.Flow;
+import dev.reprise.types.DeepCopy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -48,7 +50,7 @@ record Feeds<K, T>(DataflowBuilder builder, List<Feed<K, T>> all, List<TableHand
   /** Adds the operator that they feed, and returns its results. */
   <R> Branch<R> into(String name, Logic logic, Class<R> resultType) {
     for (Feed<K, T> feed : all) {
-      feed.point.addCalling(new FusedStep.ToEdge(feed.point.stage().portTo(name), feed.keying));
+      feed.point.add(new FusedStep.ToEdge(feed.point.stage().portTo(name), feed.keying));
     }
     Branch<R> results = builder.add(name, logic, resultType);
     tables.forEach(results.points().getFirst().stage()::read);
@@ -59,7 +61,12 @@ record Feeds<K, T>(DataflowBuilder builder, List<Feed<K, T>> all, List<TableHand
    * Lets {@code attach} add to {@code steps}, which get these records that an operator found late.
    */
   void late(Branch<?> results, List<FusedStep> steps, Consumer<Flow<T>> attach) {
-    attach.accept(results.beside(recordClass(), steps));
+    List<FusedStep> attached = steps;
+    if (DeepCopy.mayChange(recordClass())) {
+      attached = new ArrayList<>(); // The operator may go on to use the record.
+      steps.add(new FusedStep.Mapped<>(OwnCopy.OF_RECORD, attached));
+    }
+    attach.accept(results.beside(recordClass(), attached));
   }
 
   @SuppressWarnings("unchecked") // Steps can take an Either apart; only writing one is refused.

@@ -1,6 +1,7 @@
 package dev.reprise.engine.graph;
 
 import dev.reprise.api.Aggregate;
+import dev.reprise.api.Emitter;
 import dev.reprise.api.KeyState;
 import dev.reprise.api.WindowedFlow;
 import dev.reprise.capture.log.LogHeader;
@@ -54,9 +55,20 @@ record GuardedLogic(LogHeader start) {
         it.fields(),
         it.lifetimeMillis(),
         it.outOfOrder(),
-        (record, state, out) -> call.accept(state, () -> it.onRecord().handle(record, state, out)),
-        (key, state, out) -> call.accept(state, () -> it.onTimer().handle(key, state, out)),
+        (record, state, out) ->
+            call.accept(state, () -> it.onRecord().handle(record, state, apart(state, out))),
+        it.hasTimerFunction()
+            ? (key, state, out) ->
+                call.accept(state, () -> it.onTimer().handle(key, state, apart(state, out)))
+            : it.onTimer(),
         it.onEnd());
+  }
+
+  /** The steps behind an operator must not reach its state through what it emits. */
+  private <R> Emitter<R> apart(KeyState<?> state, Emitter<R> out) {
+    return start.follows(Rule.COPIES)
+        ? result -> out.emit(DeepCopy.apartFrom(state.get(), result))
+        : out;
   }
 
   private static <S> void savingAlways(KeyState<S> state, Runnable function) {

@@ -116,7 +116,7 @@ record SpreadWindows<K, T>(Feeds<K, T> feeds, Windows windows, Predicate<? super
                 keying.keyType(), Sorted::key, keying.type(), Sorted::value));
     List<FusedStep> others = new ArrayList<>();
     Predicate<? super K> isHot = hot;
-    point.addCalling(
+    point.add(
         new FusedStep.Mapped<S, Sorted<K, T>>(
             record -> {
               K key = keying.key().apply(record);

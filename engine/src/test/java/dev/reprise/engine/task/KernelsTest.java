@@ -204,7 +204,7 @@ class KernelsTest {
     };
   }
 
-  private static LogHeader start(String operator) {
+  static LogHeader start(String operator) {
     return new LogHeader(
         "test",
         1,

@@ -10,11 +10,15 @@ import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.Windows;
 import dev.reprise.junit.TestPipeline;
+import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -42,6 +46,14 @@ class SharedObjectsTest {
 
     long add(long more) {
       return n += more;
+    }
+  }
+
+  static final class Link {
+    Link next;
+
+    Link(Link next) {
+      this.next = next;
     }
   }
 
@@ -123,6 +135,61 @@ class SharedObjectsTest {
               .union(parsed.map(Seen.class, it -> new Seen(it.change())));
         };
     assertThat(run(steps, 1)).containsExactly(109L, 109L);
+  }
+
+  @Test
+  void stepsThatChangeNothingGetTheVeryObjects() {
+    var chain = new Link(null);
+    for (int i = 0; i < 100_000; i++) {
+      chain = new Link(chain);
+    }
+    Link catalogue = chain;
+    Function<Flow<Event>, Flow<Seen>> steps =
+        events -> {
+          Flow<Link> links = events.map(Link.class, _ -> new Link(catalogue)).filter(_ -> true);
+          Function<Link, Seen> look = it -> new Seen(Set.of(catalogue).contains(it.next) ? 1 : 0);
+          return links.map(Seen.class, look).union(links.map(Seen.class, look));
+        };
+    assertThat(run(steps, 1)).containsExactly(1L, 1L);
+  }
+
+  @Test
+  void aCopyKeepsABuffersPlaceAndWhatAViewKnows() {
+    record Packet(Map<String, Long> headers, ByteBuffer body, Cell count) {}
+    Function<Flow<Event>, Flow<Seen>> steps =
+        events -> {
+          Flow<Packet> packets =
+              events.map(
+                  Packet.class,
+                  _ -> {
+                    var headers = new TreeMap<String, Long>(String.CASE_INSENSITIVE_ORDER);
+                    headers.put("A", 10L);
+                    var body = ByteBuffer.wrap(new byte[] {7, 2}).position(1);
+                    return new Packet(Collections.unmodifiableMap(headers), body, new Cell(100));
+                  });
+          Function<Packet, Seen> read =
+              it ->
+                  new Seen(
+                      it.headers.getOrDefault("a", 0L)
+                          + it.body.get(0)
+                          + it.body.get()
+                          + it.count.add(1));
+          return packets.map(Seen.class, read).union(packets.map(Seen.class, read));
+        };
+    assertThat(run(steps, 1)).containsExactly(120L, 120L);
+  }
+
+  @Test
+  void theStepsForALateRecordLeaveItAsItCameForTheWindowsThatAreOpen() {
+    Function<Flow<Event>, Flow<Seen>> steps =
+        events ->
+            events
+                .keyBy(Event::key)
+                .mapValues(Cell.class, it -> new Cell(it.n()))
+                .window(Windows.sliding(ofMillis(20), ofMillis(10)))
+                .lateTo(late -> late.filter(it -> it.add(1) > 0))
+                .aggregate("op", Seen.class, Aggregate.sum(it -> it.n), (_, _, n) -> new Seen(n));
+    assertThat(run(steps, 15, 5)).containsExactly(200L, 100L);
   }
 
   @Test
