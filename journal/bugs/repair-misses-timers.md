@@ -10,5 +10,5 @@
 - **Tests.** `RealRunTest` holds trials to real runs, for these fixes and for random ones, across a restart. `-Dreal-runs=160` runs more. `EarlierReleasesTest` has the rules. No test has the idle sender.
 - **What failed on the way.** The random fixes found three more faults in the first attempt. A window's first result of a step decided for all of them whether they imply a watermark.
   An added record came with production's watermark where the sender's own was ahead, or with a batch that ended before it. And a source task with no partition counted as holding time back until it had ended.
-  They also showed that two real runs differ when a timer's results feed another `process` and the lag is above zero, so the random fixes leave that out.
+  They also showed that two real runs differ when a timer's results feed another `process` and the lag is above zero. The engine now has such a task tell each watermark, and a trial does the same.
 - **Cost.** Not measured. A paced operator's batches are compared with production's until one differs. A timer that has to fire earlier among the records than in production counts as an added event, and gets other random values.

@@ -46,6 +46,8 @@ class RealRunTest {
                 "a=thin 3 > a=thin 3,b=quiet 15",
                 "a=window 25 > a=window 25,b=quiet 40",
                 "a=thin 3 > a=quiet 15",
+                "a=quiet 15,lag=7 > a=quiet 15,b=quiet 40,lag=7",
+                "a=thin 3,b=quiet 40,lag=7 > a=quiet 15,b=quiet 40,lag=7",
                 "a=quiet 15,lag=7,least=30 > a=quiet 15",
                 "a=quiet 15,least=90 > a=quiet 15",
                 "a=quiet 15,b=quiet 40,least=50 > a=quiet 40,b=quiet 15",
@@ -77,11 +79,7 @@ class RealRunTest {
               ? bug.getLast()
               : name + "=" + values.get(random.nextInt(values.size())));
     });
-    // With a lag, a timer's results are out of order among the records, and the next operator's
-    // depend on speed.
-    if (String.join(",", fix).matches(".*=quiet.*=quiet.*")) {
-      fix.add("lag=0");
-    }
+
     return Arguments.of(String.join(",", bug) + " > " + String.join(",", fix), width);
   }
 

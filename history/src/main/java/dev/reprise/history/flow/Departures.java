@@ -80,6 +80,9 @@ final class Departures implements Closeable {
   /** The highest watermark that those times can imply. */
   long reached = Long.MAX_VALUE;
 
+  /** Whether a real run would tell its consumers each watermark as it is reached. */
+  boolean tellsEach;
+
   /** Either task is null if only the other side has it. */
   Departures(EpochRun epoch, Plan.@Nullable Task was, Plan.@Nullable Task is) {
     Wiring wiring = epoch.wiring();
@@ -251,7 +254,8 @@ final class Departures implements Closeable {
               clock,
               due(time - lag, leads && lag > 0),
               leads ? lag : 0,
-              reached));
+              reached,
+              tellsEach && lag > 0));
     }
   }
 

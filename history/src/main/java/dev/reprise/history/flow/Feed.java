@@ -3,11 +3,16 @@ package dev.reprise.history.flow;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /** The records that a task is given at once, each with the event of production's that it is. */
 final class Feed {
+  /** A watermark that comes before the record at an offset. */
+  record Mark(int offset, long watermark) {}
+
+  private final List<Mark> marks = new ArrayList<>();
   private final ByteWriter joined = new ByteWriter();
   private Bytes records = Bytes.EMPTY;
   private long[] numbers = new long[256];
@@ -22,7 +27,20 @@ final class Feed {
   void clear() {
     records = Bytes.EMPTY;
     joined.clear();
+    marks.clear();
     count = 0;
+  }
+
+  /** Notes a watermark before the record at this offset among those that are appended next. */
+  void mark(int offset, long watermark) {
+    if (marks.isEmpty() || watermark > marks.getLast().watermark) {
+      marks.add(new Mark(records().length() + offset, watermark));
+    }
+  }
+
+  /** In order. */
+  List<Mark> marks() {
+    return marks;
   }
 
   /** Appends records that are production's events from {@code first} on. */

@@ -135,7 +135,7 @@ final class Inlet {
 
   private int replace(Sent sent, int wanted, long firstEvent, Feed feed) {
     int count = Math.min(wanted, open(sent));
-    feed.replacing(cut(sent, count), count, firstEvent);
+    feed.replacing(cut(sent, count, feed), count, firstEvent);
     closeIf(left == 0);
     return count;
   }
@@ -152,21 +152,21 @@ final class Inlet {
       same = ahead.next().equals(old) ? i : same;
     }
     if (same > 0) {
-      feed.adding(cut(sent, same), same);
+      feed.adding(cut(sent, same, feed), same);
     }
     if (same >= 0 || left >= leftToReplace) {
-      feed.replacing(cut(sent, 1), 1, event);
+      feed.replacing(cut(sent, 1, feed), 1, event);
     }
     if (--leftToReplace == 0 && left > 0) {
       int rest = left;
-      feed.adding(cut(sent, rest), rest);
+      feed.adding(cut(sent, rest, feed), rest);
     }
     closeIf(leftToReplace == 0);
   }
 
   private void add(Sent sent, Feed feed) {
     int count = open(sent);
-    feed.adding(cut(sent, count), count);
+    feed.adding(cut(sent, count, feed), count);
     closeIf(true);
   }
 
@@ -180,7 +180,8 @@ final class Inlet {
     return left;
   }
 
-  private Bytes cut(Sent sent, int count) {
+  /** The next records, which the caller must append to the feed. */
+  private Bytes cut(Sent sent, int count, Feed feed) {
     Bytes rest = requireNonNull(open);
     int end = rest.to();
     if (count < left) {
@@ -190,9 +191,13 @@ final class Inlet {
     }
     left -= count;
     open = new Bytes(rest.array(), end, rest.to());
-    if (sent.delay() > 0 && (sent.replaced() == 0 || hasOwnTime())) {
-      for (var all = new Records().reset(rest.array(), rest.from(), end); all.next(); ) {
-        implied = Math.max(implied, Math.min(all.time() - sent.delay(), sent.reached()));
+    boolean implies = sent.delay() > 0 && (sent.replaced() == 0 || hasOwnTime());
+    for (var all = new Records().reset(rest.array(), rest.from(), end);
+        (implies || sent.told()) && all.next(); ) {
+      long watermark = Math.min(all.time() - Math.max(1, sent.delay()), sent.reached());
+      implied = implies ? Math.max(implied, watermark) : implied;
+      if (sent.told()) {
+        feed.mark(all.start() - rest.from(), watermark);
       }
     }
     return new Bytes(rest.array(), rest.from(), end);

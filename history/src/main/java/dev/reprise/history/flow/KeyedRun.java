@@ -133,6 +133,7 @@ final class KeyedRun extends TaskRun {
     departures().alone =
         setting.isOtherCode() && pacer != null && self.operator().parallelism() == 1;
     departures().delay = departures().alone ? 1 : 0;
+    departures().tellsEach = departures().alone && requireNonNull(pacer).tellsEachWatermark();
     ring(departures().clock);
   }
 
@@ -196,18 +197,58 @@ final class KeyedRun extends TaskRun {
    */
   private void feed(Step step, LogEntry.Input batch) throws IOException {
     Feed feed = merge().feed;
-    if (pacer == null || !pacer.cuts() || feed.count() == 0 || hasProductionsCuts(step)) {
+    if (pacer == null || !pacer.cuts() || feed.count() == 0) {
       feed(step, batch, 0);
       return;
     }
-    pacer.take(batch, task(), () -> merge().isAlone(batch.channel()));
-    for (int done = 0; pacer.hasMore(); ) {
-      switch (pacer.next(task(), true)) {
+    if (hasProductionsCuts(step)) {
+      if (departures().alone) {
+        take(pacer, batch); // Only to learn whether it is in order.
+      }
+      feed(step, batch, 0);
+      return;
+    }
+    Bytes records = batch.records();
+    int from = records.from();
+    int done = 0;
+    for (Feed.Mark mark : feed.marks()) {
+      long watermark = Math.min(mark.watermark(), batch.watermark());
+      if (watermark > task().watermark()) {
+        var before = new Bytes(records.array(), from, records.from() + mark.offset());
+        done =
+            pace(
+                pacer,
+                step,
+                new LogEntry.Input(batch.channel(), watermark, watermark, before),
+                done);
+        from = before.to();
+      }
+    }
+    var rest = new Bytes(records.array(), from, records.to());
+    pace(
+        pacer,
+        step,
+        new LogEntry.Input(batch.channel(), batch.channelWatermark(), batch.watermark(), rest),
+        done);
+  }
+
+  private void take(InputPacer cutter, LogEntry.Input batch) {
+    cutter.take(batch, task(), () -> merge().isAlone(batch.channel()));
+    departures().tellsEach = cutter.tellsEachWatermark();
+  }
+
+  /** Plays some of the feed, of which {@code first} records are done, and returns how many are. */
+  private int pace(InputPacer cutter, Step step, LogEntry.Input batch, int first)
+      throws IOException {
+    int done = first;
+    for (take(cutter, batch); cutter.hasMore(); ) {
+      switch (cutter.next(task(), true)) {
         case null -> fireAllDue(batch.channel());
         case LogEntry.DueKeys overdue -> visitUnrecorded(overdue);
         case LogEntry.Cause piece -> done += feed(step, piece, done);
       }
     }
+    return done;
   }
 
   /** Whether the feed is a piece that production cut just as this task would. */

@@ -15,6 +15,7 @@ sealed interface Passage {
    * @param due if they replace nothing, the first of production's watermarks that they must precede
    * @param delay if their own times raise the sender's watermark, how far that is behind them; or 0
    * @param reached the highest watermark that their times can imply
+   * @param told whether the sender would have sent each of those watermarks ahead of its records
    */
   record Sent(
       int replaced,
@@ -23,7 +24,8 @@ sealed interface Passage {
       long clock,
       long due,
       long delay,
-      long reached)
+      long reached,
+      boolean told)
       implements Passage {}
 
   /**
