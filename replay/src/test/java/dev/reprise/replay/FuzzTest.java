@@ -89,7 +89,7 @@ class FuzzTest {
         Transcript truth = Transcript.of(sound, code);
         Fuzz.run(
             6,
-            new int[] {24, 54, 139, 234, 818, 940},
+            new int[] {24, 52, 54, 139, 234, 818, 940},
             fuzz -> {
               Path damaged =
                   bundle.contents().chain() != null && fuzz.oneOf(List.of(true, true, false))

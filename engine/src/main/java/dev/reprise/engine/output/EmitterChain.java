@@ -121,7 +121,6 @@ public final class EmitterChain {
             NearbyKeys.class,
             keying.key(),
             Codecs.of(keying.keyType()),
-            Codecs.of(byte[].class),
             keyGroups,
             consumers(port),
             taskIndex % consumers(port));

@@ -13,7 +13,7 @@ final class NearbyKeys<S, K> implements Function<S, byte[]> {
 
   private final Function<? super S, ? extends K> keyOf;
   private final Codec<K> keyCodec;
-  private final Codec<byte[]> longerCodec;
+
   private final int keyGroups;
   private final int consumers;
   private final int task;
@@ -25,13 +25,12 @@ final class NearbyKeys<S, K> implements Function<S, byte[]> {
   NearbyKeys(
       Function<? super S, ? extends K> keyOf,
       Codec<K> keyCodec,
-      Codec<byte[]> longerCodec,
       int keyGroups,
       int consumers,
       int task) {
     this.keyOf = keyOf;
     this.keyCodec = keyCodec;
-    this.longerCodec = longerCodec;
+
     this.keyGroups = keyGroups;
     this.consumers = consumers;
     this.task = task;
@@ -47,24 +46,8 @@ final class NearbyKeys<S, K> implements Function<S, byte[]> {
     if (known == null
         || known.length <= size
         || !Arrays.equals(known, 0, size, key.array(), 0, size)) {
-      found[slot] = known = search(key.toArray());
+      found[slot] = known = SpreadKeys.of(key.toArray(), keyGroups, consumers, task);
     }
     return known;
-  }
-
-  private byte[] search(byte[] own) {
-    var encoded = new ByteWriter();
-    for (long number = 0; ; number++) {
-      key.clear();
-      key.writeFew(own, 0, own.length);
-      key.writeZigzag(number);
-      byte[] longer = key.toArray();
-      encoded.clear();
-      longerCodec.write(longer, encoded);
-      int group = Keys.group(Keys.hash(encoded.array(), 0, encoded.size()), keyGroups);
-      if (Keys.owner(group, keyGroups, consumers) == task) {
-        return longer;
-      }
-    }
   }
 }

@@ -68,6 +68,17 @@ public final class Lifetimes {
     };
   }
 
+  /** Gives a key's state as the operator's code would find it at a watermark. */
+  public static UnaryOperator<Cell> unexpired(Plan.Operator operator, long watermark) {
+    long lifetime = of(operator);
+    long now = EndOfInput.last(watermark);
+    if (lifetime == FOR_EVER || now == Long.MIN_VALUE) {
+      return UnaryOperator.identity();
+    }
+    Schema schema = StateUpgrade.parse(operator.stateSchema());
+    return cell -> withoutExpired(schema, cell, now, lifetime);
+  }
+
   /** Time stands still at a timer that has yet to fire, as it does for the operator. */
   private static Cell withoutExpired(Schema schema, Cell cell, long now, long lifetime) {
     if (cell.value() == null) {

@@ -173,7 +173,7 @@ public final class Describer {
 
   private String spelt(Cell cell, long mostElements) {
     return trees().hasTrees()
-        ? trees().expand(Trees.of(cell(cell)), parts(cell), mostElements).toString()
+        ? Trees.print(trees().expand(Trees.of(cell(cell)), parts(cell), mostElements))
         : cell(cell);
   }
 

@@ -106,8 +106,8 @@ public record Divergence(
       fields.add(
           new Field(
               path.isEmpty() ? "value" : path,
-              was == null ? null : was.toString(),
-              is == null ? null : is.toString()));
+              was == null ? null : Trees.print(was),
+              is == null ? null : Trees.print(is)));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.reprise.replay.describe;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -11,7 +12,9 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.data.record.MessageLines;
 import dev.reprise.store.Json;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A broker's message, which logs and staged output hold as a line of {@link MessageLines}. */
@@ -20,6 +23,35 @@ public final class MessageTrees {
 
   /** Null if the line is no message. Bytes that are not text appear as Base64. */
   static @Nullable JsonNode of(String line) {
+    return of(line, MessageTrees::of);
+  }
+
+  /** Any line as a tree, in which a message's text is read even if it has control characters. */
+  public static JsonNode decoded(String line) {
+    JsonNode message =
+        of(line, bytes -> bytes == null ? Json.MAPPER.nullNode() : Trees.of(Bytes.of(bytes)));
+    return message == null ? Trees.of(line) : message;
+  }
+
+  public static boolean isMessage(String line) {
+    return read(line) != null;
+  }
+
+  /** A message's key, headers and value as text, or any other line as it is. */
+  public static String text(String line) {
+    MessageLines.Reader reader = read(line);
+    if (reader == null) {
+      return line;
+    }
+    Message message = reader.message();
+    return Stream.concat(
+            Stream.of(message.key(), message.value()),
+            message.headers().stream().map(Message.Header::value))
+        .map(it -> it == null ? "" : new String(it, UTF_8))
+        .collect(joining("\n"));
+  }
+
+  private static @Nullable JsonNode of(String line, Function<byte @Nullable [], JsonNode> part) {
     MessageLines.Reader reader = read(line);
     if (reader == null) {
       return null;
@@ -33,13 +65,13 @@ public final class MessageTrees {
       tree.put("timestamp", message.timestamp());
     }
     if (message.key() != null) {
-      tree.set("key", of(message.key()));
+      tree.set("key", part.apply(message.key()));
     }
     message
         .headers()
-        .forEach(
-            it -> tree.withArrayProperty("headers").addObject().set(it.name(), of(it.value())));
-    return tree.set("value", of(message.value()));
+        .forEach(it ->
+            tree.withArrayProperty("headers").addObject().set(it.name(), part.apply(it.value())));
+    return tree.set("value", part.apply(message.value()));
   }
 
   private static JsonNode of(byte @Nullable [] bytes) {

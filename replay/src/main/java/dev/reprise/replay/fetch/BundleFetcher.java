@@ -16,6 +16,7 @@ import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.describe.Describer;
+import dev.reprise.replay.search.TypedKey;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.replay.stored.StoredTape;
@@ -33,6 +34,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.apache.avro.Schema;
@@ -182,7 +184,17 @@ public final class BundleFetcher {
       throw new IllegalArgumentException(operator + " is a source and has no keys; give a --task");
     }
     byte[] key = SchemaJson.encode(new Schema.Parser().parse(schema), typed);
-    return new SliceFetch(archive.pipeline(), operator, captures, progress).key(key, null, file);
+    var slices = new SliceFetch(archive.pipeline(), operator, captures, progress);
+    byte[] withItsQuotes =
+        new TypedKey(typed).in(captures.getFirst().plan().operator(operator)).getLast();
+    try {
+      return slices.key(key, null, file);
+    } catch (CannotVerify noEvents) {
+      if (Arrays.equals(key, withItsQuotes)) {
+        throw noEvents;
+      }
+      return slices.key(withItsQuotes, null, file);
+    }
   }
 
   private Contents output(OutputId id) throws IOException, CannotVerify {

@@ -92,6 +92,6 @@ record StateTrail(List<HandledEvent> events) {
         state.remove("_next_part");
       }
     }
-    return json.toString();
+    return Trees.printForApproval(json);
   }
 }

@@ -42,6 +42,7 @@ record EventSearch(Archive archive, Finder.Query query, SearchTerms terms, Unsea
   boolean searches(Plan.Operator operator) {
     return query.operator() != null
         ? operator.name().equals(query.operator())
+            || (query.key() != null && operator.name().equals(query.operator() + "-hot"))
         : (operator.kind() == Plan.Kind.SOURCE) == (query.key() == null);
   }
 
@@ -97,6 +98,13 @@ record EventSearch(Archive archive, Finder.Query query, SearchTerms terms, Unsea
                 task.operator().name(),
                 gave,
                 input));
+      } else if (event.kind() == Event.Kind.LINE
+          && task.operator().encoding() == null
+          && terms.cannotTell(input)) {
+        unsearched.add(
+            capture.epoch(),
+            "as the input %s has a line with that text that is not JSON"
+                .formatted(task.operator().name()));
       }
     }
   }

@@ -12,7 +12,7 @@ import dev.reprise.replay.Span;
 import dev.reprise.replay.bundle.ItemCursor;
 import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.describe.CsvTrees;
-import dev.reprise.replay.describe.Trees;
+import dev.reprise.replay.describe.MessageTrees;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.CommittedOutput;
 import dev.reprise.store.BackgroundRead;
@@ -185,11 +185,10 @@ public final class Finder {
   }
 
   private Summary search() throws IOException, CannotVerify {
-    Plan plan = archive.history().version().plan();
     if (query.key != null) {
-      KeyLookup.check(plan, query.operator, query.key);
-    } else if (query.operator != null) {
-      plan.operator(query.operator); // Refuses a name that the pipeline doesn't have.
+      new TypedKey(query.key).check(KeyLookup.plans(archive), query.operator);
+    } else {
+      TypedKey.having(KeyLookup.plans(archive), query.operator);
     }
     List<Epoch> epochs = query.span.epochs(archive, notes);
     int searched;
@@ -202,7 +201,7 @@ public final class Finder {
     }
     boolean limited = matches == query.limit;
     if (!limited) {
-      unsearched.addExpired(archive.history(), query.span);
+      unsearched.addExpired(archive.history(), query.span.fromMillis(), query.span.toMillis());
     }
     List<String> missed = unsearched.notes();
     notes.addAll(missed);
@@ -361,12 +360,11 @@ public final class Finder {
     Bytes bytes = part.bytes().read(buffer);
     byte[] array = bytes.array();
     List<Match> hits = new ArrayList<>();
-    // A row with a line feed is staged in Base64, where no field's value can be seen.
-    SearchTerms sieve = csv == null ? terms : new SearchTerms(query.text, Map.of());
+
     LongFunction<String> ids = null;
     long line = 0;
     int counted = bytes.from();
-    int at = sieve.indexOf(array, counted, bytes.to());
+    int at = terms.indexOf(array, counted, bytes.to());
     while (at >= 0 && hits.size() < wanted) {
       int start = at;
       while (start > counted && array[start - 1] != '\n') {
@@ -374,13 +372,13 @@ public final class Finder {
       }
       int end = new ItemCursor(new Bytes(array, at, bytes.to()), true).next().to();
       String text = new String(array, start, end - 1 - start, UTF_8);
-      if (terms.matches(text, csv == null ? Trees::of : csv::of)) {
+      if (terms.matches(text, csv == null ? MessageTrees::decoded : csv::of)) {
         line += new ItemCursor(new Bytes(array, counted, start), true).skip(Long.MAX_VALUE);
         counted = start;
         ids = ids == null ? part.ids().read() : ids;
         hits.add(Match.of(ids.apply(line), epoch, part.operator(), part.output(), text));
       }
-      at = sieve.indexOf(array, end, bytes.to());
+      at = terms.indexOf(array, end, bytes.to());
     }
     buffers.add(buffer);
     return hits;

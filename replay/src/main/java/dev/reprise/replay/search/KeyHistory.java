@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,10 @@ public record KeyHistory(
     boolean later,
     boolean complete,
     List<String> notes) {
+
+  /** Text that is pasted may bring spaces that don't break, or that have no width. */
+  private static final Pattern BLANK_ENDS =
+      Pattern.compile("^[\\s\\p{Z}\\p{Cf}]+|[\\s\\p{Z}\\p{Cf}]+$");
 
   /** Where an event lies among those that are wanted. */
   public enum Side {
@@ -118,9 +123,9 @@ public record KeyHistory(
       throws CannotVerify {
     try {
       Archive archive = Archive.open(store, pipeline);
-      KeyLookup.check(archive.history().version().plan(), query.operator, query.key);
+      new TypedKey(query.key).check(KeyLookup.plans(archive), query.operator);
       KeyHistory history = read(archive, query, progress);
-      String bare = query.key.strip();
+      String bare = BLANK_ENDS.matcher(query.key).replaceAll("");
       return history.events.isEmpty() && !bare.equals(query.key)
           ? read(
               archive,
@@ -160,10 +165,20 @@ public record KeyHistory(
     unsearched.addGaps(
         archive.history(),
         passed,
-        it -> query.operator == null ? it.keySchema() != null : it.name().equals(query.operator));
-    if (!earlier) {
-      unsearched.addExpired(archive.history(), query.span);
-    }
+        it ->
+            query.operator == null
+                ? it.keySchema() != null
+                : List.of(query.operator, query.operator + "-hot").contains(it.name()));
+    // Epochs may also have expired between two that are kept.
+    spots.forEach(it -> passed.add(it.lookup().capture().epoch()));
+    unsearched.addExpired(
+        archive.history(),
+        earlier
+            ? passed.stream().mapToLong(Epoch::commitMillis).min().orElse(Long.MAX_VALUE)
+            : query.span.fromMillis(),
+        later
+            ? passed.stream().mapToLong(Epoch::startMillis).max().orElse(Long.MIN_VALUE)
+            : query.span.toMillis());
     List<String> missed = unsearched.notes();
     notes.addAll(missed);
     List<NarratedEvent> events = narrate(archive, spots);

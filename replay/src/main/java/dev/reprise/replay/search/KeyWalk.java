@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a key's events on either side of one place in its history, which is in order of epoch, then
- * of operator, and then of number. It runs no code.
+ * of task, and then of number. It runs no code.
  */
 final class KeyWalk {
   private static final int EPOCHS_AT_ONCE = 64;
@@ -131,6 +131,7 @@ final class KeyWalk {
       List<String> order =
           lookup.capture().plan().operators().stream().map(Plan.Operator::name).toList();
       int rank = order.indexOf(lookup.task().operator().name()) - order.indexOf(first.operator());
+      rank = rank == 0 ? lookup.task().index() - first.task() : rank;
       return rank == 0 ? first.number() : rank < 0 ? all : 0;
     } else if (at == null || query.operator() == null) {
       return at != null && at < (own.startMillis() + own.commitMillis()) / 2 ? 0 : all;

@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.reprise.replay.describe.MessageTrees;
 import dev.reprise.replay.describe.Trees;
 import dev.reprise.store.manifest.Encoding;
+import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.function.Function;
@@ -25,6 +27,11 @@ public final class SearchTerms {
   /** Characters that no writer of JSON escapes. */
   private static final Pattern PLAIN = Pattern.compile("[\\w .:@-]+");
 
+  /** How a part of a message starts whose text can't be seen until it is decoded. */
+  private static final String BASE64 = "\t#";
+
+  private static final Comparator<JsonNode> BY_VALUE = SearchTerms::compare;
+
   private final String text;
   private final Map<String, String> fields;
 
@@ -35,14 +42,30 @@ public final class SearchTerms {
     this.text = text;
     this.fields = fields;
     String longest =
-        Stream.concat(
-                Stream.of(text),
-                fields.values().stream()
-                    .flatMap(it -> PLAIN.matcher(it).results())
-                    .map(MatchResult::group))
+        Stream.concat(Stream.of(text), fields.values().stream().flatMap(SearchTerms::piecesOf))
             .max(Comparator.comparingInt(String::length))
             .orElseThrow();
     this.bytes = new String(longest.getBytes(UTF_8), ISO_8859_1);
+  }
+
+  /** Texts that a line has if a field of it has this value, however that is spelt. */
+  private static Stream<String> piecesOf(String typed) {
+    JsonNode value = Trees.of(typed);
+    if (value.isNumber()) {
+      return Stream.of(steadyDigits(value.decimalValue())).filter(typed::contains);
+    }
+    return PLAIN
+        .matcher(typed)
+        .results()
+        .map(MatchResult::group)
+        .filter(it -> !value.isContainerNode() || it.chars().noneMatch(Character::isDigit));
+  }
+
+  /** The digits that stand together both in {@code 1250.0} and in {@code 1.25E3}. */
+  private static String steadyDigits(BigDecimal number) {
+    BigDecimal bare = number.stripTrailingZeros();
+    String digits = bare.unscaledValue().abs().toString();
+    return digits.substring(bare.scale() > 0 ? Math.max(1, digits.length() - bare.scale()) : 1);
   }
 
   /**
@@ -53,7 +76,7 @@ public final class SearchTerms {
   @Nullable String cannotRead(@Nullable Encoding encoding, boolean input) {
     return switch (encoding) {
       case null -> null;
-      case Encoding.Lines _ -> null;
+      case Encoding.Lines _ -> fields.isEmpty() ? null : "is text, whose lines may have no fields";
       case Encoding.Csv _ -> fields.isEmpty() ? null : "is CSV whose fields have no names here";
       case Encoding.Avro _, Encoding.Protobuf _, Encoding.Registered _ when !input -> null;
       default -> text.isEmpty() && fields.isEmpty() ? null : "is binary";
@@ -61,12 +84,12 @@ public final class SearchTerms {
   }
 
   public boolean matches(String line) {
-    return matches(line, Trees::of);
+    return matches(line, MessageTrees::decoded);
   }
 
   /** {@code parser} finds a line's fields. */
   boolean matches(String line, Function<String, JsonNode> parser) {
-    if (!line.contains(text)) {
+    if (!hasText(line)) {
       return false;
     }
     JsonNode tree = fields.isEmpty() ? TextNode.valueOf(line) : parser.apply(line);
@@ -75,10 +98,36 @@ public final class SearchTerms {
             Trees.fields(tree, field.getKey()).stream().anyMatch(it -> has(it, field.getValue())));
   }
 
+  private boolean hasText(String line) {
+    return line.contains(text) || (line.contains(BASE64) && MessageTrees.text(line).contains(text));
+  }
+
+  /**
+   * Whether a line that may have the fields' values is not JSON, so that its fields can't be seen.
+   */
+  boolean cannotTell(String line) {
+    if (fields.isEmpty()
+        || !hasText(line)
+        || !fields.values().stream().allMatch(MessageTrees.text(line)::contains)) {
+      return false;
+    }
+    JsonNode tree = MessageTrees.decoded(line);
+    return (MessageTrees.isMessage(line) ? tree.path("value") : tree).isTextual();
+  }
+
   private static boolean has(JsonNode value, String typed) {
     return typed.equals(value.textValue())
-        || value.equals(Trees.of(typed))
+        || value.equals(BY_VALUE, Trees.of(typed))
         || (value.isArray() && value.valueStream().anyMatch(it -> has(it, typed)));
+  }
+
+  /** A cell of CSV is text, even if it is a number. */
+  private static int compare(JsonNode one, JsonNode other) {
+    JsonNode left = one.isTextual() && other.isNumber() ? Trees.of(one.textValue()) : one;
+    JsonNode right = other.isTextual() && one.isNumber() ? Trees.of(other.textValue()) : other;
+    return left.isNumber() && right.isNumber()
+        ? left.decimalValue().compareTo(right.decimalValue())
+        : one.equals(other) ? 0 : 1;
   }
 
   /** Where the next possible match is, or -1. It goes by pieces that stay in the cache. */
@@ -86,11 +135,11 @@ public final class SearchTerms {
     for (int start = from, size = FIRST_PIECE_BYTES;
         start < to;
         start += size, size = PIECE_BYTES) {
-      int at =
-          new String(array, start, Math.min(size + bytes.length(), to - start), ISO_8859_1)
-              .indexOf(bytes);
-      if (at >= 0) {
-        return start + at;
+      var piece = new String(array, start, Math.min(size + bytes.length(), to - start), ISO_8859_1);
+      int at = piece.indexOf(bytes);
+      int hidden = piece.indexOf(BASE64, 0, at < 0 ? piece.length() : at);
+      if (hidden >= 0 || at >= 0) {
+        return start + (hidden >= 0 ? hidden : at);
       }
     }
     return -1;

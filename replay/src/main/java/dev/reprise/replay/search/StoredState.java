@@ -1,7 +1,10 @@
 package dev.reprise.replay.search;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.codec.Codecs;
+import dev.reprise.engine.upgrade.Lifetimes;
 import dev.reprise.engine.upgrade.StartingState;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.describe.Describer;
@@ -20,7 +23,10 @@ import java.nio.file.NoSuchFileException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Keys' states at the end of one epoch, read from its snapshots. It needs no capture or code. */
@@ -30,7 +36,11 @@ public record StoredState(Archive archive, Epoch epoch, Plan plan, List<TaskSnap
     @Override
     public String toString() {
       return "%s %s: %s%s"
-          .formatted(operator, key, state, timer.isNull() ? "" : ", timer at " + timer);
+          .formatted(
+              operator,
+              Trees.print(key),
+              Trees.print(state),
+              timer.isNull() ? "" : ", timer at " + timer);
     }
   }
 
@@ -72,15 +82,24 @@ public record StoredState(Archive archive, Epoch epoch, Plan plan, List<TaskSnap
 
   /** The key's state in the named operator, or in each that can have such a key. */
   public List<Row> get(@Nullable String operator, String typed) throws IOException, CannotVerify {
-    KeyLookup.check(plan, operator, typed);
+    var key = new TypedKey(typed);
+    key.check(List.of(plan), operator);
     List<Row> rows = new ArrayList<>();
-    for (Plan.Operator each :
-        operator == null ? plan.operators() : List.of(plan.operator(operator))) {
-      byte[] key = KeyLookup.encode(each, typed);
+    for (Plan.Operator each : plan.operators()) {
+      if (!TypedKey.isNamed(operator, plan, each)) {
+        continue;
+      }
+      Plan.Operator window = TypedKey.spreadBy(plan, each);
+      if (window != null) {
+        // It has only the hot keys, each under a number for every task that ever added it up.
+        Describer keys = describer(window);
+        List<JsonNode> wanted =
+            key.in(window).stream().map(it -> Trees.of(keys.key(Bytes.of(it)))).toList();
+        scan(each.name(), row -> !wanted.contains(row.key) || rows.add(row));
+      }
       try {
-        Cell cell = key == null ? null : reader(each).get(key);
-        if (cell != null) {
-          rows.add(row(describer(each), cell));
+        for (byte[] own : key.in(each)) {
+          Optional.ofNullable(reader(each).get(own)).flatMap(rows(each)).ifPresent(rows::add);
         }
       } catch (NoSuchFileException e) {
         throw collected(e);
@@ -97,10 +116,10 @@ public record StoredState(Archive archive, Epoch epoch, Plan plan, List<TaskSnap
     }
     for (Plan.Operator one : plan.operators()) {
       if (one.keySchema() != null && (operator == null || operator.equals(one.name()))) {
-        Describer describer = describer(one);
+        Function<Cell, Optional<Row>> rows = rows(one);
         try {
           for (Cell cell : reader(one)) {
-            if (!each.test(row(describer, cell))) {
+            if (!rows.apply(cell).map(each::test).orElse(true)) {
               return;
             }
           }
@@ -129,13 +148,40 @@ public record StoredState(Archive archive, Epoch epoch, Plan plan, List<TaskSnap
     return new Describer(plan, plan.tasks(operator.name()).getFirst());
   }
 
-  private Row row(Describer task, Cell cell) {
-    JsonNode plain = task.plain(task.readable(cell));
-    return new Row(
-        task.operator().name(),
-        epoch.number(),
-        Trees.of(task.key(Bytes.of(cell.key()))),
-        plain.path("state"),
-        plain.path("timer"));
+  /** Shows cells as the code would find them, and none for one that has wholly expired. */
+  private Function<Cell, Optional<Row>> rows(Plan.Operator operator) {
+    Describer task = describer(operator);
+    Plan.Operator window = TypedKey.spreadBy(plan, operator);
+    Describer keys = window == null ? task : describer(window);
+    long watermark =
+        snapshots.stream()
+            .filter(it -> it.operator().equals(operator.name()))
+            .mapToLong(TaskSnapshot::watermark)
+            .min()
+            .orElse(Long.MIN_VALUE);
+    UnaryOperator<Cell> unexpired = Lifetimes.unexpired(operator, watermark);
+    return stored -> {
+      Cell cell = unexpired.apply(stored);
+      JsonNode plain = task.plain(task.readable(cell));
+      JsonNode state = plain.path("state");
+      if (!cell.equals(stored)
+          && plain.path("timer").isNull()
+          && (state.isNull()
+              || (state.isObject()
+                  && state
+                      .valueStream()
+                      .allMatch(it -> it.isNull() || (it.isArray() && it.isEmpty()))))) {
+        return Optional.empty();
+      }
+      byte[] key =
+          window == null ? cell.key() : Codecs.of(byte[].class).read(new ByteReader(cell.key()));
+      return Optional.of(
+          new Row(
+              operator.name(),
+              epoch.number(),
+              Trees.of(keys.key(Bytes.of(key))),
+              state,
+              plain.path("timer")));
+    };
   }
 }

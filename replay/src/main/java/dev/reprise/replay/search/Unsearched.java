@@ -3,7 +3,6 @@ package dev.reprise.replay.search;
 import static java.util.stream.Collectors.joining;
 
 import dev.reprise.replay.Expiries;
-import dev.reprise.replay.Span;
 import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
@@ -32,9 +31,10 @@ final class Unsearched {
     byReason.computeIfAbsent(reason, _ -> new TreeSet<>()).add(epoch.number());
   }
 
-  /** Adds the epochs of a span that are no longer retained. */
-  synchronized void addExpired(History history, Span span) {
-    expired = Expiries.within(history, span.fromMillis(), span.toMillis()).orElse(null);
+  /** Adds the epochs between two times that are no longer retained. */
+  synchronized void addExpired(History history, long fromMillis, long toMillis) {
+    expired =
+        fromMillis > toMillis ? null : Expiries.within(history, fromMillis, toMillis).orElse(null);
   }
 
   /** Adds the epochs that had events, and lack the capture of a wanted operator. */

@@ -135,16 +135,21 @@ final class Tracer {
     return new Candidates(Lineage.Link.SET_THE_TIMER, named ? found : List.of());
   }
 
-  /** The record that waited for a time, or else the last before it that changed the key's state. */
+  /**
+   * The records that waited for a time, last first, or else the last before it that changed the
+   * key's state.
+   */
   private IntStream writer(int at, long time) {
+    List<Integer> waited = new ArrayList<>();
     List<Integer> records = new ArrayList<>();
     for (int i = at; (i = lastChange(i, events.get(at))) >= 0; ) {
       Event event = events.get(i).event();
       if (event.kind() == Event.Kind.RECORD && Event.first(event.input()).time() <= time) {
-        records.add(Event.first(event.input()).time() == time ? 0 : records.size(), i);
+        (Event.first(event.input()).time() == time ? waited : records).add(i);
       }
     }
-    return records.stream().limit(1).mapToInt(Integer::intValue);
+    return (waited.isEmpty() ? records.stream().limit(1) : waited.stream())
+        .mapToInt(Integer::intValue);
   }
 
   private static Set<TreeJson.Timer> timers(HandledEvent event, @Nullable Cell cell) {

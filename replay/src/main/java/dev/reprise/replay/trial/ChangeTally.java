@@ -4,8 +4,10 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.reprise.replay.EventId;
+import dev.reprise.replay.OutputId;
 import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Plurals;
+import dev.reprise.replay.verify.HandledEvent;
 import dev.reprise.replay.verify.Pairing;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -27,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param thrown each exception that the code threw, which ended a task's replay
  * @param fetchedFor the id that the bundle was fetched for
  * @param focus what changes in that event, if anything does
+ * @param line what that does to the very line, if the bundle was fetched for one
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ChangeTally(
@@ -36,7 +40,28 @@ public record ChangeTally(
     List<Row> rows,
     List<String> thrown,
     @Nullable String fetchedFor,
-    @Nullable EventChange focus) {
+    @Nullable EventChange focus,
+    @Nullable Line line) {
+  public enum Line {
+    UNCHANGED,
+    CHANGED,
+    /** Its event wrote several lines to that output, and some of them change. */
+    PERHAPS_CHANGED;
+
+    private static Line of(OutputId id, HandledEvent was, EventChange change) {
+      String output = was.writes().routes().get(id.route()).target();
+      long written =
+          was.event().outputs().stream()
+              .filter(it -> was.route(it).target().equals(output))
+              .count();
+      long changed =
+          change.items().stream()
+              .filter(it -> it.of().equals(output) && it.kind() != EventChange.Kind.ADDED)
+              .count();
+      return changed == 0 ? UNCHANGED : changed >= written ? CHANGED : PERHAPS_CHANGED;
+    }
+  }
+
   private static final int THROWN_SHOWN = 5;
 
   /**
@@ -96,6 +121,7 @@ public record ChangeTally(
     private final Contents.@Nullable Focus fetchedFor;
     private final @Nullable String focusId;
     private @Nullable EventChange focus;
+    private @Nullable Line line;
     private long events;
     private long skipped;
     private long changed;
@@ -107,15 +133,18 @@ public record ChangeTally(
 
     /** Empty if the two sides' bytes differ only because a type has changed. */
     Optional<EventChange> add(Pairing.Pair pair) {
-      return Optional.ofNullable(EventChange.of(pair)).map(this::add);
+      return Optional.ofNullable(EventChange.of(pair)).map(it -> add(it, pair.was()));
     }
 
-    private synchronized EventChange add(EventChange change) {
+    private synchronized EventChange add(EventChange change, @Nullable HandledEvent was) {
       changed++;
-      focus =
-          change.presence() != EventChange.Kind.ADDED && change.id().equals(focusId)
-              ? change
-              : focus;
+      if (fetchedFor != null && was != null && change.id().equals(focusId)) {
+        focus = change;
+        line =
+            EventId.parse(fetchedFor.id()) == null
+                ? Line.of(OutputId.parse(fetchedFor.id()), was, change)
+                : null;
+      }
       for (EventChange.Item item : change.items()) {
         if (!item.of().equals(EventChange.INPUT)) {
           Map<String, Long> fields = new HashMap<>();
@@ -155,7 +184,8 @@ public record ChangeTally(
           List.copyOf(rows.values()),
           List.copyOf(thrown),
           fetchedFor == null ? null : fetchedFor.id(),
-          focus);
+          focus,
+          line);
     }
   }
 
@@ -182,7 +212,15 @@ public record ChangeTally(
     if (fetchedFor != null && (focus != null || EventId.parse(fetchedFor) == null)) {
       String finding =
           focus != null
-              ? "It changes %s, which the bundle was fetched for:"
+              ? switch (Objects.requireNonNullElse(line, Line.CHANGED)) {
+                case CHANGED -> "It changes %s, which the bundle was fetched for:";
+                case UNCHANGED ->
+                    "It does not change %s, which the bundle was fetched for, but only the event"
+                        + " that wrote it:";
+                case PERHAPS_CHANGED ->
+                    "It changes only some of the lines that were written with %s, which the bundle"
+                        + " was fetched for:";
+              }
               : skipped == 0
                   ? "It does not change %s, which the bundle was fetched for."
                   : "It is not known whether it changes %s, which the bundle was fetched for.";

@@ -11,6 +11,7 @@ import dev.reprise.replay.EventId;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.describe.Describer;
+import dev.reprise.replay.describe.Trees;
 import dev.reprise.state.Cell;
 import dev.reprise.store.manifest.Plan;
 import java.util.List;
@@ -132,8 +133,8 @@ public record HandledEvent(
         key(),
         event.kind() == Event.Kind.LINE ? null : Event.first(event.input()).time(),
         input(),
-        before == null ? null : plain(before).toString(),
-        after == null ? null : plain(after).toString(),
+        before == null ? null : Trees.print(plain(before)),
+        after == null ? null : Trees.print(plain(after)),
         lookups.stream()
             .map(it ->
                 it.question()

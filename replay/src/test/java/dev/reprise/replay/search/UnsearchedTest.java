@@ -139,4 +139,19 @@ class UnsearchedTest {
     assertThat(HeldRange.of(run.history, HOUR + 1, 4 * HOUR).isWhole()).isTrue();
     assertThat(HeldRange.of(run.history, 5 * HOUR, 6 * HOUR).isWhole()).as("to come").isTrue();
   }
+
+  @Test
+  void epochsThatExpiredBetweenAKeysEventsAreNamed(@TempDir Path own) throws Exception {
+    try (var purged = new Recording(own, 1).start(1, Recording.ALL)) {
+      for (int id = 1; id <= 4; id++) {
+        purged.feed(List.of(pay(id, "kept"))).commit();
+      }
+      purged.stop().append(new Entry.Expired(3, 3, 0));
+      var query = new KeyHistory.Query("ledger", "kept", Span.ALL, 2);
+      KeyHistory history = KeyHistory.read(purged.store, Recording.NAME, query, Progress.NONE);
+
+      assertThat(history.earlier()).isTrue();
+      assertThat(history.notes()).anyMatch(it -> it.contains("expired: epoch 3"));
+    }
+  }
 }

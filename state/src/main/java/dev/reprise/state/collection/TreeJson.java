@@ -132,7 +132,9 @@ public final class TreeJson {
         tree.root,
         new HashMap<>(parts),
         at -> {
-          if (types.areTimers() && at.key()[0] != TimerSet.BY_ID) {
+          if (types.areTimers() && at.key().length == 0) {
+            throw new Malformed("a set of timers has an entry with no key");
+          } else if (types.areTimers() && at.key()[0] != TimerSet.BY_ID) {
             return;
           }
           long past = seen[0]++ - ENTRIES_AT_AN_END;
