@@ -104,7 +104,7 @@ public final class UpgradeCheck {
 
   private static void checkEarlyDays(
       Plan.Operator was, Plan.Operator is, List<TaskSnapshot> snapshots) {
-    if (was.stateSchema() != null
+    if (!Objects.equals(was.stateSchema(), is.stateSchema())
         && watermarks(was, snapshots).anyMatch(it -> it > Long.MIN_VALUE && it < 0)
         && ZoneHistory.differBefore1970(
             StateUpgrade.parse(was.stateSchema()), StateUpgrade.parse(is.stateSchema()))) {

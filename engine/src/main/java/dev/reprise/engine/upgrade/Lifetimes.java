@@ -8,6 +8,7 @@ import dev.reprise.state.collection.TreeSchemas;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,8 @@ public final class Lifetimes {
   /** Refuses to have state begin to expire while there is no time for it to count from. */
   public static void checkAsNew(Plan.Operator was, Plan.Operator is, List<TaskSnapshot> all) {
     List<TaskSnapshot> own = all.stream().filter(it -> it.operator().equals(is.name())).toList();
-    if (of(was) == FOR_EVER
+    if (!Objects.equals(was.stateSchema(), is.stateSchema())
+        && of(was) == FOR_EVER
         && of(is) != FOR_EVER
         && own.stream().anyMatch(it -> !it.runs().isEmpty())
         && own.stream().allMatch(it -> it.watermark() == Long.MIN_VALUE)) {
