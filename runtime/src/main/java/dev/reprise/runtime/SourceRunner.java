@@ -275,7 +275,7 @@ final class SourceRunner extends TaskRunner {
       idleToRead.addAll(intake.idlePartitions());
     }
     while (!idleToRead.isEmpty()) {
-      if (read(idleToRead.remove(), limit, now)) {
+      if (read(idleToRead.remove(), limit, now) || !barriers.isEmpty()) {
         return true;
       }
     }
@@ -293,6 +293,9 @@ final class SourceRunner extends TaskRunner {
     SourceIntake.Read read = intake.read(partition, limit, now);
     long count = task.outbox().events() - before;
     intake.counted(partition, count);
+    if (count > 0 && read.status() == Source.Status.CAUGHT_UP && task.passedOverAll()) {
+      intake.passedOver(partition);
+    }
     rate.spend(count);
     schedule.read(partition, count, read.status() != Source.Status.MORE);
     lead.read(read.bytes(), task.watermark(), now, shipper.longestLingerNanos());

@@ -86,6 +86,18 @@ class IdlenessTest {
   }
 
   @Test
+  void linesThatAreNoRecordsDoNotKeepAPartitionAwake() throws Exception {
+    write("ahead", 100, 200);
+    Path blank = Files.createFile(in.resolve("blank"));
+    try (var run = new LocalPipeline(TWO_STEPS, in + "?follow=true&idle=1s").start(1)) {
+      do {
+        Files.writeString(blank, "\n", StandardOpenOption.APPEND);
+      } while (watermark(run) < 199);
+      assertThat(lines(run)).isEqualTo(101);
+    }
+  }
+
+  @Test
   void aPartitionThatWaitsForItsTurnIsNotIdle() throws Exception {
     write("slow", 1, 100);
     write("ahead", 5_000, 5_000);

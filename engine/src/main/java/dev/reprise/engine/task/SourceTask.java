@@ -55,6 +55,7 @@ public final class SourceTask implements Task {
   private final LineHandler handler;
   private final @Nullable DeadLetters deadLetters;
   private final ByteReader in = new ByteReader();
+  private final boolean timed;
   private final long watermarkDelay;
   private final @Nullable FutureTimes futureTimes;
   private long watermark;
@@ -62,6 +63,8 @@ public final class SourceTask implements Task {
 
   /** Whether lines are being handled whose times alone decide the watermark. */
   private boolean readingAlone;
+
+  private boolean sawATime;
 
   public SourceTask(Dataflow dataflow, Plan plan, LogHeader start) {
     var chain = new EmitterChain(dataflow, plan, start);
@@ -72,6 +75,7 @@ public final class SourceTask implements Task {
     this.outbox = chain.outbox;
     this.decoder = decoder(source, dataflow, start);
     var eventTime = source.eventTime();
+    this.timed = eventTime != null;
     this.watermarkDelay =
         eventTime == null
             ? 0
@@ -166,6 +170,7 @@ public final class SourceTask implements Task {
    * keeps its compiled code when something new happens to a partition.
    */
   private long handleLines(String name, LogEntry.Lines chunk, long reached) {
+    sawATime = false;
     for (long line = chunk.firstLine(); in.remaining() > 0; line++) {
       int start = in.position();
       try {
@@ -175,6 +180,7 @@ public final class SourceTask implements Task {
           checkLeap(reached, allowed);
         }
         reached = Math.max(reached, allowed);
+        sawATime |= allowed != Long.MIN_VALUE;
       } catch (AnswerPending e) {
         throw e;
       } catch (Throwable e) {
@@ -192,6 +198,11 @@ public final class SourceTask implements Task {
     if (futureTimes != null) {
       futureTimes.check(to + watermarkDelay, from == Long.MIN_VALUE ? from : from + watermarkDelay);
     }
+  }
+
+  /** Whether the last lines had no record with a time, in an input whose records have one. */
+  public boolean passedOverAll() {
+    return timed && !sawATime;
   }
 
   /** Whether this is the only partition that holds the task's watermark back. */

@@ -186,7 +186,11 @@ final class DeletedFiles {
     }
     own.remove(name);
     order.remove(name);
-    return kind == ReturnedFile.NEW ? start : was;
+    if (kind != ReturnedFile.NEW) {
+      return was;
+    }
+    forgottenGone = Math.max(forgottenGone, was.goneMillis());
+    return start;
   }
 
   /** Adds a sentence for each file that the operator should look at. */
@@ -211,7 +215,6 @@ final class DeletedFiles {
         if (!other.equals(file.name())
             && !listing.inputs.containsKey(other)
             && requireNonNull(listing.entry(other)).length() > file.offset()
-            && !source.lost.contains(file.name())
             && read.isLastIn(source.folder, other)) {
           notices.put(
               other,

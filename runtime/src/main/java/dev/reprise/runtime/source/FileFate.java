@@ -3,14 +3,19 @@ package dev.reprise.runtime.source;
 import static java.util.Objects.requireNonNull;
 
 import dev.reprise.runtime.source.FolderListing.Entry;
+import dev.reprise.store.Checked;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Works out from a listing what has become of one followed file, and throws if that is harmful. */
 final class FileFate {
+  private static final int HEAD_BYTES = 4096;
+
   private final FollowedFile file;
   private final FolderSource source;
   private final FolderListing listing;
@@ -122,6 +127,29 @@ final class FileFate {
     return file.gaveRecords()
         && file.read.offset() > file.read.from()
         && entry.length() >= file.read.offset()
+        && mayStartAlike(other)
         && file.read.startsFile(source.folder, other);
+  }
+
+  /** Thousands of files may have gone and thousands come, so no pair of them costs a read. */
+  private boolean mayStartAlike(String other) throws IOException {
+    byte[] head = listing.heads.get(other);
+    if (head == null) {
+      var start = ByteBuffer.allocate(HEAD_BYTES);
+      try {
+        int got = source.folder.read(other, 0, start);
+        head = Arrays.copyOf(start.array(), got);
+      } catch (NoSuchFileException _) {
+        head = new byte[0];
+      }
+      listing.heads.put(other, head);
+    }
+    for (FileTraits.Start start : file.read.traits().starts()) {
+      if (start.length() <= head.length
+          && Checked.crc32c(head, 0, start.length()) != start.crc32c()) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.runtime.source.FolderListing.Directory;
 import dev.reprise.runtime.source.FolderListing.Entry;
+import dev.reprise.store.Parallel;
 import dev.reprise.store.manifest.FileRead;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -263,24 +264,43 @@ final class FolderLedger {
     notices.clear();
     notices.putAll(listing.unusable);
     formerNames.learn(listing);
-    for (var each : listing.inputs.entrySet()) {
-      String name = each.getKey();
-      if (!open.containsKey(name) && owns.test(name)) {
-        try {
-          admit(name, each.getValue(), found);
-        } catch (NoSuchFileException _) {
-          // It has gone since it was listed.
-        }
+    List<String> names =
+        listing.inputs.keySet().stream()
+            .filter(it -> !open.containsKey(it) && owns.test(it))
+            .toList();
+    var ids =
+        (source.remote
+                ? Parallel.map(Thread::startVirtualThread, names, this::objectId)
+                : names.stream().map(it -> entry(it).id()).toList())
+            .iterator();
+    for (String name : names) {
+      try {
+        admit(name, entry(name), ids.next(), found);
+      } catch (NoSuchFileException _) {
+        // It has gone since it was listed.
       }
     }
     deleted.makeRoom(listing);
+    source.forgetLost(); // All that was missing has been judged by now.
     formerNames.settle(listing, deleted::has);
     deleted.addNotices(listing, notices);
     notice = notices.values().stream().findFirst().orElse(null);
     return found;
   }
 
-  private void admit(String name, Entry entry, List<FileRead> found) throws IOException {
+  private Entry entry(String name) {
+    return requireNonNull(listing.inputs.get(name));
+  }
+
+  private FileId objectId(String name) throws IOException {
+    try {
+      return source.objectId(name, entry(name).length());
+    } catch (NoSuchFileException _) {
+      return FileId.UNKNOWN; // The next listing finds it missing.
+    }
+  }
+
+  private void admit(String name, Entry entry, FileId id, List<FileRead> found) throws IOException {
     String twin = formerNames.check(name, entry, listing);
     if (twin != null) {
       notices.put(
@@ -289,7 +309,6 @@ final class FolderLedger {
               .formatted(name, source.folder.url(), twin));
       return;
     }
-    FileId id = source.remote ? source.objectId(name, entry.length()) : entry.id();
     FileRead from = deleted.startOf(name, entry);
     if (from != null) {
       ReadSoFar read = described(ReadSoFar.of(from), entry, id);

@@ -37,6 +37,9 @@ final class FolderListing {
   /** Null on S3, and if there was none, or it was swapped while it was listed. */
   @Nullable Directory directory;
 
+  /** The first bytes of the files that were compared with one that had gone. */
+  final Map<String, byte[]> heads = new HashMap<>();
+
   private @Nullable Map<Long, List<String>> byInode;
 
   @Nullable Entry entry(String name) {

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -46,6 +47,9 @@ public final class FolderSource implements Source {
   /** Not for followed files, each read of which must show what has the name now. */
   final @Nullable OpenFiles open;
 
+  /**
+   * The files that the operator has given up. A followed folder's names come back, so they lapse.
+   */
   final Set<String> lost;
 
   /** For each file whose records wait, a sentence that says why. */
@@ -70,12 +74,17 @@ public final class FolderSource implements Source {
       Predicate<String> isInput,
       @Nullable Encoding encoding) {
     this.lister = new FolderLister(folder, isInput);
-    this.lost = lost;
+    this.lost = new HashSet<>(lost);
     this.encoding = encoding;
     this.folder = folder;
     this.follow = follow;
     this.remote = !(folder instanceof DirectoryStore);
     this.open = !follow && folder instanceof DirectoryStore local ? new OpenFiles(local) : null;
+  }
+
+  /** Says that the files which were given up have been gone on without, in an earlier commit. */
+  public void forgetLost() {
+    lost.clear();
   }
 
   /** A task that follows the folder calls this before it opens a file. */

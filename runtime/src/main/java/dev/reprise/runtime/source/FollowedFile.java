@@ -32,6 +32,10 @@ final class FollowedFile extends FileReader {
   private static final int BINARY_START_BYTES = 4096;
 
   private final FolderLedger ledger;
+
+  /** Where the rest of a line may be passed over, by the operator's word, or -1. */
+  private final long givenUpAt;
+
   volatile boolean gone;
 
   /** How the file was last listed, and in which of the ledger's rounds. */
@@ -41,6 +45,7 @@ final class FollowedFile extends FileReader {
 
   private long grewAt = System.nanoTime();
   private long lookedAt;
+  private boolean passingOver;
 
   /** When the file last gave a record, or had no part of one left. */
   private long wholeAt = System.nanoTime();
@@ -48,6 +53,7 @@ final class FollowedFile extends FileReader {
   FollowedFile(FolderSource source, FolderLedger ledger, String name, Cursor from) {
     super(source, name, from);
     this.ledger = ledger;
+    this.givenUpAt = source.lost.contains(name) ? from.offset() : -1;
   }
 
   FileId id() {
@@ -139,11 +145,14 @@ final class FollowedFile extends FileReader {
   /** A later version of an object must end the line that was its last, and not continue it. */
   private int passEndOfLine(byte[] buffer, int got) throws IOException {
     int end = endOfLines(buffer, got, 1);
-    if (end != (buffer[START] == '\r' ? 2 : 1) && !(got == 1 && buffer[START] == '\r')) {
-      source.goOnWithout(
+    boolean ends = end == (buffer[START] == '\r' ? 2 : 1) || (got == 1 && buffer[START] == '\r');
+    passingOver |= read.offset() == givenUpAt;
+    if (!ends && !passingOver) {
+      throw source.missing(
           name,
           "has changed: line %d was its last and was read, and now goes on".formatted(linesRead));
     }
+    passingOver &= end == 0;
     read = read.plus(buffer, START, end > 0 ? end : got);
     return end > 0 ? end : got;
   }

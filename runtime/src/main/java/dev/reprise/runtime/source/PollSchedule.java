@@ -11,12 +11,21 @@ public final class PollSchedule {
   private static final long SHORTEST_PAUSE_NANOS = 2_000_000;
   private static final long LONGEST_PAUSE_NANOS = 100_000_000;
 
-  /** One partition's backlog must not keep the others from being looked at again. */
+  /**
+   * One partition's backlog must not keep the others from being looked at again, nor they keep it
+   * from its turn. So a sweep starts again after this long, or twice as long as they took.
+   */
   private static final long LONGEST_SWEEP_NANOS = 10_000_000;
 
   private final BitSet done = new BitSet();
   private long pauseNanos = SHORTEST_PAUSE_NANOS;
   private long startedAt;
+  private long askedAt;
+
+  /** How long the sweep's reads that finished a partition took. */
+  private long finishingNanos;
+
+  private boolean justFinished;
   private long lines;
   private boolean ended = true;
   private boolean started;
@@ -27,8 +36,15 @@ public final class PollSchedule {
 
   /** Starts a sweep if one is due. Returns 0 during a sweep, or the nanoseconds until the next. */
   public long waitNanos(long now) {
-    if (now - startedAt >= (ended ? pauseNanos : LONGEST_SWEEP_NANOS)) {
+    if (justFinished) {
+      finishingNanos += now - askedAt;
+      justFinished = false;
+    }
+    askedAt = now;
+    long longest = Math.max(LONGEST_SWEEP_NANOS, 2 * finishingNanos);
+    if (now - startedAt >= (ended ? pauseNanos : longest)) {
       done.clear();
+      finishingNanos = 0;
       startedAt = now;
       ended = false;
       started = true;
@@ -51,6 +67,7 @@ public final class PollSchedule {
   public void read(int partition, long count, boolean toItsEnd) {
     lines += count;
     done.set(partition, toItsEnd);
+    justFinished |= toItsEnd;
   }
 
   /** Ends the sweep, and returns the nanoseconds to wait, which are at least 1. */

@@ -19,7 +19,7 @@ public final class RateLimit {
     if (nanosALine == 0) {
       return Integer.MAX_VALUE;
     }
-    nextNanos = Math.max(nextNanos, (double) (now - origin - CATCH_UP_NANOS));
+    nextNanos = Math.max(nextNanos, now - origin - Math.max(CATCH_UP_NANOS, 1.5 * nanosALine));
     double due = now - origin - nextNanos;
     return due < Math.max(STEP_NANOS, nanosALine) ? 0 : (int) (due / nanosALine);
   }

@@ -9,6 +9,7 @@ import dev.reprise.store.manifest.Layout;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -58,20 +59,36 @@ public final class SeenFiles {
 
   /** Reads the notes that came after a commit, which was by that attempt and before that epoch. */
   public void recall(Store store, String pipeline, long attempt, long epoch) throws IOException {
+    for (FileRead file : since(store, pipeline, attempt, epoch, input, folder)) {
+      expect(file);
+      noted.merge(file.name(), file.offset() > 0, Boolean::logicalOr);
+    }
+  }
+
+  /** What those notes say of one input. */
+  static List<FileRead> since(
+      Store store, String pipeline, long attempt, long epoch, String input, String folder)
+      throws IOException {
+    List<FileRead> files = new ArrayList<>();
     for (Store.Listed object :
         store.list(Layout.data(pipeline), Layout.data(pipeline, attempt, epoch))) {
       if (Layout.parseData(object.name()).filter(it -> it.kind() == Layout.Kind.SEEN).isEmpty()) {
         continue;
       }
-      Note note = Json.parse(store.read(object.name()), Note.class);
+      Note note;
+      try {
+        note = Json.parse(store.read(object.name()), Note.class);
+      } catch (NoSuchFileException _) {
+        continue; // A later commit covers it.
+      }
       // Until an input has been committed, an upgrade may give it another folder.
-      boolean ours =
-          note.input.equals(input) && (note.folder == null || note.folder.equals(folder));
-      for (Sighting each : ours ? note.sightings : List.<Sighting>of()) {
-        expect(new FileRead(each.file, each.reached.offset(), each.reached.note(), 0, 0));
-        noted.merge(each.file, each.reached.offset() > 0, Boolean::logicalOr);
+      if (note.input.equals(input) && (note.folder == null || note.folder.equals(folder))) {
+        for (Sighting each : note.sightings) {
+          files.add(new FileRead(each.file, each.reached.offset(), each.reached.note(), 0, 0));
+        }
       }
     }
+    return files;
   }
 
   /** The file must still have what was read of it. */

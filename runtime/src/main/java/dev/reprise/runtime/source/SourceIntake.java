@@ -48,6 +48,11 @@ public final class SourceIntake {
 
     long quietSince = NEVER;
 
+    /** Those two as they were before the last read. */
+    long patienceBefore;
+
+    long quietSinceBefore;
+
     Lane(int number, String name, Source.Reader reader) {
       this.number = number;
       this.name = name;
@@ -282,6 +287,8 @@ public final class SourceIntake {
     long offset = lane.reader.cursor().offset();
     Status status = lane.reader.read(limit, chunk.reset(lane.lines));
     Bytes lines = chunk.lines();
+    lane.patienceBefore = lane.patience;
+    lane.quietSinceBefore = lane.quietSince;
     boolean quiet = status != Status.MORE && status != Status.WAITING && lines.length() == 0;
     if (!quiet) {
       if (lane.idle) {
@@ -304,6 +311,15 @@ public final class SourceIntake {
       pass(lane, offset, then, chunk.context(), lines);
     }
     return new Read(lines.length(), status);
+  }
+
+  /** Says that the last read caught up and gave no record, only such things as tombstones. */
+  public void passedOver(int partition) {
+    Lane lane = lanes.get(partition);
+    if (lane != null) {
+      lane.patience = lane.patienceBefore;
+      lane.quietSince = lane.quietSinceBefore;
+    }
   }
 
   /** Counts the records that the last read gave. */

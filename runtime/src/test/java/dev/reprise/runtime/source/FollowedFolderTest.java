@@ -125,6 +125,19 @@ class FollowedFolderTest {
   }
 
   @Test
+  void aFileThatWasGivenUpIsNotTheNextOfItsName() throws IOException {
+    Path file = Files.write(in.resolve("a"), lines(0, 3));
+    run.start(1).commit();
+    Files.delete(file);
+    run.url += "&lost=a";
+    run.start(1).commit();
+    Files.write(file, lines(3, 3));
+    run.commit();
+    Files.delete(file);
+    assertThatThrownBy(run::commit).hasMessageContaining("deleted before all of it");
+  }
+
+  @Test
   void aMountThatIsMissingAtARestartIsWaitedFor() throws IOException {
     Files.write(in.resolve("a"), lines(0, 3));
     run.start(1).readAll().commit();

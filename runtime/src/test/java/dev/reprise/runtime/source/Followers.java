@@ -37,7 +37,8 @@ final class Followers implements AutoCloseable {
   /** Stands for the folder if it is set. */
   Supplier<Store> objects;
 
-  private final Store store = new MemoryStore();
+  final Store store = new MemoryStore();
+  Plan plan;
   private long attempt;
   private long committedAttempt;
   private long epoch = 1;
@@ -51,7 +52,7 @@ final class Followers implements AutoCloseable {
   Followers start(int parallelism) throws IOException {
     close();
     attempt++;
-    Plan plan =
+    plan =
         Dataflow.of(it -> it.read("in", Long.class).untimed().writeTo("out"), Map.of())
             .plan(parallelism, Map.of("in", List.of()));
     for (Plan.Task self : plan.tasks()) {
@@ -180,7 +181,7 @@ final class Followers implements AutoCloseable {
         seen.endEpoch();
         List<Position> at = intake.withCursors(List.copyOf(positions.values()));
         snapshot =
-            new TaskSnapshot("in", index, 0, at, List.of(), List.of(), 0, 0, false)
+            new TaskSnapshot("in", index, 0, at, List.of(), List.of(), output.size(), 0, false)
                 .withFiles(intake.deletedFiles(), List.of());
         closed = output;
         output = new ArrayList<>();

@@ -32,6 +32,19 @@ class PollScheduleTest {
   }
 
   @Test
+  void slowReadsOfCaughtUpPartitionsLeaveABacklogItsTurn() {
+    for (int partition = 0; partition < 3; partition++, now += 15 * MILLI) {
+      assertThat(schedule.waitNanos(now)).isZero();
+      schedule.read(partition, 0, true);
+    }
+    assertThat(schedule.waitNanos(now)).isZero();
+    assertThat(schedule.isDone(0)).isTrue();
+    schedule.read(3, 400, false);
+    assertThat(schedule.waitNanos(2 * now)).isZero();
+    assertThat(schedule.isDone(0)).isFalse();
+  }
+
+  @Test
   void oneFilesBacklogDoesNotHideAnotherFilesNewLines() {
     assertThat(schedule.waitNanos(0)).isZero();
     schedule.read(0, 5, true);
