@@ -24,8 +24,10 @@
     <module>formats</module>
     <module>state</module>
     <module>capture</module>
+    <module>effects</module>
     <module>engine</module>
     <module>runtime</module>
+    <module>bundle</module>
     <module>replay</module>
     <module>history</module>
     <module>junit</module>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.reprise</groupId>
-      <artifactId>reprise-capture</artifactId>
+      <artifactId>reprise-effects</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

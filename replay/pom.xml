@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.reprise</groupId>
-      <artifactId>reprise-runtime</artifactId>
+      <artifactId>reprise-bundle</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -26,6 +26,10 @@ class LayeringTest {
           "api", "store", "types", "data", "formats", "state", "capture", "engine", "runtime",
           "replay", "history", "junit", "s3", "kafka", "cluster", "console", "cli");
 
+  /** Two more modules hold the lower packages of the engine and of replay. */
+  static final List<String> FOLDERS =
+      Stream.concat(MODULES.stream(), Stream.of("effects", "bundle")).toList();
+
   private static final JavaClasses PRODUCT =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -61,7 +65,7 @@ class LayeringTest {
   }
 
   @ParameterizedTest
-  @FieldSource("MODULES")
+  @FieldSource("FOLDERS")
   void aModuleIsSmallAndItsPackagesAreDescribed(String module) throws IOException {
     List<Path> sources;
     try (Stream<Path> files = Files.walk(Path.of("..", module, "src/main/java"))) {
