@@ -1,9 +1,9 @@
 # Upgrades that misread state were accepted
 
 This also covers `rare-keys-pass-upgrade`, `changed-aggregate-mixes-totals`, `widening-rounds-state`, `upgrade-merges-map-keys`,
-`upgrade-without-timer-function` and `spreading-keys-upgrade-refused`.
+`upgrade-without-timer-function`, `class-state-hides-missing-timer-function`, `swapped-connect-misreads-waiting-records`, `swapped-self-join-is-accepted` and `spreading-keys-upgrade-refused`.
 
-**Found by** the project's own documents (`known/`), which admitted the first four, and by the independent check of operators (`operators/`), a model.
+**Found by** the project's own documents (`known/`), which admitted the first four, and by the independent checks of operators (`operators/`), timers (`timers/`) and the core (`t-core`), all models.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -13,11 +13,12 @@ This also covers `rare-keys-pass-upgrade`, `changed-aggregate-mixes-totals`, `wi
 | `long` became `float`, and 123456789 became 123456792. | Every widening counted as exact. | One that rounds needs `--keep-state`. |
 | A map's keys lost a field, and the new version never started. | The clash was found only as a value was converted. | It is refused by type. |
 | New code had no timer function, and crashed on an old timer. | Nothing looked. | It needs `--keep-state`. |
+| The sides of `connect` before `inTimeOrder`, or of a flow joined with itself, were swapped, and waiting records were misread. | Sides were compared only for joins, and apart from their keys. | Pairs of side and key are compared, wherever records wait with their side. |
 | A change of `spreading`'s keys was refused. | Hot keys and the others counted as those of two operators. | They are compared as one's. |
 
 The new refusals are asked only of new code, so upgrades that were made still replay.
 
-**Tests.** In the test kit's `UpgradeTest`: `aSumThatBecomesACountIsRefused`, `aWideningThatRoundsIsRefusedUnlessTheStateIsKept`, `aChangeThatCouldMakeTwoKeysOfAMapEqualIsRefused` and
+**Tests.** In the test kit's `UpgradeTest`: `sidesThatEachEventReachesMayNotChangePlacesWhileRecordsWait`, `aSumThatBecomesACountIsRefused`, `aWideningThatRoundsIsRefusedUnlessTheStateIsKept`, `aChangeThatCouldMakeTwoKeysOfAMapEqualIsRefused` and
 `theTimerFunctionStaysWhileTimersMayBeSet`. In the cluster, `UntriedUpgradeTest`. Three older tests demanded the acceptances, and now demand the refusals.
 
 **What failed on the way.** We thought of sparing parameters that `define` never reads, but a function may read them later. Refusing whenever the captures outlast the time

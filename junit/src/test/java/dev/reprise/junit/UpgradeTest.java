@@ -374,6 +374,30 @@ class UpgradeTest {
     refusesOnceItHasState(joining(0), joining(1), "left and right");
   }
 
+  private static Supplier<PipelineDefinition> meetingItself(boolean joins, boolean swapped) {
+    return () ->
+        pipeline -> {
+          var all = pipeline.read("in", Event.class).eventTime(Event::ts, ofMillis(99));
+          var sides = List.of(all.keyBy(Event::key), all.keyBy(it -> "n" + it.n()));
+          var left = sides.get(swapped ? 1 : 0);
+          var right = sides.get(swapped ? 0 : 1);
+          var _ =
+              joins
+                  ? left.join(right, ofMillis(-9), ofMillis(9))
+                      .inner("op", Long.class, (_, _) -> 0L)
+                  : left.connect(right)
+                      .inTimeOrder("late")
+                      .process("op", Long.class, Long.class, (_, _, _) -> {});
+        };
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void sidesThatEachEventReachesMayNotChangePlacesWhileRecordsWait(boolean joins) {
+    refusesOnceItHasState(
+        meetingItself(joins, false), meetingItself(joins, true), "left and right");
+  }
+
   @Test
   void aDroppedOperatorStartsAfreshUnderItsNewName() {
     try (var test = TestPipeline.of(summing("sum", it -> it))) {

@@ -72,7 +72,7 @@ public final class DryRun {
   /** The keys that each event gave. */
   final Map<Sending, List<Bytes>> keys = new LinkedHashMap<>();
 
-  /** The sides of a join that each event sent records to. */
+  /** The side and then the key of each record that an event sent to be held with its side. */
   final Map<Sending, List<Bytes>> sides = new LinkedHashMap<>();
 
   /** For each aggregate, by name, the total that it gave for each pair of records. */
@@ -223,14 +223,22 @@ public final class DryRun {
         var sending = new Sending(event, window == null ? to.target() : window);
         keys.computeIfAbsent(sending, _ -> new ArrayList<>())
             .add(window == null ? key : ownKey(key, window));
-        if (dataflow.stage(to.target()).logic() instanceof Joined) {
-          sides
-              .computeIfAbsent(sending, _ -> new ArrayList<>())
-              .add(new Bytes(sent, all.valueOffset(), all.valueOffset() + 1));
+        if (holdsSides(dataflow.stage(to.target()).logic())) {
+          var both = new ByteWriter();
+          both.writeByte(sent[all.valueOffset()]);
+          both.write(sent, all.keyOffset(), all.keyLength());
+          sides.computeIfAbsent(sending, _ -> new ArrayList<>()).add(Bytes.of(both));
         }
       }
     }
     forgetOutputs(outbox);
+  }
+
+  private static boolean holdsSides(Logic logic) {
+    return logic instanceof Joined
+        || (logic instanceof Logic.Processed<?, ?, ?, ?> ordered
+            && ordered.outOfOrder() != null
+            && ordered.input() instanceof CarriedType.Two);
   }
 
   /** The window whose hot keys this operator adds up, or null if it is no such operator. */
