@@ -89,17 +89,6 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     RecordedDefaults.leaveAlone();
-    // A task's own lack of heap only fails its pipeline. Without one of its threads, a node is
-    // unfit.
-    Thread.setDefaultUncaughtExceptionHandler((thread, thrown) -> {
-      try {
-        thrown.printStackTrace();
-      } finally {
-        if (thrown instanceof OutOfMemoryError && !thread.isVirtual()) {
-          Runtime.getRuntime().halt(Exit.FAILED);
-        }
-      }
-    });
     var options =
         new Node.Options(
             store.url(),
@@ -109,17 +98,24 @@ final class NodeCommand implements Callable<Integer> {
             limits.memoryBytes(),
             limits.diskBytes(),
             limits.logDiskBytes());
+    var revival = new Revival();
+    while (run(options, revival)) {}
+    return Exit.OK;
+  }
+
+  /** Returns whether another node is to take this one's place. */
+  private boolean run(Node.Options options, Revival revival)
+      throws IOException, InterruptedException {
     try (var console = new Console(store.url());
         var audit =
             new BackgroundAudit(
                 auditEvery, new SampleProcess(store.url(), dir), new OwnLoad()::busy);
         Node node = Node.start(options, Tunnel.from(console, new TrialProcess(dir)), audit);
         var _ = metrics == null ? null : serve(console, address("--metrics", metrics))) {
-      Runtime.getRuntime().addShutdownHook(new Thread(node::drainAndClose));
+      revival.watch(node);
       Files.writeString(new LocalNode(dir).addressFile(), node.member().address() + "\n");
-      node.awaitStop();
+      return revival.outlives(node);
     }
-    return Exit.OK;
   }
 
   private WebServer serve(Console console, InetSocketAddress address) throws IOException {

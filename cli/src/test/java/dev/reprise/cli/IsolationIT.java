@@ -20,11 +20,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Two nodes of one core and a small heap, and a well-behaved pipeline that runs on both. */
@@ -103,6 +105,41 @@ class IsolationIT {
       goesOn();
     }
     assertThat(client.nodes()).isEqualTo(nodes);
+  }
+
+  @Test
+  void noRecordEndsANodeAndEachCrashIsReported() throws Exception {
+    var problems =
+        Map.of(
+            "exit", "called exit(1)",
+            "halt", "called exit(1)",
+            "nameless", "Unruly$Odd",
+            "unprintable", "wrapped",
+            "wordy", "wordy xxx");
+    for (String bug : new TreeSet<>(problems.keySet())) {
+      submit(bug, 1, 100, "out");
+      awaitProblem(bug, problems.get(bug));
+      await(bug, status -> status.crash() != null && status.crash().evidence() != null);
+      client.cancel(bug);
+    }
+    submit("thread", 2, 100, "out");
+    await("thread", status -> status.sourceRecords() > 100);
+
+    assertThat(logs()).contains("OutOfMemoryError");
+    assertThat(goesOn().attempt()).isOne();
+    assertThat(client.nodes()).isEqualTo(nodes);
+  }
+
+  @Test
+  @Timeout(180)
+  void aNodeWhoseOwnThreadRunsOutOfHeapIsReplacedWithinItsProcess() throws Exception {
+    submit("starve", 1, 100, "out");
+
+    while (nodes.containsAll(client.nodes())) {
+      goesOn();
+    }
+    goesOn();
+    assertThat(logs()).contains("Starting afresh");
   }
 
   @Test

@@ -9,6 +9,8 @@ import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.capture.recorder.LogWriter;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.host.Threads;
+import dev.reprise.data.host.Thrown;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineChoice;
 import dev.reprise.engine.output.Outbox;
@@ -36,6 +38,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +55,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private static final long TURN_NANOS = 2_000_000;
   private static final long BUSY_AFTER_NANOS = 20_000_000;
   private static final long IDLE = Long.MIN_VALUE;
+  private static final Executor INTERRUPTERS =
+      Executors.newCachedThreadPool(Threads.shared("reprise-interrupt"));
 
   final RunningTasks owner;
   final Plan.Task self;
@@ -78,6 +85,9 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private boolean drained;
   private final long restoredLastWatermark;
   private final long droppedBefore;
+
+  /** Stopping a task breaks its snapshot, which must not hide why it stopped. */
+  private final AtomicBoolean reported = new AtomicBoolean();
 
   TaskRunner(RunningTasks owner, Plan.Task self) {
     this.owner = owner;
@@ -384,8 +394,20 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     if (owner.closed()) {
       return;
     }
+    reported.set(true);
     Throwable thrown = failure.thrown();
-    LOG.warn("{} failed on {}", thread.getName(), failure.event(), thrown);
+    CompletableFuture<StoredObject> saved;
+    try {
+      LOG.warn("{} failed on {}", thread.getName(), failure.event(), Thrown.printable(thrown));
+      saved = saveEvidence(failure);
+    } catch (Throwable e) {
+      saved = CompletableFuture.failedFuture(e);
+    }
+    var _ = saved.whenComplete((stored, _) -> report(epoch, thrown, failure.event(), stored));
+  }
+
+  private CompletableFuture<StoredObject> saveEvidence(EventFailed failure) {
+    Throwable thrown = failure.thrown();
     var cause = new ByteWriter();
     new LogEncoder(cause::write).append(failure.alone());
     Cell before = failure.before();
@@ -403,21 +425,20 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
             before == null ? List.of() : before.parts(),
             task instanceof KeyedTask keyed ? keyed.tables().cells() : List.of(),
             thrown.getClass().getName(),
-            thrown.getMessage(),
+            Thrown.message(thrown),
             event,
             told.encode().toArray());
     ByteBuffer evidence = ByteBuffer.wrap(Json.bytes(crash));
-    var _ =
-        owner
-            .uploads
-            .put(Uploads.Priority.CHECKPOINT, objectName(Layout.Kind.CRASH), evidence)
-            .whenComplete((stored, _) -> report(epoch, thrown, failure.event(), stored));
+    return owner.uploads.put(Uploads.Priority.CHECKPOINT, objectName(Layout.Kind.CRASH), evidence);
   }
 
   private @Nullable Void failed(long inEpoch, Throwable thrown) {
-    if (!owner.closed()) {
-      LOG.warn("{} failed", thread.getName(), thrown);
-      report(inEpoch, thrown, null, null);
+    if (!owner.closed() && !reported.getAndSet(true)) {
+      try {
+        LOG.warn("{} failed", thread.getName(), Thrown.printable(thrown));
+      } finally {
+        report(inEpoch, thrown, null, null);
+      }
     }
     return null;
   }
@@ -426,7 +447,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       long inEpoch, Throwable thrown, @Nullable String event, @Nullable StoredObject crash) {
     owner.report(
         new Report.Failed(
-            inEpoch, self.operator().name(), self.index(), thrown.toString(), event, crash));
+            inEpoch, self.operator().name(), self.index(), Thrown.describe(thrown), event, crash));
   }
 
   /** Credit only comes back for batches that were sent, so the shipper exists by then. */
@@ -467,8 +488,9 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     LockSupport.unpark(thread);
   }
 
+  /** Interrupting closes any channel that the task is reading, which waits for that read. */
   final void interrupt() {
-    thread.interrupt();
+    INTERRUPTERS.execute(thread::interrupt);
   }
 
   final void join() {

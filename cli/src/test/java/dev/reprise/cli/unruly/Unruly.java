@@ -5,9 +5,12 @@ import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Connector;
 import dev.reprise.api.connect.Sink;
+import java.io.File;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 
 /** Counts words, with the bug that {@code --set bug=} names. As a connector, it never answers. */
 public final class Unruly implements PipelineDefinition, Connector {
@@ -16,6 +19,20 @@ public final class Unruly implements PipelineDefinition, Connector {
   record Word(String word) {}
 
   record Count(String word, long n) {}
+
+  @SuppressWarnings({"serial", "OverrideThrowableToString"})
+  static final class Odd extends RuntimeException {
+    private final Supplier<String> text;
+
+    Odd(Supplier<String> text) {
+      this.text = text;
+    }
+
+    @Override
+    public String toString() {
+      return text.get();
+    }
+  }
 
   @Override
   public void define(Pipeline pipeline) {
@@ -52,6 +69,18 @@ public final class Unruly implements PipelineDefinition, Connector {
           n = n * 3 | 1;
         }
       }
+      case "exit" -> System.exit(1);
+      case "halt" -> ((IntConsumer) Runtime.getRuntime()::halt).accept(1);
+      case "nameless" -> throw new Odd(() -> null);
+      case "unprintable" ->
+          throw new IllegalStateException("wrapped", new Odd(() -> HOARD.getFirst() + ""));
+      case "wordy" -> throw new IllegalStateException("wordy " + "x".repeat(21 << 20));
+      case "thread" -> {
+        if (n == 1) {
+          Thread.ofPlatform().daemon().start(() -> HOARD.add(new long[1 << 30]));
+        }
+      }
+      case "starve" -> starveTheNodeOnce();
       case "throw" -> throw new ArithmeticException("no estimate");
       case "hoard" -> {
         while (HOARD.add(new long[1_000])) {}
@@ -59,6 +88,16 @@ public final class Unruly implements PipelineDefinition, Connector {
       case "leak" -> HOARD.add(new long[100_000]);
       case "giant" -> HOARD.add(new long[1 << 30]);
       default -> {}
+    }
+  }
+
+  /** A real lack of heap strikes any thread, after a time that nothing bounds. */
+  private static void starveTheNodeOnce() {
+    if (new File("starved").mkdir()) {
+      Thread.getAllStackTraces().keySet().stream()
+          .filter(it -> it.getName().startsWith("reprise-control"))
+          .forEach(
+              it -> it.getUncaughtExceptionHandler().uncaughtException(it, new OutOfMemoryError()));
     }
   }
 

@@ -19,6 +19,7 @@ import dev.reprise.store.manifest.Fence;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -92,7 +93,7 @@ public final class ControlPlane {
       case ControlMessage.ToLeader news -> {
         Leader leader = leaders.get(news.pipeline());
         if (leader != null) {
-          leader.receive(from, news);
+          guard(news.pipeline(), () -> leader.receive(from, news));
         }
       }
       case ControlMessage.LogsHeld offer -> pass(from, offer);
@@ -107,7 +108,7 @@ public final class ControlPlane {
   private void pass(Member from, ControlMessage.LogsHeld offer) {
     Leader leader = leaders.get(offer.pipeline());
     if (leader != null && !leader.stopped()) {
-      leader.offered(offer);
+      guard(offer.pipeline(), () -> leader.offered(offer));
     } else if (controller != null && from.equals(offer.holder())) {
       Member elsewhere = controller.leaderOf(offer.pipeline());
       if (elsewhere != null && !elsewhere.equals(context.self)) {
@@ -121,7 +122,7 @@ public final class ControlPlane {
     if (stopped) {
       return;
     }
-    leaders.values().forEach(leader -> leader.disconnected(peer));
+    leaders.forEach((name, leader) -> guard(name, () -> leader.disconnected(peer)));
     workers.disconnected(peer);
     context.errands.disconnected(peer);
     election.disconnected(peer);
@@ -180,7 +181,7 @@ public final class ControlPlane {
     if (controller != null) {
       controller.tick();
     }
-    leaders.values().forEach(Leader::tick);
+    leaders.forEach((name, leader) -> guard(name, leader::tick));
     workers.tick();
     heldLogs.tick();
     errands.tick();
@@ -289,7 +290,17 @@ public final class ControlPlane {
     }
     var leader = new Leader(context, pipeline, fence);
     leaders.put(pipeline, leader);
-    leader.tick();
+    guard(pipeline, leader::tick);
+  }
+
+  /** A leader's state is its own, so one that throws is replaced and the others go on. */
+  private void guard(String pipeline, Runnable call) {
+    try {
+      call.run();
+    } catch (RuntimeException e) {
+      context.env.leaderFailed(pipeline, e);
+      Objects.requireNonNull(leaders.get(pipeline)).stop();
+    }
   }
 
   private void dispatch() {
@@ -304,7 +315,7 @@ public final class ControlPlane {
       if (why != null) {
         reply = new Reply.Refused(why);
       } else if (leader != null && !leader.stopped()) {
-        leader.ask(question);
+        guard(request.pipeline(), () -> leader.ask(question));
         return true;
       } else if (controller != null && controller.ready()) {
         reply = controller.route(request, question.askedAt());

@@ -8,6 +8,7 @@ import dev.reprise.cluster.protocol.ControlMessage;
 import dev.reprise.cluster.protocol.ControlMessage.Deploy;
 import dev.reprise.cluster.protocol.ControlMessage.Steer;
 import dev.reprise.cluster.protocol.Member;
+import dev.reprise.data.host.Thrown;
 import dev.reprise.runtime.Deployment;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Report;
@@ -177,8 +178,8 @@ final class Workers {
             abandon(share, String.valueOf(failure.getMessage()), null);
           } else if (share.current()) {
             context.trouble();
-            LOG.warn("Can't deploy {}", share.pipeline, failure);
-            abandon(share, "can't deploy it: " + failure, null);
+            LOG.warn("Can't deploy {}", share.pipeline, Thrown.printable(failure));
+            abandon(share, "can't deploy it: " + Thrown.describe(failure), null);
           }
         });
   }

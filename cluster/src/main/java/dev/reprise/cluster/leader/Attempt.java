@@ -63,7 +63,6 @@ final class Attempt {
     }
   }
 
-  private static final int LONGEST_TEXT = 4_000;
   private static final long STUCK_MILLIS = 5_000;
   private static final String STOPPED = "it was stopped";
 
@@ -424,7 +423,7 @@ final class Attempt {
   }
 
   private Outcome outcome(Report.Failed failed) {
-    String exception = clip(failed.exception());
+    String exception = failed.exception();
     String why =
         "%s[%d] failed: %s"
             .formatted(failed.operator(), failed.task(), exception.lines().findFirst().orElse(""));
@@ -439,7 +438,7 @@ final class Attempt {
             failed.operator(),
             failed.task(),
             exception,
-            failed.event() == null ? null : clip(failed.event()),
+            failed.event(),
             failed.crash());
     return new Outcome(why, true, crash);
   }
@@ -453,9 +452,5 @@ final class Attempt {
 
   private void fail(String why) {
     close(Outcome.failed(why));
-  }
-
-  private static String clip(String text) {
-    return text.length() <= LONGEST_TEXT ? text : text.substring(0, LONGEST_TEXT) + "...";
   }
 }

@@ -26,6 +26,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -66,9 +67,14 @@ public final class Transport implements AutoCloseable {
   public Transport(Secret secret, int threads, Listener listener) {
     this.secret = secret;
     this.listener = listener;
-    this.loops =
-        new MultiThreadIoEventLoopGroup(
-            threads, new DefaultThreadFactory("reprise-net", true), NioIoHandler.newFactory());
+    var netty = new DefaultThreadFactory("reprise-net", true);
+    ThreadFactory vital =
+        work -> {
+          Thread thread = netty.newThread(work);
+          thread.setUncaughtExceptionHandler(Threads.VITAL);
+          return thread;
+        };
+    this.loops = new MultiThreadIoEventLoopGroup(threads, vital, NioIoHandler.newFactory());
   }
 
   /** This process, which counts as a client until it listens. */

@@ -55,6 +55,9 @@ final class ControlThread implements Executor, AutoCloseable {
     try {
       action.run();
     } catch (RuntimeException | Error e) {
+      if (e instanceof OutOfMemoryError) {
+        Threads.outOfMemory();
+      }
       executor.shutdownNow();
       onCrash.accept(e);
     }

@@ -127,10 +127,18 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
       tell(plane -> plane.receive(to, message));
     } else if (message
         instanceof ControlMessage.Deploy(var name, var attempt, var share, var seating)) {
-      transport.send(
-          to, Messages.encode(new ControlMessage.Deploy(name, attempt, share.lean(), seating)));
+      transmit(to, new ControlMessage.Deploy(name, attempt, share.lean(), seating));
     } else {
+      transmit(to, message);
+    }
+  }
+
+  /** Any message may be lost, so one that can't be sent costs an attempt, and not the node. */
+  private void transmit(Member to, ControlMessage message) {
+    try {
       transport.send(to, Messages.encode(message));
+    } catch (IllegalArgumentException e) {
+      LOG.error("Dropped a {} for {}: {}", message.getClass().getSimpleName(), to, e.getMessage());
     }
   }
 
@@ -177,6 +185,11 @@ final class LiveEnvironment implements Environment, Transport.Listener, AutoClos
         news.accept(plane);
       }
     });
+  }
+
+  @Override
+  public void leaderFailed(String pipeline, RuntimeException defect) {
+    LOG.error("The leader of {} failed, and gives it up", pipeline, defect);
   }
 
   @Override

@@ -39,6 +39,9 @@ public interface Environment {
    */
   void send(Member to, ControlMessage message);
 
+  /** A leader has thrown, and is about to be stopped. The other pipelines here go on. */
+  void leaderFailed(String pipeline, RuntimeException defect);
+
   /** Stops this node for good. {@code why} is for the user. */
   void quit(String why);
 

@@ -89,6 +89,11 @@ final class SimulatedNode extends Host implements Environment {
   }
 
   @Override
+  public void leaderFailed(String pipeline, RuntimeException defect) {
+    throw defect;
+  }
+
+  @Override
   public void quit(String why) {
     throw new Violation("a node of the shared store never quits", why);
   }

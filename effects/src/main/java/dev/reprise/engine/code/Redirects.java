@@ -51,6 +51,7 @@ public final class Redirects {
     zonesAndLocales();
     calendars();
     compartment();
+    add("lang/System lang/Runtime", "exit halt", "I", to("exit"));
     Redirect portable = in(ClassDesc.of(PortableMath.class.getName()), null);
     Redirect strict = in(ClassDesc.of(StrictMath.class.getName()), null);
     add("lang/Math", "sin cos tan sinh tanh exp log log10 cbrt", "D", portable);

@@ -27,6 +27,23 @@ import java.util.random.RandomGenerator;
 public final class Redirected {
   private Redirected() {}
 
+  /** An error, so that code which catches its own exceptions does not run on past the call. */
+  public static final class Exit extends Error {
+    private static final long serialVersionUID = 1;
+
+    Exit(int status) {
+      super("the code called exit(" + status + "), but other pipelines share this process");
+    }
+  }
+
+  public static void exit(int status) {
+    throw new Exit(status);
+  }
+
+  public static void exit(Runtime runtime, int status) {
+    exit(status);
+  }
+
   public static long currentTimeMillis() {
     Outside outside = Outside.current();
     return outside == null ? System.currentTimeMillis() : outside.now();

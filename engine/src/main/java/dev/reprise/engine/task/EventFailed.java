@@ -1,6 +1,7 @@
 package dev.reprise.engine.task;
 
 import dev.reprise.capture.log.LogEntry;
+import dev.reprise.data.host.Thrown;
 import dev.reprise.state.Cell;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,7 @@ public final class EventFailed extends RuntimeException {
   private final Throwable thrown;
 
   EventFailed(String event, LogEntry.Cause alone, @Nullable Cell before, Throwable thrown) {
-    super(thrown);
+    super(Thrown.describe(thrown), thrown);
     if (thrown instanceof OutOfMemoryError error) {
       throw error; // The event is not to blame, and a replay that ran out has not diverged.
     }

@@ -4,6 +4,7 @@ import dev.reprise.capture.log.Fingerprint;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.codec.SameBytes;
+import dev.reprise.data.host.Thrown;
 import dev.reprise.engine.effects.UnansweredCall;
 import dev.reprise.engine.task.EventFailed;
 import dev.reprise.replay.bundle.Contents;
@@ -195,7 +196,7 @@ public final class Comparison {
     }
     Throwable is = played.failure().thrown();
     return sameType(is.getClass(), was.type())
-            && (was.message() == null || was.message().equals(is.getMessage()))
+            && (was.message() == null || Thrown.hasMessage(is, was.message()))
         ? null
         : exception(recorded.firstEvent(), was, played.failure());
   }
@@ -222,7 +223,7 @@ public final class Comparison {
         failure.event(),
         Kind.EXCEPTION,
         Side.words(was == null ? "did not throw" : "threw " + was),
-        Side.words("threw " + failure.thrown()));
+        Side.words("threw " + Thrown.describe(failure.thrown())));
   }
 
   @Nullable Divergence trailer(LogEntry.Trailer was) {
