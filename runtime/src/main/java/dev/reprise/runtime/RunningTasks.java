@@ -14,6 +14,7 @@ import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.RunNames;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -64,7 +65,10 @@ final class RunningTasks implements LocalTasks, Recording.Load {
     this.reports = reports;
     List<Plan.Task> all = assignment.plan().tasks();
     List<Plan.Task> here = assignment.tasks().stream().sorted().map(all::get).toList();
-    this.uploads = worker.uploads.open(assignment.submission().name());
+    this.uploads =
+        worker.uploads.open(
+            assignment.submission().name(),
+            Duration.ofMillis(assignment.submission().longestEpochMillis()));
     this.staging =
         new TaskOutput.Shared(
             worker.output,

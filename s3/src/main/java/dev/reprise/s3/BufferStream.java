@@ -1,5 +1,7 @@
 package dev.reprise.s3;
 
+import dev.reprise.store.Abort;
+import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -18,13 +20,16 @@ final class BufferStream extends InputStream {
   }
 
   @Override
-  public int read() {
+  public int read() throws IOException {
     byte[] one = new byte[1];
     return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
   }
 
   @Override
-  public int read(byte[] into, int offset, int length) {
+  public int read(byte[] into, int offset, int length) throws IOException {
+    if (Abort.isWanted()) {
+      throw new IOException("the write was aborted");
+    }
     ByteBuffer buffer = rest.peek();
     if (buffer == null) {
       return length == 0 ? 0 : -1;

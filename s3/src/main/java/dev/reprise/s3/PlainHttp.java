@@ -2,6 +2,7 @@ package dev.reprise.s3;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.reprise.store.Abort;
 import dev.reprise.store.Checked;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -79,25 +80,32 @@ final class PlainHttp {
     try (var arena = Arena.ofConfined();
         var socket = new SplicingSocket(arena)) {
       connect(socket);
-      try {
-        socket.send(head);
-        for (ByteBuffer buffer : content) {
-          socket.send(buffer);
-        }
-      } catch (SocketTimeoutException e) {
-        throw e;
-      } catch (IOException e) {
-        // A server that refuses a write says why and hangs up, without waiting for the body.
-        refuseUnlessOk(reply(socket));
-        throw e;
+      try (var _ = Abort.by(socket::hangUp)) {
+        return send(socket, head, content);
       }
-      String reply = reply(socket);
-      refuseUnlessOk(reply);
-      Matcher tag = ETAG.matcher(reply);
-      return tag.find() ? tag.group(1) : null;
     } catch (IOException e) {
       throw SdkClientException.create(e.getMessage(), e);
     }
+  }
+
+  private static @Nullable String send(SplicingSocket socket, ByteBuffer head, ByteBuffer[] content)
+      throws IOException {
+    try {
+      socket.send(head);
+      for (ByteBuffer buffer : content) {
+        socket.send(buffer);
+      }
+    } catch (SocketTimeoutException e) {
+      throw e;
+    } catch (IOException e) {
+      // A server that refuses a write says why and hangs up, without waiting for the body.
+      refuseUnlessOk(reply(socket));
+      throw e;
+    }
+    String reply = reply(socket);
+    refuseUnlessOk(reply);
+    Matcher tag = ETAG.matcher(reply);
+    return tag.find() ? tag.group(1) : null;
   }
 
   /**

@@ -39,12 +39,14 @@ final class SplicingSocket implements AutoCloseable {
   private static final Libc WRITE = new Libc("write");
   private static final Libc VMSPLICE = new Libc("vmsplice");
   private static final Libc SPLICE = new Libc("splice");
+  private static final Libc SHUTDOWN = new Libc("shutdown");
   private static final Libc CLOSE = new Libc("close");
 
   private static final short AF_INET = 2;
   private static final short AF_INET6 = 10;
   private static final int SOCK_STREAM = 1;
   private static final int O_CLOEXEC = 0x80000;
+  private static final int SHUT_RDWR = 2;
   private static final int SOL_SOCKET = 1;
   private static final int SO_LINGER = 13;
   private static final int SO_RCVTIMEO = 20;
@@ -177,6 +179,17 @@ final class SplicingSocket implements AutoCloseable {
       }
     } finally {
       Reference.reachabilityFence(buffer);
+    }
+  }
+
+  /**
+   * Makes every call fail, also one that is blocked. Any thread may call it, until it is closed.
+   */
+  void hangUp() {
+    try {
+      SHUTDOWN.call(socket, SHUT_RDWR);
+    } catch (IOException _) {
+      // The peer has hung up first.
     }
   }
 

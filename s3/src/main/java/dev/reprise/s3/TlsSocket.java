@@ -127,6 +127,10 @@ final class TlsSocket extends InputStream {
     }
   }
 
+  void hangUp() {
+    socket.hangUp();
+  }
+
   @Override
   public void close() throws IOException {
     ReferenceCountUtil.release(engine);

@@ -2,6 +2,7 @@ package dev.reprise.s3;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.reprise.store.Abort;
 import dev.reprise.store.Checked;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -109,10 +110,12 @@ final class TlsUploads implements SdkHttpClient {
     TlsSocket socket =
         reused != null ? reused : new TlsSocket(tls(), request.host(), request.port());
     boolean reusable = false;
+    Abort.Scope abortable = () -> {};
     try {
       if (reused == null) {
         socket.connect(patience);
       }
+      abortable = Abort.by(socket::hangUp);
       try {
         socket.write(ISO_8859_1.encode(head(request)));
         for (ByteBuffer buffer : content) {
@@ -135,7 +138,8 @@ final class TlsUploads implements SdkHttpClient {
               && !reply.httpResponse().matchingHeaders("Connection").contains("close");
       return reply;
     } finally {
-      if (reusable) {
+      abortable.close();
+      if (reusable && !Abort.isWanted()) {
         give(server, socket);
       } else {
         socket.close();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import dev.reprise.store.Abort;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
@@ -67,6 +68,19 @@ class S3FaultsTest {
   void aCreateThatMeetsItsOwnLostTryHasWon() throws IOException {
     replies(HANG_UP, error(412, "PreconditionFailed"), reply(200, "mine"));
     assertThat(store.create("entry", MINE)).isTrue();
+    assertThat(script).isEmpty();
+  }
+
+  @Test
+  void aLargeWriteThatTheServerDoesNotReadEndsWhenItIsAborted() {
+    var abort = new Abort();
+    replies(error(400, "BadDigest"), _ -> abort.now());
+    var content = ByteBuffer.allocateDirect(64 << 20);
+
+    try (Store patient = open(Duration.ofHours(1))) {
+      assertThatThrownBy(() -> abort.put(patient, Checked.describe("log", content), content))
+          .isInstanceOf(IOException.class);
+    }
     assertThat(script).isEmpty();
   }
 

@@ -246,6 +246,7 @@ public final class ControlPlane {
             drain.wanted(),
             checkupTaker.condition(),
             context.env.storeFull(),
+            context.ownRecordsWait(),
             context.storeSilentMillis()));
   }
 
@@ -253,7 +254,7 @@ public final class ControlPlane {
     if (!joining.done() || !election.heard(from, orders.term())) {
       return;
     }
-    context.storeFullElsewhere(orders.storeFull());
+    context.newsOfTheStore(orders.storeFull(), orders.recordsWait());
     Roster.Change change = orders.roster();
     if (change != null && (change.base() == 0 || change.base() == context.roster().version())) {
       context.roster(change.applyTo(change.base() == 0 ? Roster.NONE : context.roster()));

@@ -107,6 +107,7 @@ final class Controller {
   private boolean discovering;
 
   private long storeFullUntil;
+  private long recordsWaitUntil;
   private boolean stopped;
 
   /**
@@ -252,6 +253,9 @@ final class Controller {
   }
 
   void receive(Member from, Heartbeat beat) {
+    if (beat.recordsWait()) {
+      recordsWaitUntil = context.now() + 2 * Context.BEAT_MILLIS;
+    }
     if (beat.storeFull()) {
       storeFullUntil = context.now() + 2 * Context.BEAT_MILLIS;
     }
@@ -433,7 +437,14 @@ final class Controller {
   /** Orders that only ask for a heartbeat. */
   private Orders summons() {
     return new Orders(
-        term, null, Map.of(), Map.of(), advice(Set.of()), 0, context.now() < storeFullUntil);
+        term,
+        null,
+        Map.of(),
+        Map.of(),
+        advice(Set.of()),
+        0,
+        context.now() < storeFullUntil,
+        context.now() < recordsWaitUntil);
   }
 
   private Orders orders(Member member, Heartbeat beat) {
@@ -456,7 +467,14 @@ final class Controller {
     Roster.Change news = ready() && rosters.newest().version() != has ? rosters.since(has) : null;
     Advice advice = advice(node == null ? Set.of() : node.appointed.keySet());
     return new Orders(
-        term, news, lead, drop, advice, health.round(member), context.now() < storeFullUntil);
+        term,
+        news,
+        lead,
+        drop,
+        advice,
+        health.round(member),
+        context.now() < storeFullUntil,
+        context.now() < recordsWaitUntil);
   }
 
   private Advice advice(Set<String> led) {

@@ -9,6 +9,7 @@ import dev.reprise.cluster.protocol.ControlMessage.Canvassed;
 import dev.reprise.cluster.protocol.Environment;
 import dev.reprise.cluster.protocol.Member;
 import dev.reprise.cluster.protocol.OpenRequest;
+import dev.reprise.cluster.protocol.Padding;
 import dev.reprise.cluster.protocol.Reply;
 import dev.reprise.cluster.protocol.Request;
 import dev.reprise.cluster.protocol.Term;
@@ -296,7 +297,7 @@ final class Election {
         new Term(term == null ? 1 : term.number() + 1, context.self, context.env.wallMillis());
     Store store = context.env.store();
     context.env.io(
-        () -> mine.claim(store),
+        () -> Padding.spendOn(store, () -> mine.claim(store)),
         winner -> {
           claiming = false;
           learn(winner);

@@ -9,6 +9,7 @@ import dev.reprise.store.manifest.History;
  *
  * <p>A <em>spell</em> lasts until room is seen to have come. In it, captures go freely down to a
  * floor, which is lowered ever more rarely, so that a store that is merely far too full recovers.
+ * It is overruled while any pipeline's commits wait for room, since records come first.
  */
 final class EvictionBrake {
   /** The floor leaves room for the state and this many epochs, however few captures remain. */

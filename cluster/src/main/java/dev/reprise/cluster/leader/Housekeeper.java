@@ -36,7 +36,10 @@ final class Housekeeper {
   private boolean braked;
   private boolean reserved;
   private boolean writeRefused;
+  private boolean reserveRefused;
   private long consideredAt;
+  private long lastEpoch = -1;
+  private long committedAt;
 
   Housekeeper(
       Context context,
@@ -79,7 +82,8 @@ final class Housekeeper {
     // One round of eviction must be swept, and have had time to help, before the next.
     boolean due =
         full() && evictionsSwept(base) && sweeper.millisSinceEviction() >= FULL_ECHO_MILLIS;
-    boolean makeRoom = due && brake.allows(base, context.now());
+    boolean allowed = due && brake.allows(base, context.now());
+    boolean makeRoom = allowed || (due && context.recordsWait() && Expiry.captureBytes(base) > 0);
     braked = due && !makeRoom;
     long patience = base.ended() ? Math.clamp(retention.millis() / 100, 1_000, 60_000) : 60_000;
     if (!writing && !makeRoom && context.now() - Math.max(wroteAt, consideredAt) < patience) {
@@ -89,7 +93,8 @@ final class Housekeeper {
     Expiry.byAge(base, now).forEach(draft::add);
     long bytes = Expiry.captureBytes(draft.history());
     if (makeRoom || bytes > retention.budgetBytes()) {
-      long target = makeRoom ? brake.afterRound(bytes) : retention.budgetBytes() / 10 * 9;
+      long round = context.recordsWait() ? Expiry.afterEviction(bytes) : brake.afterRound(bytes);
+      long target = makeRoom ? round : retention.budgetBytes() / 10 * 9;
       Expiry.downTo(draft.history(), now, target).forEach(draft::add);
     }
     List<Long> collected = sweeper.unrecorded(base);
@@ -124,14 +129,32 @@ final class Housekeeper {
   }
 
   void step(History history, @Nullable Attempt attempt) {
+    reserveRefused = reserver.failure() instanceof StoreFull && !history.epochs().isEmpty();
+    watchCommits(history);
     sweeper.step(history, full(), () -> forfeit(history, attempt));
-    if (!reserved && reserver.idle() && !full() && !history.epochs().isEmpty()) {
+    reserved &= !context.storeFull(); // Any node may then spend it.
+    if (!reserved
+        && reserver.idle()
+        && !writeRefused
+        && !context.storeFull()
+        && !history.epochs().isEmpty()) {
       reserver.run(
           () -> {
             store.put(reserve, ByteBuffer.allocate(RESERVE_BYTES));
             return true;
           },
           _ -> reserved = true);
+    }
+  }
+
+  private void watchCommits(History history) {
+    long epochMillis = history.version().submission().longestEpochMillis();
+    if (history.lastEpoch() != lastEpoch || history.ended() || history.stopped()) {
+      lastEpoch = history.lastEpoch();
+      committedAt = context.now();
+    } else if (full()
+        && context.now() - committedAt > epochMillis + Math.max(1_000, epochMillis / 2)) {
+      context.recordsWaitHere();
     }
   }
 
@@ -147,6 +170,6 @@ final class Housekeeper {
   }
 
   private boolean full() {
-    return writeRefused || context.storeFull();
+    return writeRefused || context.storeFull() || reserveRefused;
   }
 }

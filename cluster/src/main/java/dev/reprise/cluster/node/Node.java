@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.reprise.capture.recorder.LogDisk;
 import dev.reprise.cluster.net.Secret;
 import dev.reprise.cluster.protocol.Member;
+import dev.reprise.cluster.protocol.Padding;
 import dev.reprise.cluster.protocol.Sampling;
 import dev.reprise.runtime.Worker;
 import dev.reprise.store.Anchors;
@@ -124,8 +125,7 @@ public final class Node implements AutoCloseable {
     lock(dir);
     Store opened = own(Stores.open(options.store()));
     EarlierRelease.awaitEnd(opened);
-    Store store = Anchors.tie(opened);
-    Stores.probe(store);
+    Store store = Padding.spendOn(opened, () -> probe(opened));
     Secret secret = Secret.readOrCreate(store);
     JarCache jars = new JarCache(store, dir.resolve("code"));
     Path logs = dir.resolve("waiting-logs");
@@ -149,6 +149,12 @@ public final class Node implements AutoCloseable {
         logDisk.bytes() >> 20,
         store.url());
     return self;
+  }
+
+  private static Store probe(Store opened) throws IOException {
+    Store store = Anchors.tie(opened);
+    Stores.probe(store);
+    return store;
   }
 
   public Member member() {

@@ -25,6 +25,8 @@ public final class Context {
 
   private Roster roster = Roster.NONE;
   private boolean storeFullElsewhere;
+  private boolean recordsWaitElsewhere;
+  private long recordsWaitUntil;
   private long tickedAt;
   private long tickedAtMonotonic;
   private long storeAnsweredAt;
@@ -78,8 +80,23 @@ public final class Context {
     return storeFullElsewhere || env.storeFull();
   }
 
-  public void storeFullElsewhere(boolean full) {
+  public void newsOfTheStore(boolean full, boolean recordsWait) {
     storeFullElsewhere = full;
+    recordsWaitElsewhere = recordsWait;
+  }
+
+  /** Notes that a pipeline which is led here is late with a commit while the store is full. */
+  public void recordsWaitHere() {
+    recordsWaitUntil = now() + 2 * TICK_MILLIS;
+  }
+
+  public boolean ownRecordsWait() {
+    return now() < recordsWaitUntil;
+  }
+
+  /** Whether that is so on any node. */
+  public boolean recordsWait() {
+    return recordsWaitElsewhere || ownRecordsWait();
   }
 
   public void storeAnswered() {

@@ -30,6 +30,7 @@ public sealed interface ControlMessage {
    * @param resting those that it has stopped leading because they need no leader, until the
    *     controller has it drop them
    * @param demands of those that it leads and that have not ended
+   * @param recordsWait whether one of those is late with a commit while the store is full
    */
   record Heartbeat(
       long term,
@@ -42,6 +43,7 @@ public sealed interface ControlMessage {
       boolean draining,
       Condition condition,
       boolean storeFull,
+      boolean recordsWait,
       long storeSilentMillis)
       implements ControlMessage {}
 
@@ -68,7 +70,8 @@ public sealed interface ControlMessage {
       Map<String, Fence> drop,
       Advice advice,
       long checkup,
-      boolean storeFull)
+      boolean storeFull,
+      boolean recordsWait)
       implements ControlMessage {}
 
   /**

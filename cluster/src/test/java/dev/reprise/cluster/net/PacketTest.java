@@ -133,6 +133,7 @@ class PacketTest {
                     Map.of("p", new ControlMessage.Move("h:6", members.getFirst())),
                     Map.of("q", List.of("h:5"))),
                 1,
+                false,
                 false),
             new ControlMessage.Heartbeat(
                 1,
@@ -151,6 +152,7 @@ class PacketTest {
                         new Checkup.Write(1, null),
                         new Checkup.Write(2, "no"),
                         3)),
+                false,
                 false,
                 4),
             new ControlMessage.Canvassed(1, true),

@@ -9,6 +9,7 @@ import dev.reprise.cluster.protocol.Request;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Retention;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,6 +85,35 @@ class StorageTest {
     long kept = rig.status("p").listed();
     takeAllButCrumbs(350_000);
     assertThat(rig.status("p").listed()).isBetween(kept * 2 / 3, kept * 4 / 5);
+  }
+
+  @Test
+  void capturesAreNotKeptWhileRecordsWaitForTheirRoom() {
+    Ledger ledger = rig.start("p", 3);
+    rig.time.run(400_000);
+    takeAllButCrumbs(60_000);
+    world.shared.capacityBytes = world.shared.usedBytes() - 1;
+    long epoch = ledger.history().lastEpoch();
+    for (long end = rig.time.now() + 6_000; rig.time.now() < end; rig.time.run(5)) {
+      world.shared.capacityBytes =
+          Math.min(world.shared.capacityBytes, world.shared.usedBytes() + 400);
+    }
+
+    assertThat(rig.timeUntil(() -> ledger.history().lastEpoch() > epoch + 10)).isLessThan(60_000);
+  }
+
+  @Test
+  void aClusterThatIsRestartedOnAFullStoreMakesRoom() {
+    Ledger ledger = rig.start("p", 3);
+    rig.time.run(100_000);
+    List.copyOf(world.nodes).forEach(node -> world.kill(node, false));
+    rig.time.run(10_000);
+    world.everFull = true;
+    world.shared.capacityBytes = world.shared.usedBytes();
+    long epoch = ledger.history().lastEpoch();
+    world.restart();
+
+    rig.timeUntil(() -> ledger.history().lastEpoch() > epoch + 100);
   }
 
   /**

@@ -28,6 +28,13 @@ final class Congestion {
   /** Smaller uploads need little bandwidth, and say little about it. */
   static final long SMALL_BYTES = 1 << 20;
 
+  /** An aborted upload leaves bytes in the network's buffers, so tries must become rare. */
+  private static final long FIRST_HOLD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long LONGEST_HOLD_NANOS = TimeUnit.SECONDS.toNanos(32);
+
+  private long holdNanos;
+  private long abortedAt;
   private double window = FIRST_CAPTURES;
 
   /** How many captures may run while they start again, one more for each that lands. */
@@ -85,7 +92,19 @@ final class Congestion {
     restarted = 1;
   }
 
+  /** Captures were in a checkpoint's way. They wait, and start again one at a time. */
+  void capturesAborted(long now) {
+    holdNanos = Math.clamp(4 * holdNanos, FIRST_HOLD_NANOS, LONGEST_HOLD_NANOS);
+    abortedAt = now;
+    window = 1;
+  }
+
+  boolean holdsCaptures(long now) {
+    return holdNanos > 0 && now - abortedAt < holdNanos;
+  }
+
   void captureLanded() {
+    holdNanos = 0;
     restarted = Math.min(MOST_CAPTURES, restarted + 1);
   }
 

@@ -10,14 +10,17 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.reprise.data.host.Threads;
 import dev.reprise.state.upload.Uploads.Priority;
+import dev.reprise.store.Abort;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
 import dev.reprise.store.StoredObject;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,6 +37,8 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +52,9 @@ import org.slf4j.LoggerFactory;
  * <p>Other nodes share the store too, and a node can't see their checkpoints. So while its own are
  * slow, a pipeline's captures wait from each barrier until its commit, and use only the time that
  * is left before the next.
+ *
+ * <p>Captures that have begun give way too. Once a checkpoint or a commit is late by half an epoch,
+ * those that are slow themselves are aborted, and none starts for a while.
  */
 public final class UploadQueue implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(UploadQueue.class);
@@ -56,9 +64,10 @@ public final class UploadQueue implements AutoCloseable {
   private static final long FULL_NANOS = SECONDS.toNanos(1);
   private static final long WARNING_NANOS = SECONDS.toNanos(10);
   private static final long LONGEST_RETRY_MILLIS = 500;
+  private static final long WATCH_MILLIS = 100;
 
   private static final class Lane {
-    final Queue<Upload> waiting = new ArrayDeque<>();
+    final Deque<Upload> waiting = new ArrayDeque<>();
     final Queue<Upload> running = new ArrayDeque<>();
   }
 
@@ -78,6 +87,7 @@ public final class UploadQueue implements AutoCloseable {
   private long warnedAt = System.nanoTime() - WARNING_NANOS;
   private long slowAt = System.nanoTime() - CONTENDED_NANOS;
   private boolean closed;
+  private boolean watching;
   private volatile long briefBytes = Long.MAX_VALUE;
 
   public UploadQueue(Store store) {
@@ -103,8 +113,15 @@ public final class UploadQueue implements AutoCloseable {
 
     private boolean slowBefore;
 
-    private Session(String pipeline) {
+    /** How long its state, output and commits may take before captures are aborted for them. */
+    private final long patienceNanos;
+
+    /** When its commit will be that late. It is null once that has been acted on. */
+    private @Nullable Long lateAt;
+
+    private Session(String pipeline, long patienceNanos) {
       this.pipeline = pipeline;
+      this.patienceNanos = patienceNanos;
     }
 
     @Override
@@ -117,6 +134,7 @@ public final class UploadQueue implements AutoCloseable {
       synchronized (UploadQueue.this) {
         slowBefore = slow;
         slow = false;
+        lateAt = System.nanoTime() + patienceNanos;
         if (!ended) {
           committing.add(this);
         }
@@ -180,6 +198,8 @@ public final class UploadQueue implements AutoCloseable {
     final long bytes;
     final long queuedAt = System.nanoTime();
     final CountDownLatch withdrawn = new CountDownLatch(1);
+    volatile Abort abort = new Abort();
+    long startedAt;
 
     Upload(
         Session session,
@@ -211,8 +231,14 @@ public final class UploadQueue implements AutoCloseable {
     return open("");
   }
 
+  /** For a pipeline's captures. */
   public Session open(String pipeline) {
-    return new Session(pipeline);
+    return open(pipeline, Duration.ofDays(1));
+  }
+
+  /** For a pipeline's state and output. */
+  public Session open(String pipeline, Duration epoch) {
+    return new Session(pipeline, Math.max(Congestion.GRACE_NANOS / 2, epoch.toNanos() / 2));
   }
 
   /** Whether the store has just refused a write for lack of space. */
@@ -255,7 +281,58 @@ public final class UploadQueue implements AutoCloseable {
     long awaited = lane(CHECKPOINT).running.stream().mapToLong(upload -> upload.bytes).sum();
     if (awaited < Congestion.SMALL_BYTES && !overdue(lane(CHECKPOINT), now)) {
       start(lane(COMPACTION), COMPACTION_SLOTS, _ -> true);
-      start(lane(CAPTURE), congestion.captures(), upload -> !awaitsSlowCommit(upload.session));
+      if (!congestion.holdsCaptures(now)) {
+        start(lane(CAPTURE), congestion.captures(), upload -> !awaitsSlowCommit(upload.session));
+      }
+    }
+    if (!watching && hasCaptures()) {
+      watching = true;
+      threads.execute(this::watch);
+    }
+  }
+
+  private boolean hasCaptures() {
+    return !lane(CAPTURE).running.isEmpty() || !lane(CAPTURE).waiting.isEmpty();
+  }
+
+  /** Nothing else happens when a checkpoint becomes late, or when a hold ends. */
+  private synchronized void watch() {
+    try {
+      while (!closed && hasCaptures()) {
+        wait(WATCH_MILLIS);
+        giveWay(System.nanoTime());
+        dispatch();
+      }
+    } catch (InterruptedException _) {
+      // The next capture starts another watch.
+    } finally {
+      watching = false;
+    }
+  }
+
+  private void giveWay(long now) {
+    List<Upload> slow =
+        lane(CAPTURE).running.stream()
+            .filter(it -> !it.abort.wanted() && now - it.startedAt > Congestion.GRACE_NANOS)
+            .toList();
+    if (slow.isEmpty() || capturesUrgent.getAsBoolean()) {
+      return;
+    }
+    List<Session> late =
+        Stream.concat(
+                committing.stream().filter(it -> it.lateAt != null && now - it.lateAt > 0),
+                Stream.concat(lane(CHECKPOINT).running.stream(), lane(OUTPUT).running.stream())
+                    .filter(it -> now - it.queuedAt > it.session.patienceNanos)
+                    .map(it -> it.session))
+            .toList();
+    // A commit may be late for any reason, so it costs the node's captures only once.
+    for (Session session : late) {
+      session.lateAt = null;
+      session.slow = true;
+    }
+    if (!late.isEmpty()) {
+      congestion.capturesAborted(now);
+      slow.forEach(upload -> upload.abort.now());
     }
   }
 
@@ -275,6 +352,7 @@ public final class UploadQueue implements AutoCloseable {
       Upload upload = waiting.next();
       if (mayStart.test(upload)) {
         waiting.remove();
+        upload.startedAt = System.nanoTime();
         lane.running.add(upload);
         threads.execute(() -> run(upload));
       }
@@ -301,23 +379,38 @@ public final class UploadQueue implements AutoCloseable {
     }
     synchronized (this) {
       lane(upload.priority).running.remove(upload);
+      if (!upload.isDone() && upload.withdrawn.getCount() > 0) {
+        upload.abort = new Abort();
+        lane(upload.priority).waiting.addFirst(upload);
+        dispatch();
+        return;
+      }
       dispatch();
+    }
+    if (!upload.isDone()) {
+      upload.fail();
     }
   }
 
-  /** A failing upload keeps its slot, which bounds the requests that a sick store gets. */
+  /**
+   * Or until it is withdrawn or aborted. A failing upload keeps its slot, which bounds the requests
+   * that a sick store gets.
+   */
   private void writeUntilItLands(Upload upload) throws StoreFull, InterruptedException {
     StoredObject object = upload.object.get();
     long retryMillis = 20;
     long pauseNanos = 0;
-    while (!upload.withdrawn.await(pauseNanos, NANOSECONDS)) {
+    while (!upload.withdrawn.await(pauseNanos, NANOSECONDS) && !upload.abort.wanted()) {
       long start = System.nanoTime();
       try {
-        store.put(object, upload.content);
+        upload.abort.put(store, object, upload.content);
         landed(upload, start);
         upload.complete(object);
         return;
       } catch (IOException e) {
+        if (upload.abort.wanted()) {
+          return;
+        }
         failed(upload, e);
         if (e instanceof StoreFull full && upload.priority == CAPTURE) {
           throw full; // What space is freed belongs to checkpoints.
@@ -326,7 +419,6 @@ public final class UploadQueue implements AutoCloseable {
       retryMillis = Math.min(2 * retryMillis, LONGEST_RETRY_MILLIS);
       pauseNanos = ThreadLocalRandom.current().nextLong(MILLISECONDS.toNanos(retryMillis));
     }
-    upload.fail();
   }
 
   private synchronized void landed(Upload upload, long start) {

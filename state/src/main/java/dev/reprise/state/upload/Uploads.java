@@ -36,8 +36,8 @@ public interface Uploads {
   }
 
   /**
-   * The most bytes for a write that should give way to checkpoints, which it can not do once it has
-   * begun. There is a limit only while those are slow.
+   * The most bytes for a write that should give way to checkpoints, which once it has begun it can
+   * do only by starting again. There is a limit only while those are slow.
    */
   default long briefBytes() {
     return Long.MAX_VALUE;

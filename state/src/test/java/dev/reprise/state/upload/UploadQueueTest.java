@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.state.upload.Uploads.Priority;
+import dev.reprise.store.Abort;
 import dev.reprise.store.Checked;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreFull;
@@ -13,6 +14,7 @@ import dev.reprise.store.StoredObject;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
@@ -107,6 +109,21 @@ class UploadQueueTest {
   }
 
   @Test
+  void aCaptureThatHasBegunGivesWayToALateCheckpointAndLandsLater() throws Exception {
+    var log = put(CAPTURE, "log");
+    Write begun = writes.take();
+    var state = queue.open("p", Duration.ofSeconds(1)).put(CHECKPOINT, "state", content);
+    Write late = writes.take();
+
+    assertThat(begun.fate().get()).as("it was aborted").isPresent();
+    late.land();
+    state.get();
+    assertThat(log).isNotDone();
+    writes.take().land();
+    assertThat(log.get().name()).isEqualTo("log");
+  }
+
+  @Test
   void urgentCapturesWaitForNoCheckpoint() throws Exception {
     try (var sharing = new UploadQueue(heldStore(), () -> true)) {
       var state = sharing.open().put(CHECKPOINT, "state", ByteBuffer.allocate(4 << 20));
@@ -175,7 +192,10 @@ class UploadQueueTest {
             (_, _, _) -> {
               var write = new Write(new CompletableFuture<>());
               writes.add(write);
-              Optional<Exception> failure = write.fate().join();
+              Optional<Exception> failure;
+              try (var _ = Abort.by(() -> write.fail(new IOException("aborted")))) {
+                failure = write.fate().join();
+              }
               if (failure.isPresent()) {
                 throw failure.get();
               }
