@@ -33,6 +33,7 @@ public final class Planner {
       Map<String, String> outputs,
       int parallelism)
       throws IOException {
+    Dataflow.of(code.get(), parameters).checkAsNew();
     var connectors = new Connectors("", PipelineChoice.loaderOf(code.get()));
     return plan(
         code,
@@ -44,7 +45,7 @@ public final class Planner {
   }
 
   /**
-   * Plans a pipeline.
+   * Plans a pipeline. New code must have passed {@link Dataflow#checkAsNew} too.
    *
    * @throws IllegalArgumentException with what the user must change
    */
@@ -57,7 +58,6 @@ public final class Planner {
       Surveyor surveyor)
       throws IOException {
     Dataflow dataflow = Dataflow.of(code.get(), parameters);
-    dataflow.checkAsNew();
     Set<String> reads = new TreeSet<>();
     Set<String> writes = new TreeSet<>();
     for (Plan.Operator operator : dataflow.plan(parallelism, Map.of()).operators()) {

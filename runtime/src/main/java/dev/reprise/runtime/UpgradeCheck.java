@@ -62,8 +62,10 @@ public final class UpgradeCheck {
           check(before, after);
           checkInput(read.get(name), reads.get(name));
           checkTime(after, plan, snapshots);
-          checkEarlyDays(before, after, snapshots);
-          Lifetimes.checkAsNew(before, after, snapshots);
+          if (!Objects.equals(before.stateSchema(), after.stateSchema())) {
+            checkEarlyDays(before, after, snapshots);
+            Lifetimes.checkAsNew(before, after, snapshots);
+          }
         }
       } catch (IllegalArgumentException e) {
         return "%s can't carry on from its snapshot: %s. To start it afresh instead, give it a new name and add --drop %s"

@@ -115,15 +115,20 @@ public final class ClusterClient implements AutoCloseable {
     }
     FolderCheck.checkPlaces(job, store);
     int parallelism = job.parallelism() > 0 ? job.parallelism() : defaultParallelism();
-    Plan plan = plan(job, parallelism, () -> storeJar(job, ""), Map.of());
+    Plan plan = plan(job, parallelism, () -> storeJar(job, ""), Map.of(), true);
     List<String> captured = captured(job, plan);
     // A name that is taken is the leader's to refuse.
-    if (!overview().leaders().containsKey(job.name())) {
+    if (!isTaken(job.name())) {
       FolderCheck.claim(job, store, _ -> true);
     }
     Submission submission =
         submission(job, storeJar(job, ""), captured, Map.of(), StoreIdentity.fresh());
     return new Request.Submit(UUID.randomUUID().toString(), submission, plan);
+  }
+
+  /** A name may have a leader and no pipeline, if a command stored a jar and got no further. */
+  boolean isTaken(String name) throws IOException {
+    return new Manifest(store, name).read().state() != History.State.ABSENT;
   }
 
   static List<String> captured(Job job, Plan plan) {
@@ -273,7 +278,7 @@ public final class ClusterClient implements AutoCloseable {
 
   /** Returns once the pipeline runs at the new parallelism. */
   public PipelineStatus rescale(String name, int parallelism) throws IOException {
-    return ask(new Request.Rescale(name, parallelism));
+    return ask(new Request.Rescale(name, parallelism, Request.Seen.in(history(name), List.of())));
   }
 
   /**
@@ -300,7 +305,26 @@ public final class ClusterClient implements AutoCloseable {
   public PipelineStatus purgeLeavingVersions(String name, Instant from, Instant to)
       throws IOException {
     checkRange(from, to);
-    return ask(new Request.Purge(name, from.toEpochMilli(), to.toEpochMilli()));
+    Job.checkName(name);
+    deleteLeftovers(name);
+    // A range that went on would take each new epoch too, for as long as the request is repeated.
+    long end =
+        Math.max(from.toEpochMilli(), Math.min(to.toEpochMilli(), System.currentTimeMillis()));
+    return ask(new Request.Purge(name, from.toEpochMilli(), end));
+  }
+
+  /** A fork that was interrupted leaves copies of state under a name that no leader sweeps. */
+  private void deleteLeftovers(String name) throws IOException {
+    if (isTaken(name)) {
+      return;
+    }
+    List<Store.Listed> copies = store.list(Layout.data(name, 0, 0), "");
+    if (!copies.isEmpty() && !isTaken(name)) {
+      Parallel.forEach(Thread::startVirtualThread, copies, it -> store.delete(it.name()));
+      throw new IllegalArgumentException(
+          "no pipeline is called '%s', but an interrupted fork had left %d objects of state under that name, which are now deleted"
+              .formatted(name, copies.size()));
+    }
   }
 
   /**
@@ -338,9 +362,17 @@ public final class ClusterClient implements AutoCloseable {
   }
 
   /** {@code jar} is asked for only if a node must look at an input or an output. */
-  Plan plan(Job job, int parallelism, StoredJar jar, Map<String, List<Plan.Partition>> known)
+  Plan plan(
+      Job job,
+      int parallelism,
+      StoredJar jar,
+      Map<String, List<Plan.Partition>> known,
+      boolean isNew)
       throws IOException {
     try (PipelineCode code = PipelineCode.load(job.jar())) {
+      if (isNew) {
+        Dataflow.of(code.get(), job.parameters()).checkAsNew();
+      }
       var here = new Connectors(job.name(), Connectors.class.getClassLoader());
       Plan plan =
           Planner.plan(

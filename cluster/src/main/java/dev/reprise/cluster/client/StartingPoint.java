@@ -29,7 +29,9 @@ record StartingPoint(long epoch, Version version, List<TaskSnapshot> snapshots) 
   static StartingPoint of(Store store, History history, long epoch) throws IOException {
     String pipeline = history.version().submission().name();
     long next = history.lastEpoch() + 1;
-    if (epoch == next && (next == 1 || !history.snapshots().isEmpty())) {
+    // A step back to epoch 1 may commit no snapshots, which is not the same as having lost them.
+    boolean kept = history.epoch(next - 1).filter(last -> last.commitChange() != 0).isPresent();
+    if (epoch == next && (next == 1 || kept || !history.snapshots().isEmpty())) {
       return new StartingPoint(epoch, history.committed(), history.snapshots());
     }
     List<Long> retained =

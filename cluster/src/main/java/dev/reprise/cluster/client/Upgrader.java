@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,7 +79,7 @@ final class Upgrader {
   }
 
   private PipelineStatus run(Path jar) throws IOException {
-    if (forks && client.overview().leaders().containsKey(name)) {
+    if (forks && client.isTaken(name)) {
       throw new IllegalArgumentException("the name " + name + " is taken; choose another");
     }
     if (!forks && history.ended() && change.redirected().isEmpty()) {
@@ -104,15 +105,22 @@ final class Upgrader {
     dataflow
         .parameterUse()
         .refuseMisspelt((change.jar() == null ? change.parameters() : parameters).keySet());
-    checkRepublishing(job, start);
+    OutputPlaces own = OutputPlaces.of(store, history);
+    checkRepublishing(job, start, own);
     FolderCheck.checkPlaces(job, store);
     boolean sameJar = change.jar() == null && !forks && repair == null;
     StoredObject code = sameJar ? current.submission().code() : client.storeJar(job, "-" + id);
+    // What an earlier release allowed must not bar the ways out of trouble that keep its code.
+    boolean isNew =
+        change.jar() != null
+            || repair != null
+            || !UpgradeCheck.meanTheSame(current.submission().parameters(), parameters);
     boolean rewinds = forks || change.fromEpoch() > 0;
     Request.OfPipeline request;
     Request.Origin origin;
     try {
-      Plan plan = client.plan(job, job.parallelism(), () -> code, knownPartitions(job, start));
+      Plan plan =
+          client.plan(job, job.parallelism(), () -> code, knownPartitions(job, start), isNew);
       Submission submission =
           ClusterClient.submission(
               job,
@@ -129,7 +137,8 @@ final class Upgrader {
       if (keepsOldState) {
         checkMeanings(start, jar, submission, plan);
       }
-      FolderCheck.claim(job, store, url -> forks || !hasWrittenTo(url));
+      checkRepublishing(job, start, own); // Another fork may have started during the trial.
+      FolderCheck.claim(job, store, url -> forks || !own.surelyInclude(url));
       origin =
           other == null
               ? null
@@ -260,37 +269,54 @@ final class Upgrader {
     return attempts;
   }
 
-  private boolean hasWrittenTo(String url) {
-    return history.versions().stream()
-        .flatMap(version -> version.submission().outputs().values().stream())
-        .anyMatch(used -> UpgradeCheck.place(used).equals(UpgradeCheck.place(url)));
-  }
-
   private boolean carriesOn(StartingPoint start) {
     return forks ? history.ended() && start.epoch() > history.lastEpoch() : change.fromEpoch() == 0;
   }
 
-  private void checkRepublishing(Job job, StartingPoint start) throws IOException {
-    boolean carriesOn = carriesOn(start);
+  private void checkNotOvertaking(Job job, OutputPlaces own) throws IOException {
     List<String> shared =
         job.outputs().entrySet().stream()
-            .filter(output -> hasWrittenTo(output.getValue()))
+            .filter(output -> own.mayInclude(output.getValue()))
             .map(Map.Entry::getKey)
             .toList();
-    String parent = current.submission().name();
-    if (forks
-        && carriesOn
-        && !shared.isEmpty()
+    String parent = own.pipeline();
+    if (!shared.isEmpty()
         && history.published() < history.lastEpoch()
         && client.status(parent).published() < history.lastEpoch()) {
       throw new IllegalArgumentException(
           "%s has yet to publish all that it committed, and the fork's newer records would reach %s first. Wait until it has, as `reprise status %s` shows, or send that output elsewhere with `reprise upgrade %s --out NAME=URL --redirect NAME`"
               .formatted(parent, shared, parent, parent));
     }
-    if (!carriesOn && !change.republish() && !shared.isEmpty()) {
-      throw new IllegalArgumentException(
-          "%s would get again what %s writes there from epoch %d on. Give each another place with --out NAME=URL, or allow that with --republish"
-              .formatted(shared, current.submission().name(), start.epoch()));
+  }
+
+  private void checkRepublishing(Job job, StartingPoint start, OutputPlaces own)
+      throws IOException {
+    boolean carriesOn = carriesOn(start);
+    if (forks && carriesOn) {
+      checkNotOvertaking(job, own);
+    }
+    if (change.republish() || (!forks && carriesOn)) {
+      return;
+    }
+    List<OutputPlaces> writers = new ArrayList<>(carriesOn ? List.of() : List.of(own));
+    writers.addAll(OutputPlaces.ofRelatives(store, job, own.pipeline()));
+    for (OutputPlaces writer : writers) {
+      // The pipelines that the origin itself carried on from wrote only what came before.
+      boolean earlier =
+          carriesOn
+              && writer.history().ended()
+              && writer.history().endMillis() <= history.endMillis();
+      List<String> shared =
+          job.outputs().entrySet().stream()
+              .filter(it -> writer.mayInclude(it.getValue()))
+              .filter(it -> !earlier || !own.mayInclude(it.getValue()))
+              .map(Map.Entry::getKey)
+              .toList();
+      if (!shared.isEmpty()) {
+        throw new IllegalArgumentException(
+            "%s would get again what %s writes there from epoch %d of %s on. Give each another place with --out NAME=URL, or allow that with --republish"
+                .formatted(shared, writer.pipeline(), start.epoch(), own.pipeline()));
+      }
     }
   }
 }

@@ -100,6 +100,11 @@ final class Attempt {
   private boolean hurried;
   private long stopBy = Long.MAX_VALUE;
 
+  /** The epoch that a purge waits for, and when it is rolled back instead. */
+  private long finishing;
+
+  private long finishBy;
+
   private @Nullable Barrier barrier;
   private long openEpoch;
   private long lastCommit;
@@ -194,6 +199,25 @@ final class Attempt {
     }
   }
 
+  /**
+   * Whether every epoch that had begun by that time of day has committed, or never will. If one is
+   * open, it is ended at once.
+   */
+  boolean finishEpochsBegunBy(long wallMillis, History history) {
+    boolean committed = history.lastEpoch() == openEpoch - 1;
+    if (phase != Phase.RUNNING || (committed ? openedAtWall : closedStartWall) > wallMillis) {
+      return true;
+    }
+    if (finishing != history.lastEpoch() + 1) {
+      finishing = history.lastEpoch() + 1;
+      finishBy = context.now() + 2 * STOP_MILLIS;
+    }
+    if (committed) {
+      barrierDue = Math.min(barrierDue, context.env.monotonicMillis());
+    }
+    return false;
+  }
+
   /** Says which operator is stuck, who is holding up a barrier, or which input is held up. */
   @Nullable String delay() {
     for (OperatorGauge gauge : phase == Phase.RUNNING ? gauges() : List.<OperatorGauge>of()) {
@@ -264,6 +288,8 @@ final class Attempt {
       close(Outcome.ended("it was upgraded"));
     } else if (history.stopped() && (phase == Phase.DEPLOYING || context.now() >= stopBy)) {
       close(Outcome.ended(STOPPED));
+    } else if (finishing > history.lastEpoch() && context.now() >= finishBy) {
+      close(Outcome.ended("a purge could not wait for its epoch"));
     } else if (phase == Phase.DEPLOYING && nodes.values().stream().allMatch(node -> node.ready)) {
       phase = Phase.RUNNING;
       openedAtWall = context.env.wallMillis();

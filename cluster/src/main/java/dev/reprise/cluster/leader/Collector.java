@@ -108,7 +108,10 @@ final class Collector {
   }
 
   private boolean garbage(Layout.Data object, Set<Long> forfeited) throws IOException {
-    boolean over = object.attempt() < history.attempt() || history.ended();
+    boolean over =
+        object.attempt() < history.attempt()
+            || object.attempt() <= history.replacedAttempt()
+            || history.ended();
     boolean decided =
         over || (object.attempt() == history.attempt() && object.epoch() <= history.lastEpoch());
     Epoch epoch =

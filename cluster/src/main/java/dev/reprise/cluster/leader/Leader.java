@@ -87,7 +87,7 @@ public final class Leader {
     publisher = new Publisher(context, manifest, fence, this::step);
     captures = new PendingCaptures(context, pipeline);
     housekeeper = new Housekeeper(context, pipeline, manifest, captures, this::step);
-    clients = new WaitingRequests(context, publisher, housekeeper);
+    clients = new WaitingRequests(context, publisher, housekeeper, () -> attempt);
     movePolicy = new MovePolicy(context, pipeline);
     backlog = new Backlog(context);
     restarts = new RestartPolicy(context, pipeline, this::step);
@@ -212,6 +212,9 @@ public final class Leader {
         load();
       }
       clients.postpone(writer.failure());
+      if (writer.failure() != null && movePolicy.leaderLeaves()) {
+        handOver();
+      }
       return;
     }
     housekeeper.manifestFailure(writer.failure());

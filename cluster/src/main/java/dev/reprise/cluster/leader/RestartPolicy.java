@@ -73,9 +73,9 @@ final class RestartPolicy {
     if (unrecorded == null) {
       return;
     }
-    // Once another attempt has begun, the collector may have taken the evidence.
+    // Once its attempt is over in the manifest, the collector may have taken the evidence.
     if (durable.crashes().contains(unrecorded)
-        || durable.attempt() != unrecorded.attempt()
+        || !durable.mayCommit(unrecorded.attempt())
         || draft.history().ended()) {
       unrecorded = null;
     } else {

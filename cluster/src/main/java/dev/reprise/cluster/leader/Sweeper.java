@@ -122,11 +122,13 @@ final class Sweeper {
   private boolean due(History history) {
     long since = context.now() - sweptAt;
     // A write that timed out may land long after its attempt or its leader has gone.
-    if ((sweptChange == 0 || history.ended())
+    if ((sweptChange == 0 || history.ended() || history.stopped())
         && since >= Context.recheckMillis(sweptAt - newsSweptAt)) {
       return true;
     }
-    if (history.change() != sweptChange && muchToFree(history)) {
+    // The manifest's old changes hold the text of crashes that have been purged.
+    if ((history.change() != sweptChange && muchToFree(history))
+        || (trimmed < history.lastEviction() && trimDue())) {
       return true;
     }
     long epochMillis = history.version().submission().longestEpochMillis();
@@ -171,7 +173,12 @@ final class Sweeper {
     var collector =
         new Collector(store, manifest, context.env.threads(), history, context.env.wallMillis());
     long boundary = trimDue() ? trimTo : history.ended() ? trimmed : 0;
-    boolean spent = history.ended() && history.epochs().isEmpty() && history.crashes().isEmpty();
+    boolean spent =
+        history.ended()
+            && history.epochs().isEmpty()
+            && history.crashes().isEmpty()
+            && context.env.wallMillis() - history.endMillis()
+                >= history.version().submission().retention().millis();
     Set<String> unusedJars = new TreeSet<>(jars);
     history.versions().forEach(version -> unusedJars.remove(version.submission().code().name()));
     sweeps.run(
@@ -213,7 +220,8 @@ final class Sweeper {
         Math.max(LEAST_CHANGES_A_SUMMARY, history.epochs().size() / SUMMARIES_A_RETENTION);
     if (summarised < 0) {
       summaries.run(manifest::summarised, number -> summarised = number);
-    } else if (history.change() - summarised >= (atRest ? 1 : changes)) {
+    } else if (history.change() - summarised >= (atRest ? 1 : changes)
+        || summarised < history.lastEviction()) {
       summaries.run(
           () -> {
             manifest.summarise(history);

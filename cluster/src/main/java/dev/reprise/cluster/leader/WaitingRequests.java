@@ -6,6 +6,7 @@ import dev.reprise.cluster.protocol.PipelineStatus;
 import dev.reprise.cluster.protocol.Reply;
 import dev.reprise.cluster.protocol.Request;
 import dev.reprise.store.Damaged;
+import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
@@ -26,9 +27,15 @@ final class WaitingRequests {
   private final Context context;
   private final Publisher publisher;
   private final Housekeeper housekeeper;
+  private final Supplier<@Nullable Attempt> attempt;
   private final List<OpenRequest> waiting = new ArrayList<>();
 
-  WaitingRequests(Context context, Publisher publisher, Housekeeper housekeeper) {
+  WaitingRequests(
+      Context context,
+      Publisher publisher,
+      Housekeeper housekeeper,
+      Supplier<@Nullable Attempt> attempt) {
+    this.attempt = attempt;
     this.context = context;
     this.publisher = publisher;
     this.housekeeper = housekeeper;
@@ -136,6 +143,12 @@ final class WaitingRequests {
               when rescale.parallelism() < 1
                   || rescale.parallelism() > version.plan().keyGroups() ->
               "the parallelism of " + name + " must be from 1 to " + version.plan().keyGroups();
+          case Request.Rescale rescale when overtaken(rescale, version) ->
+              name + " was rescaled by someone else meanwhile; look, and try again";
+          case Request.Switch(_, boolean stop, long seen)
+              when seen != history.switches() && stop != history.stopped() ->
+              "%s was %s by someone else meanwhile; look, and try again"
+                  .formatted(name, stop ? "resumed" : "stopped");
           case Request.Purge purge -> held(purge, history);
           default -> null;
         };
@@ -146,6 +159,15 @@ final class WaitingRequests {
     return why == null ? null : new Reply.Refused(why);
   }
 
+  private static boolean overtaken(Request.Rescale rescale, Version version) {
+    Request.Seen seen = rescale.seen();
+    return seen != null
+        && !version.plan().rescaled(rescale.parallelism()).equals(version.plan())
+        && (version.width() != seen.width()
+            || (version.request().equals(seen.version())
+                && version.firstAttempt() > seen.attempt() + 1));
+  }
+
   private @Nullable String held(Request.Purge purge, History history) {
     long now = context.env.wallMillis();
     for (Hold hold : history.holds()) {
@@ -153,16 +175,26 @@ final class WaitingRequests {
         if (epoch.status() != Epoch.Status.EXPIRED
             && epoch.overlaps(purge.fromMillis(), purge.toMillis())
             && hold.covers(epoch, now)) {
-          return "epoch %d is under a hold on %s to %s, until %s; end that hold first"
-              .formatted(
-                  epoch.number(),
-                  Instant.ofEpochMilli(hold.fromMillis()),
-                  Instant.ofEpochMilli(hold.toMillis()),
-                  Instant.ofEpochMilli(hold.untilMillis()));
+          return "epoch %d is under %s".formatted(epoch.number(), advice(hold));
+        }
+      }
+      for (Crash crash : history.crashes()) {
+        long from = Math.max(hold.fromMillis(), purge.fromMillis());
+        long to = Math.min(hold.toMillis(), purge.toMillis());
+        if (now < hold.untilMillis() && from <= crash.timeMillis() && crash.timeMillis() <= to) {
+          return "the crash of attempt %d is under %s".formatted(crash.attempt(), advice(hold));
         }
       }
     }
     return null;
+  }
+
+  private static String advice(Hold hold) {
+    return "a hold on %s to %s, until %s; end that hold first"
+        .formatted(
+            Instant.ofEpochMilli(hold.fromMillis()),
+            Instant.ofEpochMilli(hold.toMillis()),
+            Instant.ofEpochMilli(hold.untilMillis()));
   }
 
   private List<Entry> needed(OpenRequest question, History history) {
@@ -190,7 +222,8 @@ final class WaitingRequests {
       case Request.Cancel _ when !history.ended() -> new Entry.Cancelled();
       case Request.Rescale rescale -> rescaled(history, rescale.parallelism());
       case Request.Keep keep -> keeps(history, keep.hold()) ? null : new Entry.Held(keep.hold());
-      case Request.Purge purge ->
+      // On a full store, a purge may be what lets the open epoch commit.
+      case Request.Purge purge when isCommitted(purge, question, history) || context.storeFull() ->
           purged(history, purge.fromMillis(), Math.min(purge.toMillis(), question.askedAtWall()));
       default -> null;
     };
@@ -214,13 +247,29 @@ final class WaitingRequests {
         : history.holds().stream().noneMatch(hold::sameRange);
   }
 
-  private static @Nullable Entry purged(History history, long from, long to) {
+  /** Whether no epoch of the range is still to commit. */
+  private boolean isCommitted(Request.Purge purge, OpenRequest question, History history) {
+    Attempt current = attempt.get();
+    return current == null
+        || current.finishEpochsBegunBy(Math.min(purge.toMillis(), question.askedAtWall()), history);
+  }
+
+  private @Nullable Entry purged(History history, long from, long to) {
     boolean remains =
         history.crashes().stream().anyMatch(c -> from <= c.timeMillis() && c.timeMillis() <= to)
             || history.epochs().stream()
                 .filter(epoch -> epoch.overlaps(from, to))
                 .anyMatch(e -> e.status() != Epoch.Status.EXPIRED || e.deleteAtMillis() > 0);
-    return remains ? new Entry.Purged(from, to) : null;
+    if (remains) {
+      return new Entry.Purged(from, to);
+    }
+    // No later attempt comes to make garbage of what a stopped pipeline's last one left.
+    Attempt current = attempt.get();
+    return history.stopped()
+            && history.mayCommit(history.attempt())
+            && (current == null || current.phase() == Attempt.Phase.OVER)
+        ? new Entry.AttemptEnded()
+        : null;
   }
 
   private boolean holds(OpenRequest question, History history, boolean tasksRun) {
@@ -231,7 +280,9 @@ final class WaitingRequests {
       case Request.Await _ -> closed(history);
       case Request.Cancel _ -> closed(history) || publisher.problem() != null;
       case Request.Rescale rescale ->
-          (history.version().firstAttempt() <= history.attempt() || history.stopped())
+          (history.version().firstAttempt() <= history.attempt()
+                  || history.stopped()
+                  || cannotStart(question, history))
               && history
                   .version()
                   .plan()
@@ -242,14 +293,20 @@ final class WaitingRequests {
               || history.stopped()
               || history.ended()
               || history.drained()
-              || (question.overdue()
-                  && publisher.holdsAttemptsBack(history)
-                  && publisher.problem() != null);
+              || cannotStart(question, history);
       case Request.Switch _ ->
           !history.stopped() || (!tasksRun && (atRest(history) || publisher.problem() != null));
-      case Request.Purge _ -> housekeeper.evictionsSwept(history);
+      case Request.Purge purge ->
+          isCommitted(purge, question, history) && housekeeper.evictionsSwept(history);
       default -> true;
     };
+  }
+
+  /** The status that answers it then names the problem. */
+  private boolean cannotStart(OpenRequest question, History history) {
+    return question.overdue()
+        && publisher.holdsAttemptsBack(history)
+        && (publisher.problem() != null || publisher.delay() != null);
   }
 
   private boolean closed(History history) {

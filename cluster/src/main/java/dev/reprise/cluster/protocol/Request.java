@@ -86,7 +86,7 @@ public sealed interface Request {
   }
 
   /**
-   * What the client of an {@link Upgrade} went by.
+   * What the client of an {@link Upgrade} or a {@link Rescale} went by.
    *
    * @param version the id of the request that made the newest version
    * @param committed likewise, of the version whose state it tried the new code against
@@ -125,8 +125,16 @@ public sealed interface Request {
 
   record Cancel(String pipeline) implements OfPipeline {}
 
-  /** Done once an attempt has started at the new parallelism. */
-  record Rescale(String pipeline, int parallelism) implements OfPipeline {}
+  /**
+   * Done once an attempt has started at the new parallelism.
+   *
+   * @param seen keeps a late repeat from undoing a later rescale; null to rescale whatever happened
+   */
+  record Rescale(String pipeline, int parallelism, @Nullable Seen seen) implements OfPipeline {
+    public Rescale(String pipeline, int parallelism) {
+      this(pipeline, parallelism, null);
+    }
+  }
 
   /** Replaces any hold on the same range, so one that has already ended releases it. */
   record Keep(String pipeline, Hold hold) implements OfPipeline {}

@@ -32,7 +32,7 @@ class LifecycleTest {
     assertThat(ledger.history().snapshots()).isEqualTo(stopped.snapshots());
 
     rig.status(new Request.Switch("p", false, 1));
-    rig.status(stop); // A repeat that comes late.
+    assertThat(refusal(stop)).as("a repeat that comes late").contains("resumed by someone else");
     assertThat(rig.timeUntil(() -> ledger.history().lastEpoch() > stopped.lastEpoch()))
         .isLessThan(2 * Rig.EPOCH_MILLIS);
     assertThat(rig.status("p").state()).isEqualTo(State.RUNNING);
@@ -131,5 +131,42 @@ class LifecycleTest {
 
   private String refusal(Request request) {
     return ((Reply.Refused) rig.world.call(request)).why();
+  }
+
+  @Test
+  void aRequestThatOthersHaveOvertakenIsRefused() {
+    Ledger ledger = rig.start("p", 2);
+    var first = new Request.Rescale("p", 3, Request.Seen.in(ledger.history(), List.of()));
+    rig.status(first);
+    assertThat(rig.status(first).parallelism()).isEqualTo(3);
+    rig.status(new Request.Rescale("p", 2));
+    assertThat(refusal(first)).contains("rescaled by someone else");
+
+    rig.status(new Request.Switch("p", true, 0));
+    rig.status(new Request.Switch("p", false, 1));
+    assertThat(refusal(new Request.Switch("p", true, 0))).contains("resumed by someone else");
+  }
+
+  @Test
+  void aRescaleAnswersWithTheProblemThatKeepsItFromStarting() {
+    rig.start("p", 2);
+    rig.world.output.down = true;
+    rig.time.run(60_000);
+
+    assertThat(rig.status(new Request.Rescale("p", 3)).problem()).contains("can't publish");
+  }
+
+  @Test
+  void aPipelineThatIsCancelledInItsFirstEpochKeepsItsJarForItsRetention() throws IOException {
+    var minute = new Retention(60_000, Retention.NO_BUDGET);
+    var submit = World.submission("p", 1, Rig.ENDLESS, 600_000, World.OPERATORS, minute);
+    String jar = submit.submission().code().name();
+    rig.world.shared.put(jar, new byte[1]);
+    rig.status(submit);
+    rig.status(new Request.Cancel("p"));
+
+    rig.time.run(50_000);
+    assertThat(rig.world.shared.has(jar)).isTrue();
+    rig.timeUntil(() -> !rig.world.shared.has(jar));
   }
 }

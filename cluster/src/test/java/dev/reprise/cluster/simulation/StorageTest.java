@@ -7,7 +7,9 @@ import dev.reprise.cluster.protocol.PipelineStatus;
 import dev.reprise.cluster.protocol.Reply;
 import dev.reprise.cluster.protocol.Request;
 import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Hold;
+import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Retention;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -184,6 +186,42 @@ class StorageTest {
       assertThat(epoch.logs).isNotEmpty().allMatch(name -> world.shared.has(name) == kept);
       assertThat(epoch.staged).isNotEmpty().allMatch(name -> world.shared.has(name) == kept);
     }
+  }
+
+  @Test
+  void aPurgeTakesTheOpenEpoch() {
+    Ledger ledger = rig.start("p", 3);
+    long open = ledger.history().lastEpoch() + 1;
+
+    rig.status(new Request.Purge("p", 0, rig.wall()));
+
+    assertThat(ledger.history().lastEpoch()).isGreaterThanOrEqualTo(open);
+    rig.time.run(10_000);
+    assertThat(epochsWith(Layout.Kind.LOG)).isNotEmpty().allMatch(epoch -> epoch > open);
+  }
+
+  @Test
+  void aPurgeOfAStoppedPipelineTakesWhatItsLastAttemptLeftAndItsOldChanges() throws Exception {
+    Ledger ledger = rig.start("p", 3);
+    rig.status(new Request.Switch("p", true, 0));
+    History stopped = ledger.history();
+    world.shared.put(
+        Layout.data("p", stopped.attempt(), stopped.lastEpoch() + 1, Layout.Kind.CRASH, "0"),
+        new byte[1]);
+
+    rig.status(new Request.Purge("p", 0, rig.wall()));
+
+    assertThat(epochsWith(Layout.Kind.CRASH)).isEmpty();
+    rig.time.run(30_000);
+    assertThat(world.shared.has("pipelines/p/manifest/changes/" + Layout.number(1))).isFalse();
+  }
+
+  private List<Long> epochsWith(Layout.Kind kind) {
+    return world.shared.list(Layout.data("p"), "").stream()
+        .flatMap(it -> Layout.parseData(it.name()).stream())
+        .filter(it -> it.kind() == kind)
+        .map(Layout.Data::epoch)
+        .toList();
   }
 
   @Test

@@ -405,6 +405,10 @@ public final class UploadQueue implements AutoCloseable {
       try {
         upload.abort.put(store, object, upload.content);
         landed(upload, start);
+        if (upload.priority == CAPTURE && upload.withdrawn.getCount() == 0) {
+          store.delete(upload.name); // It may have been purged, and the sweep have passed.
+          return;
+        }
         upload.complete(object);
         return;
       } catch (IOException e) {

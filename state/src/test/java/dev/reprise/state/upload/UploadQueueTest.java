@@ -124,6 +124,17 @@ class UploadQueueTest {
   }
 
   @Test
+  void aCaptureThatLandsAfterItWasWithdrawnIsDeleted() throws Exception {
+    var log = put(CAPTURE, "log");
+    Write begun = writes.take();
+    log.cancel(false);
+    begun.land();
+
+    writes.take().land();
+    assertThatThrownBy(log::get).isInstanceOf(CancellationException.class);
+  }
+
+  @Test
   void urgentCapturesWaitForNoCheckpoint() throws Exception {
     try (var sharing = new UploadQueue(heldStore(), () -> true)) {
       var state = sharing.open().put(CHECKPOINT, "state", ByteBuffer.allocate(4 << 20));

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Entry.Stopped.class),
   @JsonSubTypes.Type(Entry.Resumed.class),
   @JsonSubTypes.Type(Entry.AttemptStarted.class),
+  @JsonSubTypes.Type(Entry.AttemptEnded.class),
   @JsonSubTypes.Type(Entry.EpochCommitted.class),
   @JsonSubTypes.Type(Entry.CaptureListed.class),
   @JsonSubTypes.Type(Entry.Gap.class),
@@ -57,6 +58,9 @@ public sealed interface Entry {
       this(attempt, nodes, reason, List.of());
     }
   }
+
+  /** The newest attempt commits nothing more, so what it left can be collected. */
+  record AttemptEnded() implements Entry {}
 
   /**
    * Every task's runs and staged output are durable.

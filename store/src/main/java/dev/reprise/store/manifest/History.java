@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param crashes the most recent few, oldest first
  * @param lastEviction the last change that gave up captures to be deleted at once, or 0
  * @param endMillis when the pipeline finished or was cancelled, or 0
- * @param replacedAttempt the last attempt that an upgrade ended, or 0
+ * @param replacedAttempt the last attempt that an upgrade or a purge ended, or 0
  * @param switches how many times it has been stopped or resumed
  * @param storedSetbacks null in a summary of release 0.2.0 or earlier
  * @param storedVacancies likewise

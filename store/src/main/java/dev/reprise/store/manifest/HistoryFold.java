@@ -140,6 +140,10 @@ final class HistoryFold {
           setbacks = setbacks.with(new Setbacks.Restart(attempt, now, started.reason()));
         }
       }
+      case Entry.AttemptEnded _ -> {
+        replacedAttempt = attempt;
+        lastEviction = change + 1;
+      }
       case Entry.Lagged(Setbacks.Spell spell) -> setbacks = setbacks.with(spell);
       case Entry.EpochCommitted committed -> commit(committed, now);
       case Entry.CaptureListed listed -> {

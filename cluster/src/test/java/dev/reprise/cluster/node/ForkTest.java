@@ -1,0 +1,93 @@
+package dev.reprise.cluster.node;
+
+import static dev.reprise.cluster.node.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.cluster.client.Upgrade;
+import dev.reprise.cluster.pipelines.Counting;
+import dev.reprise.store.manifest.Layout;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The places and the names that a fork may take. */
+@Timeout(120)
+class ForkTest {
+  @TempDir Path dir;
+  private TestCluster cluster;
+  private ClusterClient client;
+
+  @BeforeEach
+  void start() throws Exception {
+    cluster = new TestCluster(dir, 1);
+    client = cluster.client;
+    client.submit(cluster.job("words", cluster.jar(Counting.class), 1, 100_000, 500));
+    eventually(() -> client.status("words").published() > 0);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void onlyTheLastOfAChainOfForksIsCarriedOn() throws Exception {
+    client.cancel("words");
+    client.fork("words", "second", to(null));
+    eventually(() -> client.status("second").published() > 1);
+    client.cancel("second");
+
+    refusesRepeating("words", null);
+    client.fork("second", "third", to(null));
+  }
+
+  @Test
+  void aPlaceIsKnownHoweverItIsSpeltAndWhicheverRelativeWritesThere() throws Exception {
+    Path own = dir.resolve("out-words");
+    refusesRepeating("words", own.toUri().toString());
+    refusesRepeating("words", Files.createSymbolicLink(dir.resolve("link"), own).toString());
+
+    client.fork("words", "second", to(dir + "/other"));
+    refusesRepeating("words", dir + "/other");
+    refusesRepeating("second", own.toString());
+  }
+
+  @Test
+  void whatAnInterruptedCommandLeftTakesNoNameAndCanBePurged() throws Exception {
+    String copy = Layout.data("second", 0, 0, Layout.Kind.STATE, "left");
+    cluster.store.put(copy, ByteBuffer.allocate(1));
+    assertThatIllegalArgumentException().isThrownBy(() -> client.status("second"));
+    eventually(() -> client.overview().leaders().containsKey("second"));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.purge("second", Instant.EPOCH, Instant.now()));
+    assertThat(cluster.store.has(copy)).isFalse();
+
+    Path out = Files.createDirectory(dir.resolve("out-second"));
+    Files.writeString(out.resolve("second-e0000000001-a1-count-t0-p000000.jsonl"), "{}\n");
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () -> client.submit(cluster.job("second", cluster.jar(Counting.class), 1, 4, 1)))
+        .withMessageContaining("already has output");
+    assertThat(client.fork("words", "second", to(dir + "/other")).name()).isEqualTo("second");
+  }
+
+  private void refusesRepeating(String origin, String place) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> client.fork(origin, "refused", to(place)))
+        .withMessageContaining("--republish");
+  }
+
+  private static Upgrade to(String place) {
+    return Upgrade.of(null, Map.of(), place == null ? Map.of() : Map.of("counts", place));
+  }
+}
