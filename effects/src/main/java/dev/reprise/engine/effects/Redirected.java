@@ -36,6 +36,7 @@ public final class Redirected {
     }
   }
 
+  @SuppressWarnings("DoNotCallSuggester")
   public static void exit(int status) {
     throw new Exit(status);
   }
