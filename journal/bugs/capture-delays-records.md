@@ -14,6 +14,7 @@ them again. `Abort` reaches the store's socket, whose closing drops what is unse
 **Tests.** `UploadQueueTest.aCaptureThatHasBegunGivesWayToALateCheckpointAndLandsLater` and `S3FaultsTest.aLargeWriteThatTheServerDoesNotReadEndsWhenItIsAborted`, written with the fix, whose classes they need.
 
 **What failed on the way.** Pausing an upload was dropped on paper, since megabytes in the kernel's buffer would still be sent.
+Our first version lost two captures in `faults/run`: the SDK threw an unchecked exception for a body that was aborted, which the queue took for a bug.
 
 **What remains.** A write to a directory can't be aborted. Through the SDK's own client, an abort only stops feeding the socket.
 

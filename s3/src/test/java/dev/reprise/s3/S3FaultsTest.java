@@ -85,6 +85,16 @@ class S3FaultsTest {
   }
 
   @Test
+  void aSmallWriteThatIsAbortedFailsAsAnyOtherDoes() {
+    var abort = new Abort();
+    abort.now();
+    var content = ByteBuffer.wrap(MINE);
+
+    assertThatThrownBy(() -> abort.put(store, Checked.describe("log", content), content))
+        .isInstanceOf(IOException.class);
+  }
+
+  @Test
   void aCreateThatMeetsARivalAfterALostTryHasLost() throws IOException {
     replies(HANG_UP, error(412, "PreconditionFailed"), reply(200, "rival"));
     assertThat(store.create("entry", MINE)).isFalse();

@@ -21,11 +21,19 @@ public final class Abort {
   private @Nullable Runnable hangUp;
 
   public void put(Store store, StoredObject object, ByteBuffer... content) throws IOException {
-    ScopedValue.where(CURRENT, this)
-        .call(() -> {
-          store.put(object, content);
-          return object;
-        });
+    try {
+      ScopedValue.where(CURRENT, this)
+          .call(() -> {
+            store.put(object, content);
+            return object;
+          });
+    } catch (RuntimeException e) {
+      // A client library does not expect its body to fail, and may take that for a bug.
+      if (wanted) {
+        throw new IOException("the write of " + object.name() + " was aborted", e);
+      }
+      throw e;
+    }
   }
 
   /** Does not block. */
