@@ -20,6 +20,9 @@ A node also waits for the end of a controller of an earlier release, before it w
 **What failed on the way.** At first a node refused to start beside an earlier release, which left no node once that had been stopped. Comparing the regular pulse alone was dropped on paper: a copy that is under a second old would pass. The extra messages shifted the simulation's timing, and
 `StorageTest.capturesAreNotAllDeletedForRoomThatNeverComes` failed. That showed two faults in `EvictionBrake`, which were mended; our first guess found only one.
 
-**What remains.** A node that starts on a copy while production can't be reached makes a cluster of its own. A paused node of an earlier release that is not the controller goes unseen.
+A tester of the fixes, a model, then found three more. A backup that was older than the controller ran beside production (`older-backup-runs-beside-production`), so a term now notes its store's URL, and a node looks there (`OriginalStore`).
+`status` failed on a read-only store, at the proof's own write (`status-fails-on-read-only-store`). And a forwarder's open port passed for a paused controller (`forwarded-port-blocks-new-release`).
+
+**What remains.** A node that starts on a copy, and can reach neither its controller nor the original store, makes a cluster of its own. A paused node of an earlier release that is not the controller goes unseen.
 
 **Cost.** One write by the controller and two reads by the client for each command, and the same for each node that starts. The first start after an earlier release has stopped waits for up to 6 s. Not measured.

@@ -24,6 +24,8 @@ The new refusals are asked only of new code, so upgrades that were made still re
 **What failed on the way.** We thought of sparing parameters that `define` never reads, but a function may read them later. Refusing whenever the captures outlast the time
 would make every busy pipeline pass `--keep-state`, which turns the check off.
 
+Our first fix skipped the trial for a jar that differed only under `META-INF/`, where a resource may choose the key. A tester of the fixes, a model, found that (`meta-inf-resource-skips-trial`). The trial now always runs, and only a build's own notes count as no change.
+
 **What remains.** A key that no tried record has can't be seen to change.
 
 **Cost.** An upgrade of code or parameters takes up to 15 s longer for each operator that makes keys or totals, while the old version runs on. Without captures, `--set` needs `--keep-state`.

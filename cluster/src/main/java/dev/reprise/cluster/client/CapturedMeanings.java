@@ -80,7 +80,7 @@ public final class CapturedMeanings {
         check.mendingTotals();
       }
       boolean same = JarClasses.areSame(oldJar, jar) && UpgradeCheck.meanTheSame(was, parameters);
-      String refusal = same ? null : check.refusalUnlessTried();
+      String refusal = same ? check.refusal() : check.refusalUnlessTried();
       if (refusal != null) {
         throw new IllegalArgumentException(refusal);
       }

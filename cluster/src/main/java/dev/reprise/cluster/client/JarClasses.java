@@ -5,11 +5,15 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 
 /** Tells a jar that was merely built again from one with other code. */
 final class JarClasses {
+  /** What differs from one build to the next. */
+  private static final Pattern BUILD_NOTES = Pattern.compile("META-INF/(MANIFEST\\.MF|maven/.*)");
+
   private JarClasses() {}
 
   /** Whether both have the same classes and resources. */
@@ -33,10 +37,7 @@ final class JarClasses {
     return jar.stream()
         .map(ZipEntry::getName)
         .filter(name -> !name.endsWith("/"))
-        .filter(name ->
-            !name.startsWith("META-INF/")
-                || name.startsWith("META-INF/services/")
-                || name.endsWith(".class"))
+        .filter(name -> !BUILD_NOTES.matcher(name).matches())
         .sorted()
         .toList();
   }

@@ -54,11 +54,7 @@ final class Joining {
             done = true;
             proven.run();
           } else if (verdict == StoreProof.Verdict.COPY && !done) {
-            context.env.quit(
-                proof.copyOf(from)
-                    + ". Its pipelines would publish to the same outputs. Stop that cluster first,"
-                    + " or delete private/cluster-secret in the copy to run it as a cluster of its"
-                    + " own");
+            context.env.quit(proof.refusalToRun(from));
           }
         },
         failure -> {

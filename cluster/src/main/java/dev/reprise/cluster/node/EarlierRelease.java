@@ -1,6 +1,7 @@
 package dev.reprise.cluster.node;
 
 import dev.reprise.cluster.protocol.Context;
+import dev.reprise.cluster.protocol.Farewell;
 import dev.reprise.cluster.protocol.Member;
 import dev.reprise.cluster.protocol.Term;
 import dev.reprise.store.Store;
@@ -8,6 +9,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +66,7 @@ public final class EarlierRelease {
     while (true) {
       boolean last = System.nanoTime() - endNanos > 0;
       // A node of this release at the same address claims a term as soon as it listens.
-      boolean stalled = last && listens(first.controller());
+      boolean stalled = last && Farewell.of(store, first).isEmpty() && listens(first.controller());
       pause(stalled ? POLL.multipliedBy(8) : POLL);
       Term now = earlierTerm(store).orElse(null);
       if (now != null && (stalled || !now.equals(first))) {
@@ -81,11 +83,16 @@ public final class EarlierRelease {
     return Term.current(store).filter(term -> term.pulses() == 0);
   }
 
-  /** The kernel takes the connections of a process that is paused. */
+  /** The kernel takes the connections of a paused process. A forwarder to none hangs up. */
   private static boolean listens(Member node) {
     try (var socket = new Socket()) {
       socket.connect(new InetSocketAddress(node.host(), node.port()), CONNECT_MILLIS);
-      return true;
+      socket.setSoTimeout(CONNECT_MILLIS);
+      try {
+        return socket.getInputStream().read() >= 0;
+      } catch (SocketTimeoutException _) {
+        return true;
+      }
     } catch (IOException _) {
       return false;
     }

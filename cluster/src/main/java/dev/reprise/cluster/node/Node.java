@@ -125,6 +125,7 @@ public final class Node implements AutoCloseable {
     lock(dir);
     Store opened = own(Stores.open(options.store()));
     EarlierRelease.awaitEnd(opened);
+    OriginalStore.refuseIfRunning(opened);
     Store store = Padding.spendOn(opened, () -> probe(opened));
     Secret secret = Secret.readOrCreate(store);
     JarCache jars = new JarCache(store, dir.resolve("code"));

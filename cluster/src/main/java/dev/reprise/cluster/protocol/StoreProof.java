@@ -48,7 +48,7 @@ public final class StoreProof {
         && own.controller().equals(theirs.controller())
         && own.pulses() >= theirs.pulses()) {
       // A full store takes no pulse, and must still be joined and purged.
-      return reply.fresh() || !takesWrites() ? Verdict.SHARED : Verdict.LIKELY;
+      return reply.fresh() || isFull() ? Verdict.SHARED : Verdict.LIKELY;
     }
     misses = own.equals(behind) ? misses + 1 : 1;
     behind = own;
@@ -61,14 +61,21 @@ public final class StoreProof {
         .formatted(store.url(), controller);
   }
 
-  private boolean takesWrites() throws IOException {
+  /** The same, for a node. */
+  public String refusalToRun(Member controller) {
+    return copyOf(controller)
+        + ". Its pipelines would publish to the same outputs. Stop that cluster first, or delete"
+        + " private/cluster-secret in the copy to run it as a cluster of its own";
+  }
+
+  private boolean isFull() {
     String name = "probes/" + UUID.randomUUID();
     try {
       store.put(name, ByteBuffer.allocate(256));
-    } catch (StoreFull _) {
+      store.delete(name);
       return false;
+    } catch (IOException e) {
+      return e instanceof StoreFull; // Whoever only reads may be unable to write.
     }
-    store.delete(name);
-    return true;
   }
 }

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's time as controller, stored as {@code cluster/terms/NUMBER}. Whoever creates the
@@ -16,13 +17,15 @@ import java.util.Optional;
  *
  * @param pulseMillis the controller's time of day at the last write
  * @param pulses how many writes the controller had begun by then; 0 in 0.3.0 and earlier
+ * @param storeUrl as the controller knows it; null in those releases
  */
-public record Term(long number, Member controller, long pulseMillis, long pulses) {
+public record Term(
+    long number, Member controller, long pulseMillis, long pulses, @Nullable String storeUrl) {
   private static final String FOLDER = "cluster/terms/";
   private static final int KEPT = 8;
 
   public Term(long number, Member controller, long pulseMillis) {
-    this(number, controller, pulseMillis, 1);
+    this(number, controller, pulseMillis, 1, null);
   }
 
   /** The newest term, if any node has ever started. Its controller may have died since. */
@@ -43,13 +46,14 @@ public record Term(long number, Member controller, long pulseMillis, long pulses
 
   /** Tries to create this term, and returns the newest, which may be a rival's or a later one. */
   public Term claim(Store store) throws IOException {
-    store.create(name(), VersionedJson.seal(this));
+    store.create(
+        name(), VersionedJson.seal(new Term(number, controller, pulseMillis, pulses, store.url())));
     return current(store).orElseThrow();
   }
 
   /** Writes this term's pulse and returns the newest term. */
   public Term pulse(Store store, long nowMillis, long count) throws IOException {
-    var pulsed = new Term(number, controller, nowMillis, count);
+    var pulsed = new Term(number, controller, nowMillis, count, store.url());
     try {
       store.put(name(), ByteBuffer.wrap(VersionedJson.seal(pulsed)));
     } catch (StoreFull _) {

@@ -8,11 +8,16 @@ import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.NoCluster;
 import dev.reprise.cluster.net.Secret;
 import dev.reprise.cluster.protocol.Member;
+import dev.reprise.cluster.protocol.Reply;
+import dev.reprise.cluster.protocol.StoreProof;
 import dev.reprise.cluster.protocol.Term;
+import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import dev.reprise.store.manifest.VersionedJson;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
@@ -31,9 +36,15 @@ class CopiedStoreTest {
   @Test
   void aNodeOnACopyStopsRatherThanJoin() throws Exception {
     try (var production = new TestCluster(dir, 1);
-        Store copy = copyOf(production.store);
-        Node trial = start(copy)) {
-      assertThatIOException().isThrownBy(trial::awaitStop).withMessageContaining("is a copy of");
+        Store copy = copyOf(production.store)) {
+      // As on another machine, from which the original's path can't be seen.
+      Term term = Term.current(copy).orElseThrow();
+      var unseen = new Term(term.number(), term.controller(), term.pulseMillis());
+      copy.put(term.name(), ByteBuffer.wrap(VersionedJson.seal(unseen)));
+
+      try (Node trial = start(copy)) {
+        assertThatIOException().isThrownBy(trial::awaitStop).withMessageContaining("is a copy of");
+      }
       assertThat(production.client.nodes()).hasSize(1);
     }
   }
@@ -72,20 +83,60 @@ class CopiedStoreTest {
     var stalled = new ServerSocket(0, 1, loopback);
     try (Store store = Stores.open(dir.resolve("store").toString())) {
       var old = new Member("old", loopback.getHostAddress(), stalled.getLocalPort(), 1);
-      var term = new Term(1, old, System.currentTimeMillis() - 60_000, 0);
+      var term = new Term(1, old, System.currentTimeMillis() - 60_000, 0, null);
       store.create(term.name(), VersionedJson.seal(term));
 
       var starting = new FutureTask<>(() -> start(store));
       Thread.startVirtualThread(starting);
 
-      stalled.accept().close();
-      stalled.accept().close(); // It has found the controller there, and looks again.
-      assertThat(store.list("", "")).extracting(Store.Listed::name).containsExactly(term.name());
-      stalled.close();
+      try (var _ = stalled.accept();
+          var _ = stalled.accept()) { // It has found the controller there, and looks again.
+        assertThat(store.list("", "")).extracting(Store.Listed::name).containsExactly(term.name());
+      }
+      // The port now hangs up at once, as a forwarder to a node that has gone does.
+      Thread.startVirtualThread(
+          new FutureTask<>(() -> {
+            while (true) {
+              stalled.accept().close();
+            }
+          }));
       starting.get().close();
     } finally {
       stalled.close();
     }
+  }
+
+  @Test
+  void aNodeOnACopyStopsThoughTheControllerThatItNamesHasGone() throws Exception {
+    try (var production = new TestCluster(dir, 1);
+        Store copy = copyOf(production.store)) {
+      production.stop(production.nodes.getFirst().member().address());
+      production.addNode();
+      TestCluster.eventually(() -> TestCluster.liveNodes(production.client) == 1);
+
+      assertThatIOException()
+          .isThrownBy(() -> start(copy).close())
+          .withMessageContaining("is a copy of");
+    }
+  }
+
+  @Test
+  void aStoreThatTakesNoWritesIsGoodEnoughToRead() throws Exception {
+    var store = new MemoryStore();
+    var term = new Term(1, new Member("a", "host", 1, 1), 1).claim(store);
+    InvocationHandler readOnly =
+        (_, method, arguments) -> {
+          if (method.getName().equals("put")) {
+            throw new IOException("Read-only file system");
+          }
+          return method.invoke(store, arguments);
+        };
+    Class<?>[] types = {Store.class};
+    var proof =
+        new StoreProof(
+            (Store) Proxy.newProxyInstance(getClass().getClassLoader(), types, readOnly));
+
+    assertThat(proof.judge(new Reply.Pulsed(term, false))).isEqualTo(StoreProof.Verdict.LIKELY);
   }
 
   private Node start(Store store) throws IOException {

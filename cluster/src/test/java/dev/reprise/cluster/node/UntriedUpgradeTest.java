@@ -60,9 +60,10 @@ class UntriedUpgradeTest {
 
     Path notes = dir.resolve("notes");
     Files.writeString(
-        Files.createDirectories(notes.resolve("META-INF")).resolve("build.txt"), "built again");
+        Files.createDirectories(notes.resolve("META-INF/maven")).resolve("build.txt"),
+        "built again");
     upgrade(PipelineJar.of(dir, Measuring.class, notes));
-    Files.writeString(notes.resolve("keys.properties"), "by=other");
+    Files.writeString(notes.resolve("META-INF/keys.properties"), "by=other");
     assertThatIllegalArgumentException()
         .isThrownBy(() -> upgrade(PipelineJar.of(dir, Measuring.class, notes)))
         .withMessageContaining("--keep-state one");
