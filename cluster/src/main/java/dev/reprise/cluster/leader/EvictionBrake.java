@@ -23,7 +23,7 @@ final class EvictionBrake {
 
   private boolean inSpell;
   private long fullAt;
-  private long epochAtStart;
+  private long openInLastRound;
   private long floorBytes;
   private long allowedAt;
   private long waitMillis;
@@ -36,10 +36,9 @@ final class EvictionBrake {
   /** Whether more captures may expire to make room. */
   boolean allows(History history, long now) {
     long bytes = Expiry.captureBytes(history);
-    if (!inSpell || newestListed(history) > epochAtStart) {
+    if (!inSpell || newestListed(history) > openInLastRound) {
       inSpell = true;
-      // The open epoch's logs may slip into room that is gone a moment later.
-      epochAtStart = history.lastEpoch() + 1;
+      openInLastRound = history.lastEpoch() + 1;
       floorBytes =
           Math.min(Expiry.afterEviction(Expiry.afterEviction(bytes)), bytes - need(history));
       waitMillis = FIRST_WAIT_MILLIS;
@@ -47,7 +46,11 @@ final class EvictionBrake {
       floorBytes = Expiry.afterEviction(bytes);
       waitMillis *= 4;
     }
-    allowedAt = bytes > floorBytes ? now : allowedAt;
+    if (bytes > floorBytes) {
+      allowedAt = now;
+      // The open epoch's logs may slip into room that is gone a moment later.
+      openInLastRound = history.lastEpoch() + 1;
+    }
     return bytes > floorBytes;
   }
 
