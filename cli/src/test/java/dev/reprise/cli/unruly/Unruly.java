@@ -73,7 +73,8 @@ public final class Unruly implements PipelineDefinition, Connector {
       case "halt" -> ((IntConsumer) Runtime.getRuntime()::halt).accept(1);
       case "nameless" -> throw new Odd(() -> null);
       case "unprintable" ->
-          throw new IllegalStateException("wrapped", new Odd(() -> HOARD.getFirst() + ""));
+          throw new IllegalStateException(
+              "wrapped", new Odd(() -> HOARD.getFirst().length + " items"));
       case "wordy" -> throw new IllegalStateException("wordy " + "x".repeat(21 << 20));
       case "thread" -> {
         if (n == 1) {
