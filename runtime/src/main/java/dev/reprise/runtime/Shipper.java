@@ -4,6 +4,7 @@ import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.Mark;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.output.Outbox;
+import dev.reprise.engine.task.SourceTask;
 import dev.reprise.engine.task.Task;
 import dev.reprise.runtime.connect.OutputUrl;
 import dev.reprise.runtime.exchange.Barrier;
@@ -99,6 +100,10 @@ final class Shipper {
     this.lingerNanos = Math.clamp(edges.size() * LINGER_NANOS_A_CHANNEL, 1_000_000, 25_000_000);
     int edgeBytes = Math.clamp(room * allEdgesBytes() / (edges.size() + 1), 2 << 10, BATCH_BYTES);
     outbox.whenFull(edgeBytes, BATCH_BYTES, this::empty);
+    if (task instanceof SourceTask source) {
+      source.compareNewPartitionsWith(
+          () -> Math.max(runner.lastWatermark(), consumersWatermark.get()));
+    }
   }
 
   /** Credit comes back late from another node, and from a task that takes turns with hundreds. */

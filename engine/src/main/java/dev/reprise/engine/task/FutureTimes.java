@@ -12,15 +12,15 @@ final class FutureTimes {
   /** A time is looked at only if it is this far beyond the highest of its partition. */
   static final long LEAP = Duration.ofDays(1).toMillis();
 
-  /** For a partition's first record, and for made-up data that lies in the future as a whole. */
+  /** For an input's first records, and for made-up data that lies in the future as a whole. */
   private static final long LONG_LEAP = Duration.ofDays(5 * 365).toMillis();
 
   private static final long YEAR_10000 = Instant.parse("+10000-01-01T00:00:00Z").toEpochMilli();
 
-  /** A replay has no clock, and refuses only what production would have at any time. */
+  /** A replay of a whole epoch or a slice refuses only what production would have at any time. */
   LongSupplier clock = () -> YEAR_10000;
 
-  /** {@code highest} is of the partition's earlier records, or {@link Long#MIN_VALUE}. */
+  /** {@code highest} is of the records that this one follows, or {@link Long#MIN_VALUE}. */
   void check(long time, long highest) {
     long now = clock.getAsLong();
     boolean followsTheClock = highest != Long.MIN_VALUE && highest <= now + LEAP;

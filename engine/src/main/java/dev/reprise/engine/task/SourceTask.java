@@ -13,6 +13,7 @@ import dev.reprise.data.skeleton.LinePacker;
 import dev.reprise.data.skeleton.SkeletonLearner;
 import dev.reprise.data.skeleton.SkeletonReader;
 import dev.reprise.engine.effects.AnswerPending;
+import dev.reprise.engine.effects.Redirected;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.Logic;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes lines and keeps each partition's position and watermark. */
@@ -60,6 +62,7 @@ public final class SourceTask implements Task {
   private final @Nullable FutureTimes futureTimes;
   private long watermark;
   private long highest = Long.MIN_VALUE;
+  private LongSupplier others = () -> Long.MIN_VALUE;
 
   /** Whether lines are being handled whose times alone decide the watermark. */
   private boolean readingAlone;
@@ -128,6 +131,18 @@ public final class SourceTask implements Task {
     return this;
   }
 
+  /** Has them checked against the recorded clock, for the record that production stopped at. */
+  public void refuseAsRecorded() {
+    if (futureTimes != null) {
+      futureTimes.clock = Redirected::currentTimeMillis;
+    }
+  }
+
+  /** Gives the watermark of the input's other partitions, as far as this task's runner knows it. */
+  public void compareNewPartitionsWith(LongSupplier watermark) {
+    others = watermark;
+  }
+
   @Override
   public void apply(LogEntry.Cause cause) {
     if (!(cause instanceof LogEntry.Lines chunk)
@@ -177,13 +192,14 @@ public final class SourceTask implements Task {
         long allowed =
             deadLetters == null ? handler.handle(in) : deadLetters.handle(name, line, in);
         if (allowed > reached + FutureTimes.LEAP) {
-          checkLeap(reached, allowed);
+          checkLeap(precedent(chunk, reached), allowed);
         }
         reached = Math.max(reached, allowed);
         sawATime |= allowed != Long.MIN_VALUE;
       } catch (AnswerPending e) {
         throw e;
       } catch (Throwable e) {
+        noteForCrash(chunk, precedent(chunk, reached));
         throw failed(name, chunk, start, line, e);
       }
       if (outbox.trace().on()) {
@@ -192,6 +208,22 @@ public final class SourceTask implements Task {
       outbox.endEvent();
     }
     return reached;
+  }
+
+  /** A partition that came after the submission goes on from where the others are. */
+  private long precedent(LogEntry.Lines chunk, long reached) {
+    return reached == Long.MIN_VALUE && chunk.partition() >= operator.partitions().size()
+        ? Math.max(highest, EndOfInput.last(others.getAsLong()))
+        : reached;
+  }
+
+  /** A crash's bundle has only the line that failed, so its position must say what went before. */
+  private void noteForCrash(LogEntry.Lines chunk, long precedent) {
+    positions.computeIfPresent(
+        chunk.partition(),
+        (number, at) ->
+            new Position(
+                number, at.name(), at.offset(), at.note(), at.lines(), precedent, at.idle()));
   }
 
   private void checkLeap(long from, long to) {

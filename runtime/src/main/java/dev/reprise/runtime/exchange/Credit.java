@@ -21,8 +21,13 @@ final class Credit {
     return Rows.weight(batch.records()) + BATCH_OVERHEAD_BYTES;
   }
 
-  /** A batch that says nothing new asks for a grant, for the sake of the watermark on it. */
+  /**
+   * A batch that says nothing new asks for a grant, for the sake of the watermark on it. So does an
+   * idle barrier, so that a task with no partition knows what time a new one should have.
+   */
   static boolean asksForWatermark(Batch batch, long channelWatermark) {
-    return batch.length() == 0 && batch.barrier() == null && batch.watermark() <= channelWatermark;
+    return batch.barrier() == null
+        ? batch.length() == 0 && batch.watermark() <= channelWatermark
+        : Idleness.is(batch.watermark());
   }
 }

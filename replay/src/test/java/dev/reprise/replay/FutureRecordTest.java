@@ -1,0 +1,56 @@
+package dev.reprise.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.replay.sample.Bank;
+import dev.reprise.replay.verify.Replay;
+import dev.reprise.replay.verify.Verdict;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A record with the wrong year stops the pipeline, and its crash bundle throws the same. */
+@Timeout(60)
+class FutureRecordTest {
+  private static final long NOW = System.currentTimeMillis();
+  private static final long WRONG = NOW + Duration.ofDays(730).toMillis();
+
+  @TempDir Path dir;
+
+  private static String line(long time) {
+    return "{\"id\":1,\"account\":\"a\",\"branch\":\"b\",\"ts\":%d,\"amount\":1}\n".formatted(time);
+  }
+
+  /** With eight tasks, the new file goes to one that has no other. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void asTheFirstOfANewFile(int parallelism) throws Exception {
+    try (var run = new Recording(dir, 1).start(parallelism, Recording.ALL)) {
+      for (int epoch = 0; epoch < 3; epoch++) {
+        run.feed(Collections.nCopies(6, new Bank.Payment(1, "a", "b", NOW, 1))).commit();
+      }
+      Files.writeString(dir.resolve("in").resolve("d"), line(WRONG));
+      crashesAgain(run);
+    }
+  }
+
+  @Test
+  void afterAnotherInTheSameRead() throws Exception {
+    try (var run = new Recording(dir, 1).start(1, Recording.ALL)) {
+      run.feedLine(line(NOW) + line(WRONG).strip());
+      crashesAgain(run);
+    }
+  }
+
+  private static void crashesAgain(Recording run) throws Exception {
+    Verdict verdict = Replay.run(run.awaitCrash().fetch(new Selection.Crash()), null, null);
+    assertThat(verdict.verdict()).as("%s", verdict).isEqualTo(Verdict.Outcome.IDENTICAL);
+    assertThat(verdict.toString()).contains("is in the future");
+  }
+}
