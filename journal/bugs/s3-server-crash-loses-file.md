@@ -10,8 +10,8 @@ The project's documents admitted the second.
 **Fix.** Only the leader shows files, and the SDK no longer repeats a completion, so the leader knows of every request that had no answer. Its node remembers the tickets that it answers for. If one has gone and left no file,
 the leader notes the doubt beside the mark, and stops to ask. Deleting the mark then writes only those files again. An upload that has lost its part was never shown, so it is replaced, under a ticket that is made by create-if-absent.
 
-**What can't be known.** After a change of leader, "gone and absent" is the usual state of a file that a reader has moved. Stopping there would halt on a plain failover, so it is trusted, unless a file of the previous epoch is still in place.
-A file can therefore still be lost if a reader moves files, and the leader's node and the server both die within one completion. No note can be written in one step with a completion, so we know of no way to tell.
+**What can't be known.** After a change of leader, "gone and absent" is the usual state of a file that a reader has moved. Stopping there would halt on a plain failover, so it is trusted where a file of the previous epoch has been moved away too.
+A file can therefore still be lost if a reader moves files, the leader dies between the mark and the completion, and the upload is destroyed before the next leader comes. No note can be written in one step with a completion, so we know of no way to tell.
 
 **Designs set aside.** Always writing the file again doubles it for a reader that moves files. Leaving the completions with the nodes would have put a file in doubt whenever such a node was killed.
 

@@ -29,6 +29,10 @@ import java.util.stream.IntStream;
 final class LocalCluster implements AutoCloseable {
   /** What {@code cluster up} remembers. A limit of 0 is the node's default. */
   record Settings(String store, int nodes, long memoryBytes, long diskBytes, long logDiskBytes) {
+    Settings on(String otherStore) {
+      return new Settings(otherStore, nodes, memoryBytes, diskBytes, logDiskBytes);
+    }
+
     List<String> nodeOptions() {
       var options = new ArrayList<>(List.of("--store", store));
       if (memoryBytes > 0) {
@@ -48,6 +52,7 @@ final class LocalCluster implements AutoCloseable {
     boolean holds() throws IOException;
   }
 
+  private static final String OWN_STORE = "store";
   static final String SETTINGS = "cluster.json";
 
   private static final Duration START_LIMIT = Duration.ofMinutes(2);
@@ -66,9 +71,24 @@ final class LocalCluster implements AutoCloseable {
 
   Optional<Settings> settings() throws IOException {
     Path file = dir.resolve(SETTINGS);
-    return Files.exists(file)
-        ? Optional.of(Json.parse(Files.readAllBytes(file), Settings.class))
-        : Optional.empty();
+    if (!Files.exists(file)) {
+      return Optional.empty();
+    }
+    Settings stored = Json.parse(Files.readAllBytes(file), Settings.class);
+    return Optional.of(
+        stored.store.equals(OWN_STORE) ? stored.on(dir.resolve(OWN_STORE).toString()) : stored);
+  }
+
+  /** A store in the folder is remembered by its name, so that it moves and is copied with that. */
+  void remember(Settings settings) throws IOException {
+    Path given = Path.of(settings.store);
+    Path above = given.getParent();
+    boolean own =
+        given.endsWith(OWN_STORE)
+            && above != null
+            && Files.exists(above)
+            && Files.isSameFile(above, dir);
+    Files.write(dir.resolve(SETTINGS), Json.bytes(own ? settings.on(OWN_STORE) : settings));
   }
 
   List<LocalNode> nodes(int count) {
@@ -90,7 +110,7 @@ final class LocalCluster implements AutoCloseable {
   /** Starts the nodes that are not running, and returns them once all have joined the cluster. */
   List<LocalNode> up(Settings settings, Store store) throws IOException, InterruptedException {
     EarlierRelease.refuseIfRunning(store);
-    Files.write(dir.resolve(SETTINGS), Json.bytes(settings));
+    remember(settings);
     List<LocalNode> nodes = nodes(settings.nodes());
     Map<LocalNode, Process> started = new LinkedHashMap<>();
     for (LocalNode node : nodes) {

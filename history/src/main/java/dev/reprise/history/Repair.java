@@ -166,6 +166,7 @@ public record Repair(Trial trial, @Nullable String folder, boolean ended) {
               first,
               history.lastEpoch(),
               history.committedAttempt(),
+              history.epochs().getLast().commitMillis(),
               code,
               subject.answers().parameters(),
               snapshots.plan(),

@@ -79,6 +79,10 @@ class PublishingTest {
               servers == 1
                   ? newFolder()
                   : new ShardedStore("several" + call, servers, _ -> newFolder()))) {
+        // A later leader goes by what has become of an earlier epoch's files.
+        publish(folder, 0);
+        takeFiles(folder);
+        taken.clear();
         var callsLeft = new AtomicInteger(call);
         Store stalling =
             interrupted(
@@ -214,10 +218,14 @@ class PublishingTest {
     }
   }
 
-  @Test
-  void aLeaderThatDiesWithTheServerLosesNoFileWhereNoReaderMovesAny() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLeaderThatDiesWithTheServerLosesNoFileWhereNoReaderMovesAny(boolean first)
+      throws IOException {
     try (var folder = claimed((Deferring) newFolder())) {
-      publish(folder, 1);
+      if (!first) {
+        publish(folder, 1);
+      }
       assertThatIOException().isThrownBy(() -> publish(losing(folder, "p-2-put", false), 2));
       assertThatIOException()
           .isThrownBy(() -> publish(folder, 2))

@@ -26,9 +26,11 @@ public final class Anchors {
 
   /** For a command, which may be unable to write. */
   public static Store tieIfUsed(Store store) throws IOException {
-    return store instanceof RenamingStore directory
-        ? find(store, IN_A_STORE).<Store>map(directory::anchoredAt).orElse(store)
-        : store;
+    if (store instanceof RenamingStore directory) {
+      Optional<String> anchor = find(store, IN_A_STORE);
+      return anchor.isEmpty() ? store : directory.anchoredAt(anchor.get());
+    }
+    return store;
   }
 
   /** The name of an anchor under {@code folder}, which ends with a slash. */

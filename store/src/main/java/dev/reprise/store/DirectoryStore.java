@@ -83,7 +83,7 @@ public final class DirectoryStore implements RenamingStore {
   }
 
   DirectoryStore(Path root, DirectorySync sync) {
-    this(new DirectoryBounds(root.toAbsolutePath().normalize(), null, true), sync);
+    this(new DirectoryBounds(root.toAbsolutePath().normalize(), null, null, true), sync);
   }
 
   private DirectoryStore(DirectoryBounds bounds, DirectorySync sync) {
@@ -93,14 +93,15 @@ public final class DirectoryStore implements RenamingStore {
   }
 
   @Override
-  public DirectoryStore anchoredAt(String anchor) {
+  public DirectoryStore anchoredAt(String anchor) throws IOException {
     Path file = root.resolve(ObjectNames.check(anchor));
-    return new DirectoryStore(new DirectoryBounds(root, file, bounds.followsLinks()), sync);
+    return new DirectoryStore(bounds.anchoredAt(file), sync);
   }
 
   @Override
   public DirectoryStore withoutLinks() {
-    return new DirectoryStore(new DirectoryBounds(root, bounds.anchor(), false), sync);
+    return new DirectoryStore(
+        new DirectoryBounds(root, bounds.anchor(), bounds.inode(), false), sync);
   }
 
   @Override
@@ -228,6 +229,7 @@ public final class DirectoryStore implements RenamingStore {
   @Override
   public void delete(String name) throws IOException {
     Path file = path(name);
+    bounds.checkThere();
     if (!Files.deleteIfExists(file)) {
       bounds.checkThere();
     }
@@ -254,6 +256,7 @@ public final class DirectoryStore implements RenamingStore {
   public Set<String> rename(Map<String, String> names) throws IOException {
     Set<Path> folders = new LinkedHashSet<>();
     Set<String> absent = new HashSet<>();
+    bounds.checkThere();
     for (var name : names.entrySet()) {
       Path from = path(name.getKey());
       Path to = path(name.getValue());
@@ -301,9 +304,8 @@ public final class DirectoryStore implements RenamingStore {
 
   private void settle(Path file, Path draft) throws IOException {
     makeNameDurable(file);
-    if (!Files.deleteIfExists(draft)) {
-      bounds.checkThere();
-    }
+    Files.deleteIfExists(draft);
+    bounds.checkThere();
   }
 
   Path path(String name) throws IOException {
@@ -322,6 +324,7 @@ public final class DirectoryStore implements RenamingStore {
   }
 
   private Path draft(String name, ByteBuffer... content) throws IOException {
+    bounds.checkThere();
     sweepDrafts();
     Path draft = newDraftName();
     try {

@@ -18,7 +18,7 @@ public interface RenamingStore extends Store {
    * A view that writes nothing, and calls nothing absent, unless its path leads to a directory that
    * has this {@link Anchors anchor}. Closing either closes both.
    */
-  RenamingStore anchoredAt(String anchor);
+  RenamingStore anchoredAt(String anchor) throws IOException;
 
   /**
    * A view for a directory that others write to. It lists no symbolic link below the root, and

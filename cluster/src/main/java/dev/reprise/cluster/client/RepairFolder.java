@@ -5,6 +5,7 @@ import dev.reprise.store.Checked;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.RepairedState;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -40,11 +41,30 @@ record RepairFolder(Path path, Store files, RepairedState state) {
       throw new IllegalArgumentException(
           RepairedState.outdated(state.pipeline(), state.lastEpoch(), history.lastEpoch()));
     }
+    if (!isOf(history)) {
+      throw new IllegalArgumentException(
+          "the repair was made from another epoch %d than the one that %s has, as when a store is restored from a backup. Discard its corrections, and repair again"
+              .formatted(state.lastEpoch(), state.pipeline()));
+    }
     Version last = history.committed();
     return new StartingPoint(
         state.lastEpoch() + 1,
         new Version(last.firstAttempt(), last.request(), last.submission(), state.plan()),
         state.snapshots());
+  }
+
+  /** One of release 0.3.0 has no time of commit, but has the inputs' positions. */
+  private boolean isOf(History history) {
+    return state.commitMillis() == 0
+        ? recordsRead(state.snapshots()) == recordsRead(history.snapshots())
+        : state.commitMillis() == history.epochs().getLast().commitMillis();
+  }
+
+  private static long recordsRead(List<TaskSnapshot> snapshots) {
+    return snapshots.stream()
+        .flatMap(task -> task.positions().stream())
+        .mapToLong(Position::lines)
+        .sum();
   }
 
   /** Whether no state is left in it that production's code wrote. */

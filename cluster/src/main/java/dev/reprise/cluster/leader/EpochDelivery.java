@@ -109,7 +109,9 @@ final class EpochDelivery {
     Deliveries record = before;
     for (String output : owed) {
       Delivery was = before.of(output);
-      record = record.with(output, new Delivery(was.epoch(), was.url(), was.habit(), epoch()));
+      record =
+          record.with(
+              output, new Delivery(was.epoch(), was.url(), was.epochAtUrl(), was.habit(), epoch()));
     }
     return record;
   }
@@ -131,12 +133,20 @@ final class EpochDelivery {
       } else if (parts.containsKey(name) && to.firstAttempt() > epoch.attempt()) {
         parts.put(name, OutgoingPart.registeredAsIn(to.plan(), name, parts.get(name)));
       }
+      if (parts.containsKey(name) && rescuesMessages(to, target)) {
+        parts.put(name, OutgoingPart.withStagedLines(parts.get(name)));
+      }
     }
     Set<String> reached = new TreeSet<>(parts.keySet());
     if (!targets.isEmpty()) {
       handOverFromParent(history, sinks, targets);
       reached.addAll(handOverFromEarlierVersion(history, sinks, targets));
     }
+    sinks.clearAllBut(
+        history.versions().stream()
+            .filter(later -> later.firstAttempt() >= version.firstAttempt())
+            .flatMap(later -> later.submission().outputs().values().stream())
+            .toList());
     sinks.closeAllBut(targets);
     PublishingNodes publishers =
         context.errands.publishers(history.nodes(), places(history, version, snapshots));
@@ -147,7 +157,18 @@ final class EpochDelivery {
           var given = partsFor(history, target, requireNonNull(parts.get(target.output())));
           give(history, sinks, target, given, publishers);
         });
-    return after(targets, reached);
+    return after(targets, parts.keySet(), reached);
+  }
+
+  /** Whether messages have been redirected to files, which hold values alone. */
+  private static boolean rescuesMessages(Version to, Target target) {
+    Map<String, Long> redirected = to.submission().redirected();
+    return Connectors.isFolder(target.url())
+        && redirected != null
+        && redirected.containsKey(target.output())
+        && to.plan().operators().stream()
+            .flatMap(operator -> operator.ports().stream())
+            .anyMatch(port -> port.enveloped() && port.target().equals(target.output()));
   }
 
   private CommittedParts partsFor(History history, Target target, List<OutgoingPart> parts)
@@ -282,7 +303,7 @@ final class EpochDelivery {
     handedOver.add(old.to());
   }
 
-  private Deliveries after(List<Target> targets, Set<String> reached) {
+  private Deliveries after(List<Target> targets, Set<String> given, Set<String> reached) {
     Map<String, Delivery> outputs = new TreeMap<>();
     before
         .outputs()
@@ -290,12 +311,14 @@ final class EpochDelivery {
             outputs.put(
                 name,
                 new Delivery(
-                    reached.contains(name) ? epoch() : was.epoch(), null, Habit.UNKNOWN, 0)));
+                    reached.contains(name) ? epoch() : was.epoch(), null, 0, Habit.UNKNOWN, 0)));
     for (Target target : targets) {
       String name = target.output();
       long last = reached.contains(name) ? epoch() : before.of(name).epoch();
+      long atUrl = given.contains(name) ? epoch() : before.of(name).epochAt(target.url());
       outputs.put(
-          name, new Delivery(last, target.url(), habits.getOrDefault(name, habit(target)), 0));
+          name,
+          new Delivery(last, target.url(), atUrl, habits.getOrDefault(name, habit(target)), 0));
     }
     return new Deliveries(before.floor(), outputs);
   }

@@ -17,6 +17,8 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A leader's open sinks. Only its blocking work uses them. */
 final class OutputSinks {
@@ -34,6 +36,8 @@ final class OutputSinks {
       return to.url();
     }
   }
+
+  private static final Logger LOG = LoggerFactory.getLogger(OutputSinks.class);
 
   private final Environment env;
   private final Map<Target, PartSink> sinks = new ConcurrentHashMap<>();
@@ -81,6 +85,26 @@ final class OutputSinks {
     calling.forEach(Thread::interrupt);
   }
 
+  /**
+   * Clears away what dead nodes have left in open sinks' places, unless those are still used. It
+   * does not wait, since a place may have been left just because it hangs.
+   */
+  void clearAllBut(Collection<String> used) {
+    sinks.forEach((target, sink) -> {
+      if (used.stream().noneMatch(url -> EpochDelivery.samePlace(url, target.url()))) {
+        env.threads().execute(() -> clear(target, sink));
+      }
+    });
+  }
+
+  private static void clear(Target target, PartSink sink) {
+    try {
+      sink.clear();
+    } catch (IOException e) {
+      LOG.warn("Hidden copies may be left in {}: {}", target.url(), e.toString());
+    }
+  }
+
   void closeAllBut(Collection<Target> kept) throws IOException {
     for (Target target : Set.copyOf(sinks.keySet())) {
       PartSink sink = kept.contains(target) ? null : sinks.remove(target);
@@ -97,6 +121,7 @@ final class OutputSinks {
             env.open(OutputUrl.parse(target.url()).url()),
             target.to,
             inherited(history, target),
+            history.lastEpoch(),
             env.threads())
         : new ConnectorSink(env.outputs(), env::sink, target.submission, target.to, env.threads());
   }

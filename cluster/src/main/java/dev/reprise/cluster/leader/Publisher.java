@@ -146,7 +146,7 @@ final class Publisher {
     if (published == history.lastEpoch()) {
       movedAt = context.now();
       if (history.ended()) {
-        close();
+        close(true);
       } else if (job.idle()
           && history.state() == History.State.ACTIVE
           && (!history.version().equals(prepared) || context.now() >= prepareAgainAt)) {
@@ -200,10 +200,21 @@ final class Publisher {
 
   /** Closes the sinks, unless they are in use. The job wakes its owner to call this again. */
   void close() {
+    close(false);
+  }
+
+  private void close(boolean forGood) {
     if (opened && !job.running()) {
       opened = false;
       OutputSinks open = sinks;
-      job.run(() -> closeAll(open), _ -> {});
+      job.run(
+          () -> {
+            if (forGood) {
+              open.clearAllBut(List.of());
+            }
+            return closeAll(open);
+          },
+          _ -> {});
     }
   }
 

@@ -41,6 +41,10 @@ final class Table {
   }
 
   void submit(ClusterClient client, String url) throws Exception {
+    submit(client, url, "out");
+  }
+
+  void submit(ClusterClient client, String url, String output) throws Exception {
     Path services = Files.createDirectories(dir.resolve("library/META-INF/services"));
     Files.writeString(services.resolve(Connector.class.getName()), Tabling.class.getName());
     send();
@@ -48,9 +52,9 @@ final class Table {
         new Job(
             "p",
             PipelineJar.of(dir, Tabling.class, dir.resolve("library")),
-            Map.of("output", "out"),
+            Map.of("output", output),
             Map.of("rows", input.getParent() + "?follow=true"),
-            Map.of("out", url),
+            Map.of(output, url),
             1,
             Duration.ofMillis(100),
             null));

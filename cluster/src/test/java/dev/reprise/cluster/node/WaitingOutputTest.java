@@ -83,6 +83,39 @@ class WaitingOutputTest {
   }
 
   @Test
+  void aRedirectToAFolderKeepsKeysThatItsFormatHasNoPlaceFor() throws Exception {
+    Files.createFile(table.folder.resolve("fails"));
+    table.submit(client, table.url(), "keyed");
+    Table.awaitProblem(client, "locked");
+    Path rescued = dir.resolve("rescued");
+    client.upgrade(
+        "p",
+        Upgrade.of(null, Map.of(), Map.of("keyed", "" + rescued)).redirecting(List.of("keyed")));
+    table.awaitPublished(client, "p");
+    assertThat(TestCluster.filesUnder(rescued))
+        .filteredOn(file -> file.toString().endsWith(".avro.messages"))
+        .singleElement()
+        .satisfies(file -> assertThat(file).content().contains("=row-0"));
+  }
+
+  @Test
+  void theCopiesThatADeadNodeLeftGoWhenThePipelineLeavesAFolderOrEnds() throws Exception {
+    table.submit(client, table.folder.toString());
+    table.awaitPublished(client, "p");
+    String copy = ".reprise/p/out/.0000999999-left";
+    Path first = Files.createFile(table.folder.resolve(copy));
+    Path next = dir.resolve("next");
+    client.upgrade("p", Upgrade.of(null, Map.of(), Map.of("out", "" + next)));
+    table.send();
+    table.awaitPublished(client, "p");
+    eventually(() -> !Files.exists(first));
+
+    Path second = Files.createFile(next.resolve(copy));
+    client.cancel("p");
+    eventually(() -> !Files.exists(second));
+  }
+
+  @Test
   void aRedirectGetsPastASinkThatNeverReturns() throws Exception {
     Files.createFile(table.folder.resolve("hangs"));
     table.submit(client, table.url());

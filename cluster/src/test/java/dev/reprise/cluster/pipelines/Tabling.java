@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import dev.reprise.api.Envelope;
+import dev.reprise.api.Format;
 import dev.reprise.api.Message;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
@@ -26,7 +28,15 @@ public final class Tabling implements PipelineDefinition, Connector {
 
   @Override
   public void define(Pipeline pipeline) {
-    pipeline.read("rows", Row.class).untimed().writeTo(pipeline.parameter("output"));
+    String output = pipeline.parameter("output");
+    var rows = pipeline.read("rows", Row.class).untimed();
+    if (output.equals("keyed")) {
+      rows.writeTo(
+          output,
+          Format.envelope(Format.avro(), (Row row, Envelope to) -> to.key("row-" + row.n())));
+    } else {
+      rows.writeTo(output);
+    }
   }
 
   @Override

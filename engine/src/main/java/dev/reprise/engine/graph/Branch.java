@@ -93,7 +93,10 @@ record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points) imp
     }
     builder.mutableValues.encodes(type);
     Formats.writer(format, type); // Refuses an unsupported type now, rather than on a node.
-    var port = new Plan.Port(true, output, Formats.describe(format, type, output));
+    var encoding = Formats.describe(format, type, output);
+    var port =
+        new Plan.Port(
+            true, output, encoding, encoding != null && format instanceof Format.Enveloped);
     for (Point point : points) {
       point.add(new FusedStep.ToSink<>(point.stage.addPort(port), type, format));
     }

@@ -17,18 +17,27 @@ public final class FolderSink implements PartSink {
   private final Store folder;
   private final Destination to;
   private final boolean inherited;
+  private final long lastEpoch;
   private final Executor threads;
   private @Nullable OutputFolder claimed;
+  private boolean upToDate;
 
   /**
    * The sink closes the folder.
    *
    * @param inherited whether an earlier release has run the pipeline with this folder
+   * @param lastEpoch the last that the pipeline has committed
    */
   public FolderSink(
-      NodeOutputs here, Store folder, Destination to, boolean inherited, Executor threads) {
+      NodeOutputs here,
+      Store folder,
+      Destination to,
+      boolean inherited,
+      long lastEpoch,
+      Executor threads) {
     this.here = here;
     this.inherited = inherited;
+    this.lastEpoch = lastEpoch;
     this.folder = folder;
     this.to = to;
     this.threads = threads;
@@ -43,7 +52,7 @@ public final class FolderSink implements PartSink {
     if (claimed == null) {
       claimed =
           OutputFolder.lead(
-              here.store, to.pipeline(), to.output(), folder, inherited, here.underWay);
+              here.store, to.pipeline(), to.output(), folder, inherited, lastEpoch, here.underWay);
     }
     return claimed;
   }
@@ -66,9 +75,20 @@ public final class FolderSink implements PartSink {
             output.checkOwn(name, found, committed);
           }
         };
+    if (!upToDate) {
+      claimed().checkHas(output.earlier().of(to.output()).epochAt(to.url()));
+      upToDate = true;
+    }
     claimed().publish(output.epoch(), output.committed(), files, commits, makers, threads);
     if (!receipt.handedOut()) {
       receipt.leaveUnread();
+    }
+  }
+
+  @Override
+  public void clear() throws IOException {
+    if (claimed != null) {
+      claimed.clear();
     }
   }
 

@@ -89,6 +89,23 @@ public record OutgoingPart(
     return parts;
   }
 
+  /**
+   * Adds, for each part whose file would hold only values, a hidden file of the lines as they were
+   * staged. Those have any keys, headers and tombstones.
+   */
+  public static List<OutgoingPart> withStagedLines(List<OutgoingPart> parts) {
+    List<OutgoingPart> all = new ArrayList<>(parts);
+    for (OutgoingPart it : parts) {
+      if (it.encoding != null) {
+        String name = "_" + it.name + ".messages";
+        all.add(
+            new OutgoingPart(
+                it.object, name, it.task, it.share, it.records, it.ids, it.first, null));
+      }
+    }
+    return all;
+  }
+
   private OutgoingPart registeredIn(Encoding.Registered registry) {
     if (!(encoding instanceof Encoding.Registered own)) {
       return this;

@@ -13,6 +13,9 @@ public interface PartSink extends Closeable {
   void publish(CommittedParts output, PublishingNodes publishers, Receipt receipt)
       throws IOException;
 
+  /** Deletes what was written ahead for epochs that will never come. It may follow the close. */
+  default void clear() throws IOException {}
+
   /** As {@link Sink#handOver}. */
   void handOver(CommittedParts next) throws IOException;
 }

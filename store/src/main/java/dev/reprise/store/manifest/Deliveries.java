@@ -29,12 +29,18 @@ public record Deliveries(long floor, Map<String, Delivery> outputs) {
    *
    * @param epoch the last that its place can have from this history
    * @param url where the last published epoch went; null if that had no such output
+   * @param epochAtUrl the last that had output for that very URL, or 0
    * @param owedEpoch one that its sink claimed to have, though nobody had given it; otherwise 0
    */
-  public record Delivery(long epoch, @Nullable String url, Habit habit, long owedEpoch) {}
+  public record Delivery(
+      long epoch, @Nullable String url, long epochAtUrl, Habit habit, long owedEpoch) {
+    public long epochAt(String other) {
+      return other.equals(url) ? epochAtUrl : 0;
+    }
+  }
 
   public Delivery of(String output) {
-    return outputs.getOrDefault(output, new Delivery(floor, null, Habit.UNKNOWN, 0));
+    return outputs.getOrDefault(output, new Delivery(floor, null, 0, Habit.UNKNOWN, 0));
   }
 
   public Deliveries with(String output, Delivery delivery) {

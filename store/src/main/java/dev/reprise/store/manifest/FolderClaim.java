@@ -21,17 +21,21 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A path can come to lead elsewhere, as when a mount drops. So the first leader to claim a
  * folder notes that in the store, and from then on only a folder that has the owner's object will
- * do. A note is the folder's URL and then, after a NUL, the name of a directory's {@link Anchors
- * anchor}. Release 0.3.0 wrote only the URL, and only once it had published there.
+ * do. A note is the folder's URL and then, each after a NUL, the name of a directory's {@link
+ * Anchors anchor} and {@link #since}. Release 0.3.0 wrote only the URL, and only once it had
+ * published there.
  */
 final class FolderClaim {
-  private static final String BEFORE_ANCHOR = "\0";
+  private static final String BETWEEN = "\0";
 
   private final Store store;
   private final String pipeline;
   private final String note;
   private Store folder;
   private @Nullable String anchor;
+
+  /** The pipeline's last epoch when the folder was first claimed. */
+  private long since;
 
   /** What the store's note holds, if there is one. */
   private @Nullable String noted;
@@ -99,8 +103,9 @@ final class FolderClaim {
     } catch (NoSuchFileException _) {
       return;
     }
-    int split = found.indexOf(BEFORE_ANCHOR);
-    anchor = split < 0 ? anchor : found.substring(split + 1);
+    String[] fields = found.split(BETWEEN, -1);
+    anchor = fields.length < 2 || fields[1].isEmpty() ? anchor : fields[1];
+    since = fields.length < 3 ? 0 : Long.parseLong(fields[2]);
     noted = found;
     checkThere();
   }
@@ -116,9 +121,19 @@ final class FolderClaim {
     }
   }
 
+  /** Unless it has been claimed before, the folder has none of the epochs up to this one. */
+  void begin(long lastEpoch) {
+    since = noted == null ? lastEpoch : since;
+  }
+
+  /** Whether an epoch that was published at its URL must be in this folder. */
+  boolean expects(long epoch) {
+    return epoch > since;
+  }
+
   /** Has the store remember the folder that was taken. A command must not: its paths may differ. */
   void note() throws IOException {
-    String text = folder.url() + (anchor == null ? "" : BEFORE_ANCHOR + anchor);
+    String text = String.join(BETWEEN, folder.url(), anchor == null ? "" : anchor, "" + since);
     if (text.equals(noted)) {
       return;
     }
@@ -145,11 +160,15 @@ final class FolderClaim {
   private void checkThere() throws IOException {
     for (String name : new String[] {owner(), anchor}) {
       if (name != null && !folder.has(name)) {
-        throw new IOException(
-            "%s lacks %s, so it is not the folder that this pipeline has published to or claimed, as when a mount drops or the nodes do not share it. Put it back. If it was emptied or replaced on purpose, delete %s in the store"
-                .formatted(folder.url(), name, note));
+        throw notThere(name);
       }
     }
+  }
+
+  IOException notThere(String lacked) {
+    return new IOException(
+        "%s lacks %s, so it is not the folder that this pipeline has published to or claimed, as when a mount drops or the nodes do not share it. Put it back. If it was emptied or replaced on purpose, delete %s in the store"
+            .formatted(folder.url(), lacked, note));
   }
 
   private String owner() {

@@ -44,7 +44,7 @@ record HiddenCopies(RenamingStore folder) implements OutputFolder.Hiding {
 
   @Override
   public Map<String, Outcome> show(
-      String mark, Map<String, String> tickets, Set<String> unused, Executor threads)
+      String mark, Map<String, String> tickets, MarksUnderWay.OfMark memory, Executor threads)
       throws IOException {
     Map<String, String> moves = new LinkedHashMap<>();
     for (var ticket : new TreeMap<>(tickets).entrySet()) {
@@ -54,6 +54,7 @@ record HiddenCopies(RenamingStore folder) implements OutputFolder.Hiding {
       moves.put(ticket.getValue(), ticket.getKey());
     }
     // A rename is one step, so one that fails leaves no doubt.
+    Set<String> unused = memory.unused();
     Set<String> own = Set.copyOf(unused);
     unused.clear();
     Set<String> absent = folder.rename(moves);

@@ -17,8 +17,9 @@ public final class MarksUnderWay {
    * @param unused those that this node answers for: it made their mark or asked for them to be
    *     shown, and has not seen them used. If one goes and leaves no file, that may never have
    *     appeared
+   * @param used those that it has seen used, for which a later try need not ask again
    */
-  record OfMark(String mark, Map<String, String> gathered, Set<String> unused) {}
+  record OfMark(String mark, Map<String, String> gathered, Set<String> unused, Set<String> used) {}
 
   private final Map<String, OfMark> byOutput = new ConcurrentHashMap<>();
 
@@ -29,6 +30,10 @@ public final class MarksUnderWay {
         (_, last) ->
             last != null && last.mark.equals(mark)
                 ? last
-                : new OfMark(mark, new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet()));
+                : new OfMark(
+                    mark,
+                    new ConcurrentHashMap<>(),
+                    ConcurrentHashMap.newKeySet(),
+                    ConcurrentHashMap.newKeySet()));
   }
 }

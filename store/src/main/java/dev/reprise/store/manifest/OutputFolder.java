@@ -105,10 +105,10 @@ public final class OutputFolder {
     /**
      * Shows whichever of a mark's copies are still hidden, and says how it went for each file.
      *
-     * @param unused see {@link MarksUnderWay.OfMark}. This keeps it up to date, even if it throws
+     * @param memory is kept up to date, even if it throws
      */
     Map<String, Outcome> show(
-        String mark, Map<String, String> tickets, Set<String> unused, Executor threads)
+        String mark, Map<String, String> tickets, MarksUnderWay.OfMark memory, Executor threads)
         throws IOException;
 
     /** Once the files are out, clears away other copies that are not among the marks. */
@@ -150,6 +150,7 @@ public final class OutputFolder {
    * The same for a leader. From then on, no other folder at that URL will do.
    *
    * @param inherited whether an earlier release has run the pipeline with this folder
+   * @param lastEpoch the pipeline's, up to which a folder that is new to it need have nothing
    */
   public static OutputFolder lead(
       Store store,
@@ -157,6 +158,7 @@ public final class OutputFolder {
       String output,
       Store folder,
       boolean inherited,
+      long lastEpoch,
       MarksUnderWay underWay)
       throws IOException {
     var claim = new FolderClaim(store, pipeline, folder);
@@ -164,6 +166,7 @@ public final class OutputFolder {
       claim.inherit();
     }
     claim.take();
+    claim.begin(lastEpoch);
     claim.note();
     return new OutputFolder(claim, pipeline, output, underWay);
   }
@@ -179,6 +182,22 @@ public final class OutputFolder {
   /** Whether anything has been published here, even if it has been moved away. */
   public boolean used() throws IOException {
     return !newestMark(notes()).isEmpty();
+  }
+
+  /** Throws if the folder lacks an epoch that was published to it, as an old copy of it does. */
+  public void checkHas(long epoch) throws IOException {
+    if (claim.expects(epoch) && newestMark(notes()).compareTo(mark(epoch)) < 0) {
+      throw claim.notThere(mark(epoch));
+    }
+  }
+
+  /** Deletes a directory's hidden copies. No further epoch may be published here. */
+  public void clear() throws IOException {
+    for (String name : hiding.isAPath() ? notes() : List.<String>of()) {
+      if (name.length() > marks.length() + Layout.DIGITS) {
+        folder.delete(name);
+      }
+    }
   }
 
   /** Writes a hidden copy of a file, and returns its ticket. Any thread may call this. */
@@ -229,15 +248,16 @@ public final class OutputFolder {
       return;
     }
     MarksUnderWay.OfMark memory = underWay.of(folder.url() + marks, mark + " " + committed);
-    Set<String> unused = memory.unused();
-    var showing = new Showing(folder, hiding, mark, notes, unused);
+    var showing = new Showing(folder, hiding, mark, notes, memory);
     boolean allHelped = false;
     EpochMark own = null;
     if (newest.compareTo(mark) < 0) {
       Map<String, Content> due = new TreeMap<>(files);
-      Set<String> inDoubt = Showing.inDoubt(mark, notes);
-      due.keySet().removeIf(file -> !inDoubt.isEmpty() && !inDoubt.contains(file));
-      allHelped = gather(memory.gathered(), epoch, due, helpers, threads) && inDoubt.isEmpty();
+      boolean asked = Showing.asked(mark, notes);
+      if (asked) {
+        due.keySet().retainAll(Showing.inDoubt(mark, notes));
+      }
+      allHelped = gather(memory.gathered(), epoch, due, helpers, threads) && !asked;
       var tickets = new TreeMap<>(memory.gathered());
       tickets.keySet().retainAll(due.keySet());
       var made =
@@ -246,7 +266,7 @@ public final class OutputFolder {
               System.currentTimeMillis(),
               tickets,
               tickets.isEmpty() ? null : tickets.firstKey());
-      unused.addAll(made.tickets().values());
+      memory.unused().addAll(made.tickets().values());
       own = folder.create(mark, Json.bytes(made)) ? made : null;
     }
     EpochMark named = own != null ? own : read(mark, files.keySet());
@@ -313,7 +333,7 @@ public final class OutputFolder {
     }
     Set<String> doubtful = showing.doubtful(named, outcomes, notes);
     if (!doubtful.isEmpty() && !read(mark, files.keySet()).tickets().isEmpty()) {
-      throw showing.ask(doubtful, notes);
+      throw showing.ask(named, doubtful, notes);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.reprise.store.manifest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -65,10 +66,15 @@ public record Plan(int keyGroups, List<Operator> operators) {
    * Where records leave an operator: for the output {@code target}, or the operator of that name.
    *
    * @param encoding an output's, unless it is JSON
+   * @param enveloped whether its records have keys or tombstones that files in that encoding lack
    */
-  public record Port(boolean sink, String target, @Nullable Encoding encoding) {
+  public record Port(
+      boolean sink,
+      String target,
+      @Nullable Encoding encoding,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean enveloped) {
     public Port(boolean sink, String target) {
-      this(sink, target, null);
+      this(sink, target, null, false);
     }
   }
 

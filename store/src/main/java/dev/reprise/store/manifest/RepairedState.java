@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pipelineId that of the pipeline's {@link Submission}
  * @param attempt the one that committed {@code lastEpoch}
+ * @param commitMillis when it did, as a restored store uses both numbers again; 0 up to release
+ *     0.3.0
  * @param parameters those that replaced the pipeline's own
  * @param plan the one that took the snapshots
  */
@@ -32,6 +34,7 @@ public record RepairedState(
     long firstEpoch,
     long lastEpoch,
     long attempt,
+    long commitMillis,
     StoredObject code,
     Map<String, String> parameters,
     Plan plan,

@@ -25,10 +25,11 @@ import java.util.concurrent.Executor;
  * <p>A copy that is gone, and whose file is absent, may have been shown and moved away. It may also
  * have been deleted, or lost by a server that crashed. Writing it again could double it, and going
  * on could lose it. So it is taken for shown only after a plain change of leader, and otherwise the
- * output stops and asks. Two kinds of note beside the mark serve later leaders:
+ * output stops and asks. These notes beside the mark serve later leaders:
  *
  * <pre>
  * MARK-FILE.doubt   the file may never have appeared. If the mark is deleted, it is written again
+ * MARK-asked        every file in doubt has had its note, so one that lacks it has been seen
  * MARK-again-ID     the ticket that replaces one which the server has spoilt
  * </pre>
  */
@@ -39,10 +40,12 @@ final class Showing {
   /** It comes last, so that no reader's pattern takes the note for the file. */
   private static final String DOUBT = ".doubt";
 
+  private static final String ASKED = "-asked";
+
   private final Store folder;
   private final Hiding hiding;
   private final String mark;
-  private final Set<String> unused;
+  private final MarksUnderWay.OfMark memory;
 
   /** By the name of their note. */
   private final Map<String, String> replacements = new HashMap<>();
@@ -51,17 +54,21 @@ final class Showing {
    * Reads the replacements among {@code notes}. The mark must be read after that: a slow leader may
    * make one again once the files are out, but by then the mark is spent or is not the newest.
    */
-  Showing(Store folder, Hiding hiding, String mark, List<String> notes, Set<String> unused)
+  Showing(Store folder, Hiding hiding, String mark, List<String> notes, MarksUnderWay.OfMark memory)
       throws IOException {
     this.folder = folder;
     this.hiding = hiding;
     this.mark = mark;
-    this.unused = unused;
+    this.memory = memory;
     for (String name : notes) {
       if (name.startsWith(mark + "-again-")) {
         replacements.put(name, new String(folder.read(name), UTF_8));
       }
     }
+  }
+
+  static boolean asked(String mark, List<String> notes) {
+    return notes.contains(mark + ASKED);
   }
 
   /** The files that these notes put in doubt. */
@@ -99,7 +106,7 @@ final class Showing {
   Map<String, Outcome> show(EpochMark marked, Map<String, Content> files, Executor threads)
       throws IOException {
     Map<String, String> tickets = tickets(marked);
-    Map<String, Outcome> outcomes = hiding.show(mark, tickets, unused, threads);
+    Map<String, Outcome> outcomes = hiding.show(mark, tickets, memory, threads);
     for (var file : outcomes.entrySet()) {
       if (file.getValue() == Outcome.SPOILT) {
         replace(file.getKey(), requireNonNull(tickets.get(file.getKey())), files);
@@ -119,7 +126,7 @@ final class Showing {
               .formatted(folder.url(), file));
     }
     String fresh = hiding.hide(mark, file, content);
-    unused.add(fresh);
+    memory.unused().add(fresh);
     folder.create(replacement(spoilt), fresh.getBytes(UTF_8));
   }
 
@@ -141,39 +148,46 @@ final class Showing {
 
   /**
    * Whether another leader's copy that has gone was shown. That leader may have died along with the
-   * server, so this is believed only where a reader may be moving files away.
+   * server, so this is believed only where a reader is seen to move files away.
    */
   private boolean trusts(EpochMark marked, List<String> notes) throws IOException {
-    if (hiding.isAPath()) {
+    if (asked(mark, notes)) {
       return true;
     }
-    if (System.currentTimeMillis() - marked.madeMillis() > TRUSTED_MILLIS) {
+    if (!hiding.isAPath() && System.currentTimeMillis() - marked.madeMillis() > TRUSTED_MILLIS) {
       return false;
     }
-    for (String earlier : notes) {
+    for (String earlier : notes.reversed()) {
       if (earlier.length() == mark.length() && earlier.compareTo(mark) < 0) {
         String sample = EpochMark.parse(earlier, folder.read(earlier), Set.of()).sample();
-        if (sample != null && folder.has(sample)) {
-          return false;
+        if (sample != null) {
+          return !folder.has(sample);
         }
       }
     }
-    return true;
+    // A directory's leader deletes the earlier mark once it has shown every file.
+    return hiding.isAPath();
   }
 
   /** Notes the doubt for later leaders, and returns the question for the operator. */
-  IOException ask(Set<String> doubtful, List<String> notes) throws IOException {
+  IOException ask(EpochMark marked, Set<String> doubtful, List<String> notes) throws IOException {
     Set<String> noted = inDoubt(mark, notes);
     for (String file : doubtful) {
       if (!noted.contains(file)) {
         folder.put(doubt(mark, file), ByteBuffer.wrap(file.getBytes(UTF_8)));
       }
     }
+    if (!asked(mark, notes)) {
+      folder.put(mark + ASKED);
+    }
+    // The notes now stand for this node's doubts, and one that is deleted must not come back.
+    memory.unused().removeAll(tickets(marked).values());
     return new IOException(
         ("can't tell whether %s in %s appeared and moved away, or was lost unseen, as when the"
                 + " server crashes or something deletes unfinished files. If no reader has had"
                 + " them, delete %s there, and they are written again. If a reader has had each,"
-                + " replace that with an empty object")
-            .formatted(String.join(", ", doubtful), folder.url(), mark));
+                + " replace that with an empty object. If it has had some, first delete the"
+                + " object %s for each of those")
+            .formatted(String.join(", ", doubtful), folder.url(), mark, doubt(mark, "FILE")));
   }
 }

@@ -9,7 +9,6 @@ import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -43,26 +42,32 @@ record Tickets(Deferring folder) implements OutputFolder.Hiding {
 
   @Override
   public Map<String, Outcome> show(
-      String mark, Map<String, String> tickets, Set<String> unused, Executor threads)
+      String mark, Map<String, String> tickets, MarksUnderWay.OfMark memory, Executor threads)
       throws IOException {
     Map<String, Outcome> outcomes = new ConcurrentSkipListMap<>();
     Parallel.forEach(
         threads,
         List.copyOf(tickets.entrySet()),
-        each -> outcomes.put(each.getKey(), show(each.getKey(), each.getValue(), unused)));
+        each -> outcomes.put(each.getKey(), show(each.getKey(), each.getValue(), memory)));
     return outcomes;
   }
 
-  private Outcome show(String file, String ticket, Set<String> unused) throws IOException {
+  private Outcome show(String file, String ticket, MarksUnderWay.OfMark memory) throws IOException {
+    if (memory.used().contains(ticket)) {
+      return Outcome.SHOWN;
+    }
     // It stays there if the request has no answer.
-    boolean anothers = unused.add(ticket);
+    boolean anothers = memory.unused().add(ticket);
     try {
-      boolean shown = folder.redeem(file, ticket);
-      if (shown || anothers || folder.has(file)) {
-        unused.remove(ticket);
-        return shown || !anothers ? Outcome.SHOWN : Outcome.GONE;
+      if (folder.redeem(file, ticket) || (!anothers && folder.has(file))) {
+        memory.used().add(ticket);
+        memory.unused().remove(ticket);
+        return Outcome.SHOWN;
       }
-      return Outcome.LOST;
+      if (anothers) {
+        memory.unused().remove(ticket);
+      }
+      return anothers ? Outcome.GONE : Outcome.LOST;
     } catch (Deferring.Spoilt _) {
       return folder.has(file) ? Outcome.SHOWN : Outcome.SPOILT;
     }

@@ -43,6 +43,10 @@ class OutputFolderTest {
 
   private final Store store = new MemoryStore();
   private final List<String> taken = new ArrayList<>();
+
+  /** If set, all leaders are on one node. */
+  private MarksUnderWay sameNode;
+
   private OutputFolder.Commits commits = (_, _, _) -> {};
 
   @Test
@@ -277,6 +281,60 @@ class OutputFolderTest {
   }
 
   @Test
+  void anOldCopyOfTheFolderIsNotTakenForIt(@TempDir Path dir) throws IOException {
+    Path path = dir.resolve("out");
+    Store folder = new DirectoryStore(path);
+    publish(folder, "out", 1);
+    Store copy = new DirectoryStore(dir.resolve("copy"));
+    for (Store.Listed object : folder.list("", "")) {
+      copy.create(object.name(), folder.read(object.name()));
+    }
+    publish(folder, "out", 2);
+    OutputFolder open = lead(folder, "out", false);
+    open.checkHas(2);
+    Files.move(path, dir.resolve("away"));
+    Files.move(dir.resolve("copy"), path);
+
+    assertThatIOException()
+        .isThrownBy(() -> open.hide(3, "p-3", target -> target.put(UTF_8.encode("p-3"))))
+        .withMessageContaining("only a copy");
+    String note = store.list(Layout.folders("p"), "").getFirst().name();
+    assertThatIOException()
+        .isThrownBy(() -> lead(folder, "out", false).checkHas(2))
+        .withMessageContaining(note);
+    store.delete(note);
+    OutputFolder.lead(store, "p", "out", folder, false, 2, new MarksUnderWay());
+    lead(folder, "out", false).checkHas(2);
+  }
+
+  @Test
+  void aFileThatAReaderHasHadIsNotPutInDoubtAgain(@TempDir Path dir) throws IOException {
+    Store folder = new DirectoryStore(dir);
+    String mark = ".reprise/p/out/.0000000002";
+    sameNode = new MarksUnderWay();
+    publish(folder, "out", 1);
+    Store cleaned =
+        watched(
+            folder,
+            call -> {
+              if (call.equals("rename")) {
+                for (String copy :
+                    EpochMark.parse(mark, folder.read(mark), List.of()).tickets().values()) {
+                  folder.delete(copy);
+                }
+              }
+            });
+    assertThatIOException().isThrownBy(() -> publish(cleaned, "out", 2));
+    folder.delete(mark + "-p-out-2-0.doubt");
+    assertThatIOException()
+        .isThrownBy(() -> publish(folder, "out", 2))
+        .withMessageContaining("whether p-out-2-1 in");
+    folder.delete(mark);
+    publish(folder, "out", 2);
+    assertThat(folder.list("p-out-2", "")).map(Store.Listed::name).containsExactly("p-out-2-1");
+  }
+
+  @Test
   void triesThatFailLeaveOneCopyOfEachFile(@TempDir Path dir) throws IOException {
     Store folder = new DirectoryStore(dir);
     var refusals = new AtomicInteger(5);
@@ -400,7 +458,14 @@ class OutputFolderTest {
   }
 
   private OutputFolder lead(Store folder, String output, boolean inherited) throws IOException {
-    return OutputFolder.lead(store, "p", output, folder, inherited, new MarksUnderWay());
+    return OutputFolder.lead(
+        store,
+        "p",
+        output,
+        folder,
+        inherited,
+        0,
+        sameNode != null ? sameNode : new MarksUnderWay());
   }
 
   private void publish(Store folder, String output, int epoch) throws IOException {
