@@ -17,6 +17,7 @@ Models found these in independent checks: of what Reprise assumes of other servi
 **What is left.** The group is told after the commit, and not in it. If the node dies between a job's last commit and that call, or Kafka takes more than 2.5 s to answer, a finished pipeline's group stays behind.
 After a cut has been skipped with `auto.offset.reset=earliest`, a second cut before the next record goes unnoticed.
 
-**A wrong turn.** Giving that position the present leader's epoch would have had the reader ask again without a pause for as long as the log stayed shorter.
+**Wrong turns.** Refusing a `fetch.max.wait.ms` above the request's timeout stopped pipelines that 0.3.0 ran, as a model that tested the fix found (`long-fetch-wait-stops-an-old-pipeline`). The timeout now follows it.
+Giving the position after a skipped cut the present leader's epoch would have had the reader ask again without a pause for as long as the log stayed shorter.
 
 **Cost.** Each task has a second connection to each replica's broker, and makes one request a second of it. A partition whose other replicas can't be reached never becomes idle. Neither was measured.

@@ -29,6 +29,17 @@ and an operator who does only what a message asks. It runs 60 seeds, and passed 
 - Remembering only the id made a held copy look renamed when it was given another name, as the message asks. The task's own reading must have the same id.
 - The first version lost the line after an object's completed last line, since it called the file caught up too early.
 
+A model that tested the fix then found these, all but the last two of which it had caused:
+
+| Script | Cause | Fix |
+|---|---|---|
+| `turnover-of-objects-stalls-a-prefix` | Every file that went was compared with every new one, by a read. | Each new file's start is read once, and an object must have the same length. |
+| `archive-folder-fills-the-heap` | Each listing kept every file that is not input. | It keeps only known inodes, and enters hidden folders only when a file has left, and now and then in the background. |
+| `hard-link-at-submission-doubles` | Both names were planned. | Only the first is. |
+| `lost-does-not-pass-a-truncated-file` | A bounded file that was cut before its position ignored `lost=`. | It ends there. |
+
+Listing for each barrier could also take up all of a task's time, so a backlog now gets twice as long between barriers. Only a script shows that.
+
 ## What is left
 
 The model also found a double that remains, and it now avoids that case. A file is renamed before the task of the new name has ever listed the old one, and the task of the old name has just passed the barrier or lost its mount.

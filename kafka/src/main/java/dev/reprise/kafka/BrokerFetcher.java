@@ -1,7 +1,5 @@
 package dev.reprise.kafka;
 
-import static org.apache.kafka.clients.CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG;
-
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -53,9 +51,6 @@ final class BrokerFetcher implements AutoCloseable {
     this.maxBytes = settings.number("fetch.max.bytes", 2 << 20);
     this.maxPartitionBytes = settings.number("max.partition.fetch.bytes", 256 << 10);
     this.fetchBuffer = new FetchBuffer(maxPartitionBytes);
-    if (quietWaitMillis >= settings.connection().getInt(REQUEST_TIMEOUT_MS_CONFIG)) {
-      throw new IllegalArgumentException("fetch.max.wait.ms must be less than request.timeout.ms");
-    }
     this.brokerClient = new BrokerClient(settings);
   }
 

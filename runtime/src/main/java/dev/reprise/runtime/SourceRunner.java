@@ -48,6 +48,7 @@ final class SourceRunner extends TaskRunner {
   private static final long BEHIND_AFTER_NANOS = 500_000_000;
   private static final long BRIEF_BACKLOG_NANOS = 20_000_000_000L;
   private static final long DISCOVERY_NANOS = 250_000_000;
+  private static final long LONGEST_LISTING_NANOS = 2_000_000_000;
 
   /** Any lock that the task waits for may use up the wake-up that came with a barrier. */
   private static final long ENDED_POLL_NANOS = 500_000_000;
@@ -84,6 +85,10 @@ final class SourceRunner extends TaskRunner {
   private long pollNanos = SHORTEST_POLL_NANOS;
   private long nextPollAt = System.nanoTime();
   private long nextDiscoveryAt = System.nanoTime();
+
+  /** Listing a folder for each barrier must leave a backlog twice as long to be read. */
+  private long readUntil = System.nanoTime();
+
   private boolean discovered;
   private volatile boolean hasPartitions;
 
@@ -204,13 +209,16 @@ final class SourceRunner extends TaskRunner {
   long step(long now) throws IOException {
     seenFiles.write(now);
     // Consumers take a task's first word for whether it has a partition.
-    Barrier barrier = !bounded && !discovered ? null : barriers.poll();
+    boolean early = (!bounded && !discovered) || (now - readUntil < 0 && behind());
+    Barrier barrier = early ? null : barriers.poll();
     // A connector that blocks uses up wake-ups, so the task must look for a barrier again.
     if (tellCommitted(barrier == null ? committedBefore : barrier.epoch()) && barrier == null) {
       return 0;
     }
     if (barrier != null) {
+      long start = System.nanoTime();
       intake.beforeBarrier();
+      readUntil = start + 3 * Math.min(System.nanoTime() - start, LONGEST_LISTING_NANOS);
       closed.put(barrier.epoch(), intake.cursors());
       seenFiles.endEpoch();
       endEpoch(barrier);

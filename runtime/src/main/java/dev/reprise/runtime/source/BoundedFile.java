@@ -43,6 +43,11 @@ final class BoundedFile extends FileReader {
         return Status.MORE;
       }
       checkAll(0);
+    } catch (Changed e) {
+      if (!source.lost.contains(name)) {
+        throw e;
+      }
+      source.goOnWithout(name, "no longer has what was read of it");
     } catch (NoSuchFileException _) {
       source.goOnWithout(name, "was deleted before all of it had been read");
     }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +54,9 @@ final class DeletedFiles {
 
   private final Set<String> tooOld = new HashSet<>();
 
+  /** Sentences about those that have grown under names that are not input, by those names. */
+  private final Map<String, String> grown = new HashMap<>();
+
   /** Of the files that were forgotten, the latest times at which one was written and went. */
   private long forgottenModified;
 
@@ -88,6 +92,10 @@ final class DeletedFiles {
   @Nullable ReadSoFar readOf(String name) {
     FileRead file = own.get(name);
     return file == null ? null : ReadSoFar.of(file);
+  }
+
+  Stream<ReadSoFar> readings() {
+    return own.values().stream().map(ReadSoFar::of);
   }
 
   /** A file of any task has left the folder. */
@@ -209,6 +217,7 @@ final class DeletedFiles {
           "%s%sis not read, as it is no newer than deleted files that were read and have been forgotten; %d such files wait. If its records are new, touch it; if not, delete it"
               .formatted(name, in, tooOld.size()));
     }
+    grown.keySet().removeIf(name -> listing.deep || !FolderLister.isInHiddenFolder(name));
     for (FileRead file : listing.others.isEmpty() ? List.<FileRead>of() : own.values()) {
       ReadSoFar read = ReadSoFar.of(file);
       for (String other : listing.withInodeOf(read.traits().id())) {
@@ -216,12 +225,13 @@ final class DeletedFiles {
             && !listing.inputs.containsKey(other)
             && requireNonNull(listing.entry(other)).length() > file.offset()
             && read.isLastIn(source.folder, other)) {
-          notices.put(
+          grown.put(
               other,
               "%s%swas renamed %s, which is not input, and has grown since: rename it back to have the rest read"
                   .formatted(file.name(), in, other));
         }
       }
     }
+    notices.putAll(grown);
   }
 }

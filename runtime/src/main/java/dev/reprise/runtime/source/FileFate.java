@@ -127,6 +127,8 @@ final class FileFate {
     return file.gaveRecords()
         && file.read.offset() > file.read.from()
         && entry.length() >= file.read.offset()
+        // An object does not grow as it is renamed.
+        && (!source.remote || !file.read.all() || entry.length() == file.read.offset())
         && mayStartAlike(other)
         && file.read.startsFile(source.folder, other);
   }

@@ -188,8 +188,17 @@ abstract sealed class FileReader implements Source.Reader permits BoundedFile, F
     checkedVersion = version;
   }
 
-  final IOException changed() {
-    return new IOException(
+  /** What was read is no longer in the file. */
+  static final class Changed extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private Changed(String message) {
+      super(message);
+    }
+  }
+
+  final Changed changed() {
+    return new Changed(
         "%s in %s has changed at or before line %d, which was already read. An input file may only grow: put it back, or cancel the pipeline"
             .formatted(name, folder.url(), linesRead));
   }

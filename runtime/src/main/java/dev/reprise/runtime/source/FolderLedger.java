@@ -19,6 +19,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +51,14 @@ final class FolderLedger {
 
   private volatile @Nullable String notice;
   private volatile @Nullable FolderListing newest;
-  private FolderListing listing = new FolderListing();
+  private FolderListing listing = new FolderListing(false);
+
+  /** The inodes of the task's files, deleted ones included. */
+  private volatile Set<Long> sought = Set.of();
+
+  /** Only the background's thread uses it. */
+  private long nextDeepAt = System.nanoTime();
+
   private Map<String, Listed> inputs = new HashMap<>();
 
   /** Which directory had the folder's name when it last held a file. */
@@ -129,7 +138,7 @@ final class FolderLedger {
   }
 
   void lookNow() throws IOException {
-    judge(source.lister.list());
+    judge(source.lister.list(false, sought));
   }
 
   /** What has happened to the files by now must be known before their positions are committed. */
@@ -139,9 +148,14 @@ final class FolderLedger {
   }
 
   private void judge(FolderListing made) throws IOException {
-    // A listing that a rename overtakes may have neither name.
-    boolean again = !isAway(made) && !made.inputs.keySet().containsAll(open.keySet());
-    listing = again ? source.lister.list() : made;
+    // A listing that a rename overtakes may have neither name, and the new one may be hidden.
+    listing = made;
+    if (!isAway(made)
+        && ((!started && !source.remote && seen.expectsAny(owns))
+            || open.values().stream().anyMatch(file -> hasLeft(file, made)))) {
+      seek();
+      listing = source.lister.list(true, sought);
+    }
     away = isAway(listing);
     if (away) {
       notice =
@@ -165,6 +179,21 @@ final class FolderLedger {
       lister.start();
       patrol.start();
     }
+  }
+
+  private static boolean hasLeft(FollowedFile file, FolderListing made) {
+    Entry now = made.inputs.get(file.name);
+    return now == null
+        ? !made.hides(file.name)
+        : now.id().isKnown() && file.id().isKnown() && now.id().number() != file.id().number();
+  }
+
+  private void seek() {
+    sought =
+        Stream.of(open.values().stream().map(file -> file.read), deleted.readings(), seen.expected())
+            .flatMap(readings -> readings)
+            .map(read -> read.traits().id().number())
+            .collect(Collectors.toSet());
   }
 
   /** Whether the directory is missing, or an empty one is in its place, as under a mount. */
@@ -281,6 +310,7 @@ final class FolderLedger {
       }
     }
     deleted.makeRoom(listing);
+    seek();
     source.forgetLost(); // All that was missing has been judged by now.
     formerNames.settle(listing, deleted::has);
     deleted.addNotices(listing, notices);
@@ -326,7 +356,10 @@ final class FolderLedger {
   }
 
   private void listInBackground() throws IOException {
-    newest = source.lister.list();
+    long start = System.nanoTime();
+    boolean deep = start - nextDeepAt >= 0;
+    newest = source.lister.list(deep, sought);
+    nextDeepAt = deep ? start + (System.nanoTime() - start) * 30 : nextDeepAt;
   }
 
   /** Checks the file that has gone longest without. */

@@ -54,8 +54,13 @@ final class FolderLister {
     return !HIDDEN.matcher(name).find() && pattern.test(name);
   }
 
-  FolderListing list() throws IOException {
-    var listing = new FolderListing();
+  static boolean isInHiddenFolder(String name) {
+    return HIDDEN.matcher(name.substring(0, name.lastIndexOf('/') + 1)).find();
+  }
+
+  /** {@code sought} has the inodes that are to be noted even under names that are not input. */
+  FolderListing list(boolean deep, Set<Long> sought) throws IOException {
+    var listing = new FolderListing(deep);
     if (root == null) {
       listObjects(listing);
       return listing;
@@ -64,7 +69,7 @@ final class FolderLister {
     if (before != null) {
       try {
         Path real = root.toRealPath();
-        new Walk(listing, real).through(real, "", false);
+        new Walk(listing, real, sought).through(real, "", false);
       } catch (NoSuchFileException _) {
         return listing;
       }
@@ -76,13 +81,10 @@ final class FolderLister {
   private void listObjects(FolderListing listing) throws IOException {
     for (Store.Listed object : folder.list("", "")) {
       String name = object.name();
-      var entry = new Entry(object.length(), FileId.UNKNOWN, 0);
-      if (!isInput(name)) {
-        listing.others.put(name, entry);
-      } else if (("/" + name).contains("//")) {
+      if (isInput(name) && ("/" + name).contains("//")) {
         refuse(listing, name, "has two slashes in a row in its key: give it another");
-      } else {
-        listing.inputs.put(name, entry);
+      } else if (isInput(name)) {
+        listing.inputs.put(name, new Entry(object.length(), FileId.UNKNOWN, 0));
       }
     }
   }
@@ -157,10 +159,12 @@ final class FolderLister {
 
     private final FolderListing listing;
     private final Path realRoot;
+    private final Set<Long> sought;
     private final Set<Path> entered = new HashSet<>();
     private final Set<Path> linkedTo = new HashSet<>();
 
-    Walk(FolderListing listing, Path realRoot) {
+    Walk(FolderListing listing, Path realRoot, Set<Long> sought) {
+      this.sought = sought;
       this.listing = listing;
       this.realRoot = realRoot;
     }
@@ -197,11 +201,11 @@ final class FolderLister {
           followLink(child, name);
         }
       } else if (is("isDirectory", stat)) {
-        if (!entered.contains(child)) {
+        if (!entered.contains(child) && (listing.deep || !isHidden(name))) {
           through(child, name + "/", linked);
         }
       } else if (!isInput(printable(name))) {
-        if (is("isRegularFile", stat) && isFaithful(name)) {
+        if (sought.contains(entry(stat).id().number()) && is("isRegularFile", stat) && isFaithful(name)) {
           listing.others.put(name, entry(stat));
         }
       } else if (!isFaithful(name)) {

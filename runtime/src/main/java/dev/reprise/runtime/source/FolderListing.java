@@ -25,7 +25,10 @@ final class FolderListing {
   final long nanos = System.nanoTime();
   final NavigableMap<String, Entry> inputs = new TreeMap<>();
 
-  /** The files that are hidden, or that the pattern leaves out. */
+  /** Whether it looked in hidden folders, which may be large archives. */
+  final boolean deep;
+
+  /** Of the files that are hidden, or that the pattern leaves out, those that were sought. */
   final Map<String, Entry> others = new HashMap<>();
 
   /** Names that lead through a link to a file that is among the inputs under another name. */
@@ -41,6 +44,10 @@ final class FolderListing {
   final Map<String, byte[]> heads = new HashMap<>();
 
   private @Nullable Map<Long, List<String>> byInode;
+
+  FolderListing(boolean deep) {
+    this.deep = deep;
+  }
 
   @Nullable Entry entry(String name) {
     Entry input = inputs.get(name);

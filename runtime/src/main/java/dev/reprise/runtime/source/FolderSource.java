@@ -18,7 +18,10 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -114,7 +117,7 @@ public final class FolderSource implements Source {
 
   @Override
   public List<Partition> plan() throws IOException {
-    FolderListing listing = lister.list();
+    FolderListing listing = lister.list(false, Set.of());
     if (!remote && listing.directory == null) {
       refuseIfNoFolder();
     }
@@ -136,9 +139,16 @@ public final class FolderSource implements Source {
     for (String name : files.keySet()) {
       refuseIfFollowedAndCompressed(name);
     }
-    return files.entrySet().stream()
-        .map(file -> new Partition(file.getKey(), Cursor.START, file.getValue().length()))
-        .toList();
+    // A second name of a file is left for its task to find, and to name.
+    Map<FileId, String> firstNames = new HashMap<>();
+    List<Partition> partitions = new ArrayList<>();
+    for (var file : files.entrySet()) {
+      String first = firstNames.putIfAbsent(file.getValue().id(), file.getKey());
+      if (first == null || !lister.areOneFile(first, file.getKey())) {
+        partitions.add(new Partition(file.getKey(), Cursor.START, file.getValue().length()));
+      }
+    }
+    return partitions;
   }
 
   /** A followed folder may be made later, but not under these names. */

@@ -46,7 +46,7 @@ final class FormerNames {
   /** Takes the files that are new. */
   void learn(FolderListing listing) {
     listing.inputs.forEach((name, entry) -> {
-      if (entry.id().isKnown() && entry.length() > 0) {
+      if (entry.id().isKnown()) {
         byId.computeIfAbsent(entry.id(), _ -> new Former(name, null));
       }
     });

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +100,10 @@ public final class SeenFiles {
   /** Whether attempts that were rolled back saw any of these files. */
   boolean expectsAny(Predicate<String> files) {
     return rolledBack.keySet().stream().anyMatch(files);
+  }
+
+  Stream<ReadSoFar> expected() {
+    return rolledBack.values().stream().flatMap(List::stream);
   }
 
   /** How far those attempts got in each of these files. It is given once. */

@@ -140,6 +140,19 @@ class BoundedFolderTest {
   }
 
   @Test
+  void aFileThatIsCutBeforeThePositionMayBeGivenUp() throws IOException {
+    Path file = Files.writeString(in.resolve("a"), text(0, 100_000));
+    options = "?lost=a";
+    try (Source source = source()) {
+      Source.Partition planned = source.plan().getFirst();
+      Source.Reader reader = source.open(planned, planned.start());
+      reader.read(10, new Chunk());
+      Files.writeString(file, "");
+      assertThat(reader.read(10, new Chunk())).isEqualTo(Status.ENDED);
+    }
+  }
+
+  @Test
   void aHalfWrittenLastLineHidesNothingBehindAStrayQuote() throws IOException {
     encoding = new Encoding.Csv(',', null);
     Path file = Files.writeString(in.resolve("a"), "1\n\"open\n3\n4\nla");

@@ -6,6 +6,8 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.reprise.runtime.connect.Connectors;
+import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Encoding;
@@ -18,6 +20,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,6 +36,7 @@ class FollowedFolderTest {
   private Path in;
   private Followers run;
   private final MemoryStore bucket = new MemoryStore();
+  private final AtomicInteger requests = new AtomicInteger();
 
   @BeforeEach
   void follow() throws IOException {
@@ -217,6 +222,41 @@ class FollowedFolderTest {
   }
 
   @Test
+  void aSecondNameIsNotPlanned() throws IOException {
+    Files.createLink(in.resolve("b"), Files.write(in.resolve("a"), lines(0, 3)));
+    try (var source = new Connectors("p", null).source("in", run.url)) {
+      assertThat(source.plan()).singleElement().matches(it -> it.name().equals("a"));
+    }
+  }
+
+  @Test
+  void anArchiveIsSearchedForAFileThatLeftButIsNotKeptInMind() throws IOException {
+    Path done = Files.createDirectory(in.resolve("_done"));
+    Files.write(done.resolve("old"), lines(7, 1));
+    Path file = Files.write(in.resolve("a"), lines(0, 3));
+    run.start(1).readAll().commit();
+    Files.move(Files.write(file, lines(3, 1), APPEND), done.resolve("a"));
+    assertThatThrownBy(run.start(1)::commit).hasMessageContaining("renamed _done/a");
+    var lister = new FolderLister(new DirectoryStore(in), _ -> true);
+    assertThat(lister.list(true, Set.of()).others).isEmpty();
+  }
+
+  @Test
+  void objectsThatWentAreNotEachComparedWithAllThatCame() throws IOException {
+    for (int file = 100; file < 140; file++) {
+      put("old" + file, file + "\n");
+    }
+    run.start(1).readAll().commit();
+    for (int file = 100; file < 140; file++) {
+      bucket.delete("old" + file);
+      put("new" + file, (file + 100) + "\n");
+    }
+    requests.set(0);
+    run.commit();
+    assertThat(requests.get()).isLessThan(400);
+  }
+
+  @Test
   void whatIsNotInputIsNeverInTheWay() throws IOException {
     Files.createSymbolicLink(in.resolve(".#a.log"), Path.of("nowhere"));
     Path notes = Files.write(in.resolve("notes"), lines(7, 1));
@@ -273,6 +313,7 @@ class FollowedFolderTest {
                     Store.class.getClassLoader(),
                     new Class<?>[] {Store.class},
                     (_, method, arguments) -> {
+ requests.incrementAndGet();
                       try {
                         return method.getName().equals("version")
                             ? new String(bucket.read((String) arguments[0]), UTF_8)
