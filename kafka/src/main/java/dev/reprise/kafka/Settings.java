@@ -51,7 +51,8 @@ final class Settings {
     passed.put("bootstrap.servers", place[0]);
     passed.putIfAbsent("client.id", "reprise-" + address.pipeline() + "-" + address.name());
     DEFAULTS.forEach(passed::putIfAbsent);
-    passed.putIfAbsent("request.timeout.ms", "" + (15_000 + number("fetch.max.wait.ms", 1) / 1_000 * 1_000));
+    passed.putIfAbsent(
+        "request.timeout.ms", "" + (15_000 + number("fetch.max.wait.ms", 1) / 1_000 * 1_000));
     long request = connection().getInt(AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG);
     passed.putIfAbsent(
         "default.api.timeout.ms", "" + Math.clamp(request + 5_000, 20_000, Integer.MAX_VALUE));

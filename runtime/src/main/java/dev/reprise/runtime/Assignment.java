@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param capture the operators to record in the first epoch
  * @param restoredPlan the plan that took those snapshots, if it is another
  * @param restoredAttempt the attempt that took them, or 0
+ * @param carriesOn whether that attempt ran this version too
  */
 public record Assignment(
     Submission submission,
@@ -27,7 +28,32 @@ public record Assignment(
     Set<Integer> tasks,
     Set<String> capture,
     @Nullable Plan restoredPlan,
-    long restoredAttempt) {
+    long restoredAttempt,
+    boolean carriesOn) {
+
+  /** One of a version that has not committed. */
+  public Assignment(
+      Submission submission,
+      Plan plan,
+      long attempt,
+      long firstEpoch,
+      List<TaskSnapshot> restore,
+      Set<Integer> tasks,
+      Set<String> capture,
+      @Nullable Plan restoredPlan,
+      long restoredAttempt) {
+    this(
+        submission,
+        plan,
+        attempt,
+        firstEpoch,
+        restore,
+        tasks,
+        capture,
+        restoredPlan,
+        restoredAttempt,
+        false);
+  }
 
   /** One that starts from snapshots that the attempt before took with the same plan, or none. */
   public Assignment(
@@ -68,6 +94,7 @@ public record Assignment(
         tasks,
         capture,
         restoredPlan,
-        restoredAttempt);
+        restoredAttempt,
+        carriesOn);
   }
 }

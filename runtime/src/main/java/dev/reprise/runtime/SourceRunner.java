@@ -127,6 +127,9 @@ final class SourceRunner extends TaskRunner {
       seenFiles.recall(
           owner.worker.store, owner.pipeline(), from.restoredAttempt(), from.firstEpoch());
       folder.noteIn(seenFiles);
+      if (from.carriesOn()) {
+        folder.forgetLost();
+      }
     }
     patient =
         bounded

@@ -1,8 +1,6 @@
 package dev.reprise.cluster.client;
 
 import dev.reprise.cluster.protocol.Request;
-import dev.reprise.runtime.connect.Connectors;
-import dev.reprise.runtime.connect.FolderUrl;
 import dev.reprise.runtime.source.ReadSince;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Parallel;
@@ -18,11 +16,9 @@ import dev.reprise.store.manifest.Version;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
 /** The snapshots that an epoch started from, and the version that took them. */
 record StartingPoint(long epoch, Version version, List<TaskSnapshot> snapshots) {
@@ -58,15 +54,9 @@ record StartingPoint(long epoch, Version version, List<TaskSnapshot> snapshots) 
   }
 
   /** The same, but bound to find again all that the pipeline has read since. */
-  StartingPoint readingAgain(Store store, History history) throws IOException {
-    Set<String> followed = new HashSet<>();
-    for (var input : version.submission().inputs().entrySet()) {
-      if (Connectors.isFolder(input.getValue()) && FolderUrl.parse(input.getValue()).follow()) {
-        followed.add(input.getKey());
-      }
-    }
+  StartingPoint readingAgain(Store store, History history, Job job) throws IOException {
     return new StartingPoint(
-        epoch, version, ReadSince.addTo(snapshots, followed, epoch, store, history));
+        epoch, version, ReadSince.addTo(snapshots, version, job.inputs(), epoch, store, history));
   }
 
   /** Puts a copy of a run in the store. */
@@ -75,7 +65,7 @@ record StartingPoint(long epoch, Version version, List<TaskSnapshot> snapshots) 
     void copy(StoredObject run, String name) throws IOException;
   }
 
-  Request.Origin copy(Store store, String pipeline, String request) throws IOException {
+  Request.Origin copy(Store store, String pipeline, String request, Job job) throws IOException {
     String name = "the start of epoch " + epoch + " of " + version.submission().name();
     List<TaskSnapshot> copies =
         copyRuns(
@@ -84,7 +74,10 @@ record StartingPoint(long epoch, Version version, List<TaskSnapshot> snapshots) 
             request,
             (run, copy) -> store.copy(store, run, copy),
             name + " expired while it was copied; hold it, and try again");
-    return new Request.Origin(name, version.plan(), copies);
+    // The pipeline may have read on while its state was copied.
+    History now = new Manifest(store, version.submission().name()).read();
+    var owing = new StartingPoint(epoch, version, copies).readingAgain(store, now, job);
+    return new Request.Origin(name, version.plan(), owing.snapshots);
   }
 
   /**

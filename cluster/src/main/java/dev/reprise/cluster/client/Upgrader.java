@@ -5,6 +5,7 @@ import dev.reprise.cluster.protocol.Request;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.runtime.UpgradeCheck;
+import dev.reprise.runtime.connect.InputUrl;
 import dev.reprise.store.Checked;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.Store;
@@ -133,7 +134,7 @@ final class Upgrader {
       checkState(keepsOldState ? start : null, submission, plan);
       checkState(repaired, submission, plan);
       StartingPoint other = repaired != null ? repaired : rewinds ? start : null;
-      other = other == null ? null : other.readingAgain(store, history);
+      other = other == null ? null : other.readingAgain(store, history, job);
       if (keepsOldState) {
         checkMeanings(start, jar, submission, plan);
       }
@@ -142,7 +143,7 @@ final class Upgrader {
       origin =
           other == null
               ? null
-              : repair == null ? other.copy(store, name, id) : repair.copy(other, store, id);
+              : repair == null ? other.copy(store, name, id, job) : repair.copy(other, store, id);
       request =
           forks
               ? new Request.Submit(
@@ -209,6 +210,7 @@ final class Upgrader {
     }
     Map<String, String> inputs = new TreeMap<>(start.submission().inputs());
     inputs.putAll(was.inputs());
+    inputs.replaceAll((_, url) -> InputUrl.inherited(url, forks));
     List<String> captured =
         was.capture().size() == current.plan().operators().size()
             ? Job.EVERY_OPERATOR

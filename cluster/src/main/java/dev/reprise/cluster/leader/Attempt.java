@@ -157,7 +157,8 @@ final class Attempt {
               share,
               capture,
               restored.equals(version.plan()) ? null : restored,
-              history.committedAttempt());
+              history.committedAttempt(),
+              history.committedAttempt() >= version.firstAttempt());
       context.env.send(member, new ControlMessage.Deploy(pipeline, number, assignment, seating));
     }
   }

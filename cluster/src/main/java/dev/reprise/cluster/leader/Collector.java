@@ -96,7 +96,10 @@ final class Collector {
         || epoch.number() > history.published()
         || history.epoch(epoch.number() + 1).filter(next -> captured(next, now)).isPresent()
         || (epoch.number() == history.lastEpoch()
-            && (!history.ended() || now - history.endMillis() < retention));
+            && (!history.ended()
+                || now - history.endMillis() < retention
+                // A fork from a held epoch learns from the last what was read since.
+                || history.epochs().stream().anyMatch(it -> captured(it, now))));
   }
 
   private static boolean captured(Epoch epoch, long now) {
@@ -125,7 +128,7 @@ final class Collector {
           decided && !captured && (epoch == null || epoch.number() <= history.published());
       // A commit covers all that was seen by earlier attempts, and by its own up to its barrier.
       case SEEN ->
-          history.ended()
+          (history.ended() && pinned.isEmpty())
               || object.attempt() < history.committedAttempt()
               || (object.attempt() == history.committedAttempt()
                   && object.epoch() <= history.lastEpoch());

@@ -2,12 +2,14 @@ package dev.reprise.cluster.leader;
 
 import dev.reprise.cluster.protocol.Request;
 import dev.reprise.runtime.UpgradeCheck;
+import dev.reprise.runtime.source.ReadSince;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.RepairedState;
 import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.TaskSnapshot;
 import dev.reprise.store.manifest.Version;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -89,11 +91,16 @@ final class Upgrades {
     long attempt = history.attempt() + 1;
     long epoch = history.lastEpoch() + 1;
     Plan written = origin.plan();
+    // The old version has gone on reading since the client looked.
+    List<TaskSnapshot> snapshots =
+        history.snapshots().isEmpty()
+            ? origin.snapshots()
+            : ReadSince.addLast(origin.snapshots(), submission.inputs(), history);
     String reason = Epoch.RESTORED + origin.name();
     return List.of(
         new Entry.Submitted(request, submission, written),
         new Entry.AttemptStarted(attempt, history.nodes(), reason),
-        new Entry.EpochCommitted(attempt, epoch, nowMillis, origin.snapshots()),
+        new Entry.EpochCommitted(attempt, epoch, nowMillis, snapshots),
         PendingCaptures.gap(
             new Version(attempt, request, submission, written), epoch, reason + Epoch.NO_EVENTS),
         new Entry.Upgraded(request, submission, plan));

@@ -9,11 +9,14 @@ import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.Job;
 import dev.reprise.cluster.client.Upgrade;
 import dev.reprise.cluster.pipelines.Counting;
+import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.Position;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,6 +74,52 @@ class StepBackTest {
           () -> Files.exists(dir.resolve("out-again")) && !cluster.output("again").isEmpty());
       assertThat(cluster.output("again")).containsExactly("{\"word\":\"c\",\"n\":1}");
     }
+  }
+
+  @Test
+  void theFirstEpochOwesItsFilesTooAndAWaiverIsNotInherited() throws Exception {
+    Path in = Files.createDirectory(dir.resolve("in"));
+    Files.write(in.resolve("planned"), List.of("{\"word\":\"a\"}"));
+    try (var cluster = new TestCluster(dir, 1)) {
+      ClusterClient client = cluster.client;
+      Map<String, String> inputs = Map.of("words", in + "?follow=true&lost=later");
+      Path jar = cluster.jar(Counting.class);
+      client.submit(
+          new Job("words", jar, Map.of(), inputs, out("words"), 2, Duration.ofMillis(200), null));
+      var manifest = new Manifest(cluster.store, "words");
+      Files.write(in.resolve("later"), List.of("{\"word\":\"b\"}"));
+      eventually(() -> lines(manifest) == 2);
+      Files.move(in.resolve("later"), dir.resolve("kept"));
+      eventually(() -> lines(manifest) == 1);
+
+      client.upgrade(
+          "words",
+          new Upgrade(
+              null,
+              Map.of(),
+              Map.of(),
+              out("again"),
+              0,
+              null,
+              it -> it,
+              List.of(),
+              1,
+              false,
+              List.of(),
+              List.of()));
+      eventually(() -> String.valueOf(client.status("words").problem()).contains("lost=later"));
+
+      Files.move(dir.resolve("kept"), in.resolve("later"));
+      eventually(
+          () -> Files.exists(dir.resolve("out-again")) && cluster.output("again").size() == 2);
+    }
+  }
+
+  private static long lines(Manifest manifest) throws Exception {
+    return manifest.read().snapshots().stream()
+        .flatMap(task -> task.positions().stream())
+        .mapToLong(Position::lines)
+        .sum();
   }
 
   private Map<String, String> out(String name) {

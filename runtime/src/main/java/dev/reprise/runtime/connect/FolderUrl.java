@@ -37,6 +37,13 @@ public record FolderUrl(String folder, boolean follow) {
     return takeLost(new Options(inputUrl));
   }
 
+  /** What a later version inherits. A followed folder's names may by then be other files'. */
+  public static String withoutLapsed(String inputUrl) {
+    var options = new Options(inputUrl);
+    takeLost(options);
+    return parse(inputUrl).follow ? options.rest() : inputUrl;
+  }
+
   /**
    * {@code files=GLOB}: which files are input, by their own names, or their paths if it has a
    * slash.

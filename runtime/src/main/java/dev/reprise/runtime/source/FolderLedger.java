@@ -190,7 +190,8 @@ final class FolderLedger {
 
   private void seek() {
     sought =
-        Stream.of(open.values().stream().map(file -> file.read), deleted.readings(), seen.expected())
+        Stream.of(
+                open.values().stream().map(file -> file.read), deleted.readings(), seen.expected())
             .flatMap(readings -> readings)
             .map(read -> read.traits().id().number())
             .collect(Collectors.toSet());

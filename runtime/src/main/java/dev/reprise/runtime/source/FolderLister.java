@@ -205,7 +205,9 @@ final class FolderLister {
           through(child, name + "/", linked);
         }
       } else if (!isInput(printable(name))) {
-        if (sought.contains(entry(stat).id().number()) && is("isRegularFile", stat) && isFaithful(name)) {
+        if (sought.contains(entry(stat).id().number())
+            && is("isRegularFile", stat)
+            && isFaithful(name)) {
           listing.others.put(name, entry(stat));
         }
       } else if (!isFaithful(name)) {

@@ -1,27 +1,28 @@
 package dev.reprise.runtime.source;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Gatherers.windowFixed;
 
+import dev.reprise.runtime.connect.Connectors;
+import dev.reprise.runtime.connect.FolderUrl;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.TaskSnapshot;
+import dev.reprise.store.manifest.Version;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 
 /**
  * What a pipeline has read since some snapshots, and so must find again if it goes back to them.
@@ -31,165 +32,194 @@ import java.util.stream.Stream;
 public final class ReadSince {
   private static final int COMMITS_AT_ONCE = 64;
 
-  private final String input;
-  private final Set<String> atStart = new HashSet<>();
-  private final Map<String, FileRead> owed = new TreeMap<>();
-  private Map<String, FileRead> partitions = Map.of();
-
-  private ReadSince(String input, List<TaskSnapshot> start) {
-    this.input = input;
-    for (TaskSnapshot task : tasks(start, input)) {
-      task.deleted().stream()
-          .filter(file -> file.offset() > 0)
-          .forEach(file -> atStart.add(place(file)));
-      partitions(task).forEach(file -> atStart.add(place(file)));
-    }
-  }
+  private ReadSince() {}
 
   /**
    * Returns the snapshots that {@code epoch} started from, each followed folder's with the files
    * that it must read again.
    *
-   * @param followed the inputs that are followed folders
+   * @param version the one that took them, or that ran the first epoch
+   * @param inputs the URLs that are to be read from there on
    * @throws IllegalArgumentException if some input can't be read again
    */
   public static List<TaskSnapshot> addTo(
-      List<TaskSnapshot> start, Set<String> followed, long epoch, Store store, History history)
+      List<TaskSnapshot> start,
+      Version version,
+      Map<String, String> inputs,
+      long epoch,
+      Store store,
+      History history)
       throws IOException {
-    List<ReadSince> folders = new ArrayList<>();
-    for (String input : start.stream().map(TaskSnapshot::operator).distinct().toList()) {
-      if (followed.contains(input)) {
-        folders.add(new ReadSince(input, start));
-      } else {
-        checkNoneDeleted(input, start, epoch, history);
+    Map<String, String> read = new TreeMap<>(history.version().submission().inputs());
+    read.putAll(version.submission().inputs());
+    List<ReadInFolder> folders = new ArrayList<>();
+    read.forEach((input, url) -> {
+      String next = inputs.get(input);
+      if (next != null && isFollowed(url)) {
+        if (isFollowed(next) && FolderUrl.parse(url).equals(FolderUrl.parse(next))) {
+          folders.add(new ReadInFolder(input, tasks(start, input)));
+        }
+      } else if (next != null && version.submission().inputs().containsKey(input)) {
+        checkNoneDeleted(version.plan().operator(input), start, epoch, history);
       }
-    }
+    });
     if (!folders.isEmpty()) {
       scan(folders, epoch, store, history);
     }
     List<TaskSnapshot> marked = new ArrayList<>(start);
-    for (ReadSince folder : folders) {
-      marked.replaceAll(task ->
-          task.operator().equals(folder.input) && task.index() == 0
-              ? task.withFiles(task.deleted(), List.copyOf(folder.owed.values()))
-              : task);
+    for (ReadInFolder folder : folders) {
+      if (version.submission().inputs().containsKey(folder.input)) {
+        mark(marked, folder);
+      } else {
+        checkAllThere(folder, requireNonNull(inputs.get(folder.input)), epoch);
+      }
     }
     return marked;
   }
 
-  private static void scan(List<ReadSince> folders, long first, Store store, History history)
+  /**
+   * Adds what the last commit shows, which may be later than any that {@link #addTo} saw. It stands
+   * for those between, since it remembers their deleted files.
+   */
+  public static List<TaskSnapshot> addLast(
+      List<TaskSnapshot> start, Map<String, String> inputs, History history) {
+    List<TaskSnapshot> marked = new ArrayList<>(start);
+    Map<String, String> read = history.committed().submission().inputs();
+    inputs.forEach((input, url) -> {
+      String was = read.get(input);
+      if (was != null
+          && isFollowed(was)
+          && isFollowed(url)
+          && FolderUrl.parse(was).equals(FolderUrl.parse(url))
+          && !tasks(start, input).isEmpty()) {
+        var folder = new ReadInFolder(input, tasks(start, input));
+        var _ = folder.take(tasks(history.snapshots(), input));
+        mark(marked, folder);
+      }
+    });
+    return marked;
+  }
+
+  private static boolean isFollowed(String url) {
+    return Connectors.isFolder(url) && FolderUrl.parse(url).follow();
+  }
+
+  private static void mark(List<TaskSnapshot> snapshots, ReadInFolder folder) {
+    List<FileRead> owed = folder.owed();
+    if (tasks(snapshots, folder.input).isEmpty() && !owed.isEmpty()) {
+      snapshots.add(
+          new TaskSnapshot(
+              folder.input, 0, Long.MIN_VALUE, List.of(), List.of(), List.of(), 0, 0, false));
+    }
+    snapshots.replaceAll(task ->
+        task.operator().equals(folder.input) && task.index() == 0
+            ? task.withFiles(task.deleted(), owed)
+            : task);
+  }
+
+  /** Whether a source has never run, and has no snapshot but one that says what it owes. */
+  static boolean isBeforeFirstEpoch(List<TaskSnapshot> restored) {
+    return restored.stream()
+        .allMatch(task ->
+            !task.readAgain().isEmpty() && task.positions().isEmpty() && task.deleted().isEmpty());
+  }
+
+  private static void scan(List<ReadInFolder> folders, long first, Store store, History history)
       throws IOException {
     String pipeline = history.version().submission().name();
     var manifest = new Manifest(store, pipeline);
     List<Epoch> commits =
         history.epochs().stream()
-            .filter(epoch -> epoch.number() >= first - 1 && epoch.commitChange() != 0)
+            .filter(epoch -> epoch.number() >= first && epoch.commitChange() != 0)
             .toList();
-    Epoch before = null;
+    Epoch before = history.epoch(first - 1).orElse(null);
+    long taken = first - 1;
     for (List<Epoch> some : commits.stream().gather(windowFixed(COMMITS_AT_ONCE)).toList()) {
       var snapshots =
           Parallel.map(Thread::startVirtualThread, some, epoch -> read(manifest, epoch)).iterator();
       for (Epoch epoch : some) {
-        List<TaskSnapshot> tasks = snapshots.next();
-        for (ReadSince folder : tasks.isEmpty() ? List.<ReadSince>of() : folders) {
-          if (before != null && before.number() + 1 < epoch.number()) {
-            folder.checkNoneForgotten(tasks, before);
-          }
-          folder.take(tasks);
+        List<TaskSnapshot> all = snapshots.next().orElse(null);
+        if (all == null) {
+          continue;
         }
-        before = tasks.isEmpty() ? before : epoch;
+        for (ReadInFolder folder : folders) {
+          List<TaskSnapshot> tasks = tasks(all, folder.input);
+          boolean unaccounted =
+              folder.take(tasks) < tasks.stream().mapToLong(TaskSnapshot::events).sum();
+          if (taken + 1 == epoch.number()
+              ? unaccounted
+              : before == null || ReadInFolder.forgotSince(before, tasks)) {
+            throw forgotten(folder.input, taken);
+          }
+        }
+        before = epoch;
+        taken = epoch.number();
       }
     }
-    for (ReadSince folder : folders) {
-      folder.partitions.values().forEach(folder::owe);
+    if (taken < history.lastEpoch()) {
+      throw forgotten(folders.getFirst().input, taken);
+    }
+    for (ReadInFolder folder : folders) {
+      String url = history.version().submission().inputs().get(folder.input);
+      if (url != null && isFollowed(url)) {
+        SeenFiles.since(
+                store,
+                pipeline,
+                history.committedAttempt(),
+                history.lastEpoch() + 1,
+                folder.input,
+                FolderUrl.parse(url).folder())
+            .forEach(folder::demand);
+      }
     }
   }
 
-  /** None if they have just been collected. */
-  private static List<TaskSnapshot> read(Manifest manifest, Epoch epoch) throws IOException {
+  private static IllegalArgumentException forgotten(String input, long after) {
+    return new IllegalArgumentException(
+        "input '%s' may have read and lost files just after epoch %d that are not remembered; start from a later epoch"
+            .formatted(input, after));
+  }
+
+  /** Empty if they have just been collected. */
+  private static Optional<List<TaskSnapshot>> read(Manifest manifest, Epoch epoch)
+      throws IOException {
     try {
-      return manifest.snapshots(epoch);
+      return Optional.of(manifest.snapshots(epoch));
     } catch (NoSuchFileException _) {
-      return List.of();
+      return Optional.empty();
     }
   }
 
-  /** Takes the next commit. A file that goes on in it is owed only as far as it finally gets. */
-  private void take(List<TaskSnapshot> snapshots) {
-    Map<String, FileRead> now = new HashMap<>();
-    for (TaskSnapshot task : tasks(snapshots, input)) {
-      task.deleted().forEach(this::owe);
-      task.readAgain().forEach(this::owe);
-      partitions(task).forEach(file -> now.put(file.name(), file));
+  /** An input that was added later has no snapshot to say what it owes. */
+  private static void checkAllThere(ReadInFolder folder, String url, long epoch) {
+    Set<String> lost = FolderUrl.lost(url);
+    List<String> gone = folder.goneNames().filter(name -> !lost.contains(name)).limit(20).toList();
+    if (!gone.isEmpty()) {
+      throw new IllegalArgumentException(
+          "input '%s' can't be read again from epoch %d, as %s has since been deleted; start from a later epoch, or name it in lost="
+              .formatted(folder.input, epoch, gone));
     }
-    for (FileRead file : partitions.values()) {
-      FileRead later = now.get(file.name());
-      if (later == null || later.offset() < file.offset()) {
-        owe(file);
-      }
-    }
-    partitions = now;
-  }
-
-  private void owe(FileRead file) {
-    if (file.offset() > 0 && !atStart.contains(place(file))) {
-      owed.put(place(file), file);
-    }
-  }
-
-  private static String place(FileRead file) {
-    return file.name() + "/" + file.offset() + " " + ReadSoFar.of(file).crc32c();
-  }
-
-  /** Some commits before these are gone, and may have been the only ones to name a file. */
-  private void checkNoneForgotten(List<TaskSnapshot> snapshots, Epoch before) {
-    List<TaskSnapshot> tasks = tasks(snapshots, input);
-    for (TaskSnapshot task : tasks) {
-      if (!task.deleted().isEmpty()
-          && mayHaveForgotten(task.deleted(), tasks.size())
-          && task.deleted().getFirst().goneMillis() > before.commitMillis()) {
-        throw new IllegalArgumentException(
-            "input '%s' read and lost more files just after epoch %d than are remembered; start from a later epoch"
-                .formatted(input, before.number()));
-      }
-    }
-  }
-
-  /** Up to release 0.3.0, a task said nothing of it, and forgot none until it had its share. */
-  private static boolean mayHaveForgotten(List<FileRead> deleted, int tasks) {
-    FileRead first = deleted.getFirst();
-    return first.standsForForgotten()
-        || (ReadSoFar.of(first).traits().equals(FileTraits.NONE)
-            && deleted.size() >= Math.max(8, DeletedFiles.KEPT_BY_AN_INPUT / tasks));
   }
 
   /** A partition leaves the snapshots only when its source says that it was deleted. */
   private static void checkNoneDeleted(
-      String input, List<TaskSnapshot> start, long epoch, History history) {
-    List<TaskSnapshot> last = tasks(history.snapshots(), input);
+      Plan.Operator input, List<TaskSnapshot> start, long epoch, History history) {
+    List<TaskSnapshot> last = tasks(history.snapshots(), input.name());
+    List<TaskSnapshot> first = tasks(start, input.name());
     Set<String> gone = new TreeSet<>();
-    tasks(start, input).forEach(task -> partitions(task).forEach(it -> gone.add(it.name())));
-    last.forEach(task -> partitions(task).forEach(it -> gone.remove(it.name())));
+    if (first.isEmpty() && history.committed().plan().operators().contains(input)) {
+      input.partitions().forEach(it -> gone.add(it.name()));
+    }
+    first.stream().flatMap(ReadInFolder::partitions).forEach(it -> gone.add(it.name()));
+    last.forEach(task -> task.positions().forEach(at -> gone.remove(at.nameIn(input))));
     if (!last.isEmpty() && !gone.isEmpty()) {
       throw new IllegalArgumentException(
           "input '%s' can't be read again from epoch %d, as %s has since been deleted; start from a later epoch"
-              .formatted(input, epoch, gone));
+              .formatted(input.name(), epoch, gone));
     }
   }
 
   private static List<TaskSnapshot> tasks(List<TaskSnapshot> snapshots, String input) {
     return snapshots.stream().filter(task -> task.operator().equals(input)).toList();
-  }
-
-  private static Stream<FileRead> partitions(TaskSnapshot task) {
-    return task.positions().stream()
-        .filter(at -> at.name() != null)
-        .map(at ->
-            new FileRead(
-                requireNonNull(at.name()),
-                at.offset(),
-                requireNonNullElse(at.note(), ""),
-                at.lines(),
-                0));
   }
 }

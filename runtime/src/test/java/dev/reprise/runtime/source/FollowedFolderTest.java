@@ -313,7 +313,7 @@ class FollowedFolderTest {
                     Store.class.getClassLoader(),
                     new Class<?>[] {Store.class},
                     (_, method, arguments) -> {
- requests.incrementAndGet();
+                      requests.incrementAndGet();
                       try {
                         return method.getName().equals("version")
                             ? new String(bucket.read((String) arguments[0]), UTF_8)
