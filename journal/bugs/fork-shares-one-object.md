@@ -12,7 +12,7 @@ session's result did to its total was stored. A replay did the same, so no audit
 
 **Fix.** Under `Rule.COPIES`, a fork of a type that can change keeps a copy of each record. A later branch gets that copy if an earlier one changed
 anything, and otherwise the record itself. `GuardedLogic` gives copies to joins, aggregates, a session's gap and the results of windows and sessions, as
-each task is built, and copies what a `process` emits if it shares an object with its state. Bytes now count as changeable, also in state and in
+each task is built, and copies what a `process` emits if it holds an object that its state could. Bytes now count as changeable, also in state and in
 broadcast tables. `DeepCopy` goes by the class of the value, so it takes a case of a sealed type, an `Either`, and a class that could not be stored.
 
 **Test.** `SharedObjectsTest`. Nine of its first eleven tests failed before; the other two guard what already held. `SamplesTest` replays a capture of 0.3.0
@@ -26,6 +26,10 @@ The second design, which landed, copied before every step. A tester of the fixes
 (`copy-changes-what-a-record-holds.sh`, `copy-takes-all-that-a-record-refers-to.sh`): a buffer lost its position, a view lost its comparator, and a record
 that pointed into a catalogue lost the identity of its product, or overflowed the stack. Now a program that changes nothing gets no copies between steps.
 The wrapper also hid that an operator had no timer function, so an idle one held windows back (`idle-class-state-holds-windows.sh`).
+
+The third design compared each result with a copy of the whole state. The next tester showed that to be quadratic (`emit-copies-the-whole-state.sh`), and
+blind to what the function stores after it emits (`later-step-changes-state.sh`). It now goes by the state's classes. The first tester's
+`copy-runs-the-types-code-again.sh` and `bytes-in-a-record-slow-every-step.sh` went with the copies between steps.
 
 **Limits.** A record's `List`, `Set` or `Map` counts as unchangeable, as it is once decoded. An object of the JDK's that is no array, collection,
 buffer, builder or counter, and has no public `clone`, is shared, and so is a view of a set or a map that holds nothing changeable.

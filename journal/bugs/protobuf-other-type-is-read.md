@@ -17,5 +17,7 @@ one is known by their form, and is checked as it was. Under `Rule.DECODING`, a c
 `GeneratedTypesTest` had left the package out of its schema, and now has it.
 
 **What failed on the way.** The first draft read old and new names by one lookup. That would have changed the text of old dead letters, which a replay compares.
+A tester of the fixes, a model, then found that `export message` was not known (`protobuf-exported-message-is-refused.sh`), and that a generated class was
+refused its own record beside a namesake (`avro-union-refuses-the-classs-own-record.sh`). Both are mended, with tests.
 
 **Cost.** A class whose package differs from its producers' no longer reads their messages, and nor does one that stood for several records of a union.

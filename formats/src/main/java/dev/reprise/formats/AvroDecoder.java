@@ -107,15 +107,14 @@ final class AvroDecoder<T> implements Decoder<T> {
   private AvroCopier step(String schema) {
     Schema.Parser parser = Rule.FOREIGN_FIELDS.isIn(rules) ? lenientParser() : new Schema.Parser();
     Schema written = schema.isEmpty() ? own : AvroSkip.checked(parser.parse(schema));
-    if (!Rule.DECODING.isIn(rules)) {
-      return ForeignAvro.of(written, shape, rules, AvroDefaults.NONE);
-    }
+    boolean exact = Rule.DECODING.isIn(rules);
     AvroCopier step =
-        generated
-            ? ForeignAvro.of(
-                Schema.applyAliases(written, own), shape, rules, new AvroDefaults(shape, own))
-            : ForeignAvro.of(written, shape, rules, AvroDefaults.NONE);
-    return registry && isBare(written) ? withLength(step) : step;
+        ForeignAvro.of(
+            written,
+            shape,
+            rules,
+            exact && generated ? new AvroDefaults(shape, own) : AvroDefaults.NONE);
+    return exact && registry && isBare(written) ? withLength(step) : step;
   }
 
   /** Whether a registry's message has a value of this schema as it is, with no length. */

@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
@@ -13,7 +14,7 @@ import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.io.EncoderFactory;
 import org.jspecify.annotations.Nullable;
 
-/** The defaults in the schema that a class was generated from. */
+/** The aliases and defaults in the schema that a class was generated from. */
 final class AvroDefaults {
   static final AvroDefaults NONE = new AvroDefaults();
 
@@ -38,12 +39,22 @@ final class AvroDefaults {
     }
   }
 
-  /** A record's field as it was declared, if it has a default. */
-  Schema.@Nullable Field fieldOf(Shape record, int index) {
-    Schema schema = records.get(record);
-    return schema != null && schema.getFields().get(index).hasDefaultValue()
-        ? schema.getFields().get(index)
-        : null;
+  /** The schema that a record was generated from, if it was. */
+  @Nullable Schema declared(Shape record) {
+    return records.get(record);
+  }
+
+  /**
+   * A record's fields as they were declared. As in Avro, their aliases and defaults are only for a
+   * writer's record of the same name, so for any other there are none.
+   */
+  List<Schema.Field> fieldsFor(Schema written, Shape record) {
+    Schema own = records.get(record);
+    return own != null
+            && (own.getName().equals(written.getName())
+                || own.getAliases().contains(written.getFullName()))
+        ? own.getFields()
+        : List.of();
   }
 
   /** The default in Avro's encoding. */

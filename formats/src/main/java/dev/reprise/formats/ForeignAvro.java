@@ -116,7 +116,9 @@ final class ForeignAvro {
             .filter(it -> it.getType() == Schema.Type.RECORD)
             .map(Schema::getName)
             .toList();
+    Schema own = defaults.declared(held);
     return Rule.DECODING.isIn(rules)
+        && !(own != null && own.getFullName().equals(branch.getFullName()))
         && held.kind() == Kind.RECORD
         && branch.getType() == Schema.Type.RECORD
         && names.size() > 1
@@ -196,9 +198,9 @@ final class ForeignAvro {
                 ? (in, _, depth) -> AvroSkip.skip(field.schema(), in, depth)
                 : step(field.schema(), wanted.member(index).shape(), wanted.member(index).name()));
       }
-      for (int i = 0; i < wanted.memberCount(); i++) {
-        Schema.Field declared = defaults.fieldOf(wanted, i);
-        if (declared != null && fields.sources[i] == Fields.ABSENT) {
+      for (Schema.Field declared : defaults.fieldsFor(written, wanted)) {
+        int i = declared.pos();
+        if (declared.hasDefaultValue() && fields.sources[i] == Fields.ABSENT) {
           AvroCopier step = step(declared.schema(), wanted.member(i).shape(), declared.name());
           byte[] value = AvroDefaults.encoded(declared);
           fields.defaults.put(i, (_, out, depth) -> step.copy(new ByteReader(value), out, depth));
@@ -211,6 +213,16 @@ final class ForeignAvro {
   /** For each written field, the wanted one, or -1. A field's own name comes before any other. */
   private int[] targets(Schema written, Shape wanted) {
     int[] exact = written.getFields().stream().mapToInt(it -> indexOf(it, wanted)).toArray();
+    for (Schema.Field declared : defaults.fieldsFor(written, wanted)) {
+      for (String alias : declared.aliases()) {
+        Schema.Field old = written.getField(alias);
+        if (old != null
+            && exact[old.pos()] < 0
+            && Arrays.stream(exact).noneMatch(it -> it == declared.pos())) {
+          exact[old.pos()] = declared.pos();
+        }
+      }
+    }
     int[] targets = exact.clone();
     var spelling = new FieldSpelling(wanted);
     for (int i = 0; i < exact.length && !oldRules; i++) {
@@ -229,7 +241,7 @@ final class ForeignAvro {
       return index;
     }
     String chosen = record.member(index).jsonName();
-    return field.getProp(Schemas.JSON_NAME) != null
+    return chosen.equals(field.getProp(Schemas.JSON_NAME))
             || FieldSpelling.plain(chosen).equals(FieldSpelling.plain(field.name()))
         ? index
         : record.indexOf("", field.name());

@@ -58,7 +58,9 @@ final class ProtobufNames {
       Block outer = open.element();
       if (word.equals("{")) {
         boolean message =
-            outer.name != null && statement.size() == 2 && statement.getFirst().equals("message");
+            outer.name != null
+                && statement.size() > 1
+                && statement.get(statement.size() - 2).equals("message");
         open.push(
             message
                 ? new Block(

@@ -100,6 +100,9 @@ class WritersMeaningTest {
         .isEqualTo(new Sale(Optional.of(3L), 1));
     assertThat(avro(Sale.class, Codecs.of(Sale.class).schema().toString(), "020602"))
         .isEqualTo(new Sale(Optional.of(3L), 1));
+    record Gross(@JsonName("gross") long amount, @JsonName("sale_id") long saleId) {}
+    assertThat(avro(Sale.class, Codecs.of(Gross.class).schema().toString(), "0602"))
+        .isEqualTo(new Sale(Optional.empty(), 1));
   }
 
   @Test
@@ -144,6 +147,38 @@ class WritersMeaningTest {
   }
 
   @Test
+  void butNotForARecordOfAnotherName() {
+    String rent = "{'name':'rent','type':'string'}";
+    assertThatThrownBy(() -> avro(Address.class, record("Lease", rent), "0237"))
+        .hasMessageContaining("floors");
+    String moved = record("old.Address", "{'name':'postcode','type':'string'}," + rent);
+    assertThat(avro(Address.class, moved, "02410237").getZip().toString()).isEqualTo("A");
+  }
+
+  @Test
+  void anAliasGivesWayToTheFieldsOwnNameAndRefusesNoSchema() {
+    String both =
+        record(
+            "dev.reprise.junit.generated.Address",
+            "{'name':'postcode','type':'string','default':null},{'name':'zip','type':'string'},"
+                + "{'name':'trace-id','type':'null'},{'name':'rent','type':'string'}");
+    assertThat(avro(Address.class, both, "024102420237").getZip().toString()).isEqualTo("B");
+  }
+
+  @Test
+  void aGeneratedClassKnowsItsOwnRecordAmongNamesakes() {
+    String rent = "{'name':'rent','type':'string'}";
+    String union =
+        "["
+            + record("old.Address", rent)
+            + ","
+            + record("dev.reprise.junit.generated.Address", rent)
+            + "]";
+    assertThat(avro(Address.class, union, "020237").getRent()).isEqualTo("7");
+    assertThatThrownBy(() -> avro(Address.class, union, "000237")).hasMessageContaining("Address");
+  }
+
+  @Test
   void aDecimalThatItsSchemaHoldsAsTextIsPublishedAsText() throws IOException {
     var address = new Address("A", "GB", List.of(), new BigDecimal("12.50"), null);
     assertThat(ByteBuffer.wrap(GeneratedTypesTest.published(Format.avro(), Address.class, address)))
@@ -169,7 +204,7 @@ class WritersMeaningTest {
         """
         package sample; option (a.message) = { message: 1 };
         message Other { string message = 1; } enum E { message = 0; }
-        message Trip { enum Kind { A = 0; } oneof o { int32 n = 1; } message Leg {} message Stop {} }
+        export message Trip { enum Kind { A = 0; } oneof o { int32 n = 1; } message Leg {} message Stop {} }
         """;
     assertThat(protobuf(Other.class, file, "00")).isNotNull();
     assertThat(protobuf(Trip.Leg.class, file, "040200")).isNotNull();

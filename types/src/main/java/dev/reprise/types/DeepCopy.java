@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,17 @@ public final class DeepCopy {
           } catch (RuntimeException | LinkageError _) {
             return true; // It can't be stored, so only its values can tell.
           }
+        }
+      };
+
+  /** The classes that a stored type is made of. */
+  private static final ClassValue<Set<Class<?>>> CLASSES =
+      new ClassValue<>() {
+        @Override
+        protected Set<Class<?>> computeValue(Class<?> type) {
+          Set<Class<?>> classes = new HashSet<>(Set.of(type));
+          new TypeGraph(type).namedTypes().forEach(it -> classes.add(it.type()));
+          return classes;
         }
       };
 
@@ -108,20 +120,25 @@ public final class DeepCopy {
     return isFixed(value) ? value : new DeepCopy().whole(value);
   }
 
-  /** The value, or a copy if a change to it could also change {@code other}. */
+  /**
+   * The value, or a copy if a change to it could also change a value of the type {@code stored}: if
+   * it holds an object of one of that type's classes, or one that {@code held} holds directly.
+   */
   @SuppressWarnings("ReferenceEquality")
-  public static <T extends @Nullable Object> T apartFrom(@Nullable Object other, T value) {
-    if (isFixed(value) || isFixed(other)) {
+  public static <T extends @Nullable Object> T apartFrom(
+      Class<?> stored, @Nullable Object held, T value) {
+    if (isFixed(value)) {
       return value;
     }
-    var ofOther = new DeepCopy();
-    var _ = ofOther.whole(other);
-    var ofValue = new DeepCopy();
-    T copy = ofValue.whole(value);
+    var made = new DeepCopy();
+    T copy = made.whole(value);
+    List<Object> changeable =
+        made.copies.keySet().stream().filter(it -> made.copies.get(it) != it).toList();
+    List<@Nullable Object> fields =
+        held == null || FIELDS.get(held.getClass()).isEmpty() ? List.of() : contents(held);
     boolean shares =
-        ofValue.copies.entrySet().stream()
-            .anyMatch(
-                it -> it.getKey() != it.getValue() && ofOther.copies.containsKey(it.getKey()));
+        changeable.stream().anyMatch(it -> CLASSES.get(stored).contains(it.getClass()))
+            || (fields != null && fields.stream().anyMatch(made.copies::containsKey));
     return shares ? copy : value;
   }
 

@@ -56,18 +56,21 @@ record GuardedLogic(LogHeader start) {
         it.lifetimeMillis(),
         it.outOfOrder(),
         (record, state, out) ->
-            call.accept(state, () -> it.onRecord().handle(record, state, apart(state, out))),
+            call.accept(
+                state,
+                () -> it.onRecord().handle(record, state, apart(it.stateType(), state, out))),
         it.hasTimerFunction()
             ? (key, state, out) ->
-                call.accept(state, () -> it.onTimer().handle(key, state, apart(state, out)))
+                call.accept(
+                    state, () -> it.onTimer().handle(key, state, apart(it.stateType(), state, out)))
             : it.onTimer(),
         it.onEnd());
   }
 
   /** The steps behind an operator must not reach its state through what it emits. */
-  private <R> Emitter<R> apart(KeyState<?> state, Emitter<R> out) {
+  private <R> Emitter<R> apart(Class<?> type, KeyState<?> state, Emitter<R> out) {
     return start.follows(Rule.COPIES)
-        ? result -> out.emit(DeepCopy.apartFrom(state.get(), result))
+        ? result -> out.emit(DeepCopy.apartFrom(type, state.get(), result))
         : out;
   }
 

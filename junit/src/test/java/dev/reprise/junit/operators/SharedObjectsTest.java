@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** A function may change the objects that it is given, and no other function sees that. */
 class SharedObjectsTest {
@@ -206,6 +207,49 @@ class SharedObjectsTest {
                 .filter(it -> it.add(1) > 0)
                 .map(Seen.class, it -> new Seen(it.n));
     assertThat(run(steps, 1, 2)).containsExactly(101L, 101L);
+  }
+
+  @Test
+  void norWhatTheFunctionStoresAfterItHasEmittedIt() {
+    record Change(Cell to, long from) {}
+    Function<Flow<Event>, Flow<Seen>> steps =
+        events ->
+            events
+                .keyBy(Event::key)
+                .process(
+                    "op",
+                    Cell.class,
+                    Change.class,
+                    (it, state, out) -> {
+                      var next = new Cell(it.n());
+                      out.emit(new Change(next, state.orElse(next).n));
+                      state.set(next);
+                    })
+                .filter(it -> it.to.add(1) > 0)
+                .map(Seen.class, it -> new Seen(it.from));
+    assertThat(run(steps, 1, 2)).containsExactly(100L, 100L);
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void emittingEachElementOfALargeStateDoesNotCopyItEachTime() {
+    record Cells(List<Cell> all) {}
+    Function<Flow<Event>, Flow<Seen>> steps =
+        events ->
+            events
+                .keyBy(Event::key)
+                .process(
+                    "op",
+                    Cells.class,
+                    Cell.class,
+                    (_, state, out) ->
+                        state
+                            .set(
+                                new Cells(LongStream.range(0, 50_000).mapToObj(Cell::new).toList()))
+                            .all
+                            .forEach(out::emit))
+                .map(Seen.class, it -> new Seen(it.n));
+    assertThat(run(steps, 1)).hasSize(50_000);
   }
 
   @Test
