@@ -121,7 +121,8 @@ final class Stepper implements AutoCloseable {
       var was = new StateMeaningCheck.Code(code, parameters, written);
       var is = new StateMeaningCheck.Code(next, parameters, upgraded);
       try {
-        refusal = new StateMeaningCheck(was, is, snapshots, this::samples, kept).refusal();
+        refusal =
+            new StateMeaningCheck(was, is, snapshots, this::samples, kept).refusalUnlessTried();
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -1,6 +1,7 @@
 package dev.reprise.junit;
 
 import static java.time.Duration.ofMillis;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -396,6 +397,14 @@ class UpgradeTest {
   void sidesThatEachEventReachesMayNotChangePlacesWhileRecordsWait(boolean joins) {
     refusesOnceItHasState(
         meetingItself(joins, false), meetingItself(joins, true), "left and right");
+  }
+
+  @Test
+  void stateWhoseKeysComeFromANewOperatorIsRefusedAsInACluster() {
+    refusesOnceItHasState(
+        summing("op", it -> it),
+        summing("op", it -> it.operator("first").keyBy(Event::key)),
+        "another operator");
   }
 
   @Test

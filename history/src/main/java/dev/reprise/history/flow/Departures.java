@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class Departures implements Closeable {
   /** One route, which production, the code or both have. */
   private static final class Departure {
-    @Nullable Queue<Passage> channel;
+    @Nullable Passages channel;
     @Nullable ChangedLines lines;
     boolean recorded;
 
@@ -250,12 +249,13 @@ final class Departures implements Closeable {
           new Sent(
               replaced,
               count,
-              holder.hold(is),
+              is,
               clock,
               due(time - lag, leads && lag > 0),
               leads ? lag : 0,
               reached,
-              tellsEach && lag > 0));
+              tellsEach && lag > 0),
+          holder);
     }
   }
 
@@ -268,7 +268,7 @@ final class Departures implements Closeable {
   }
 
   /** Tells every channel the watermark that production had emitted by now, and the task's own. */
-  void stand(Stand next) {
+  void stand(Stand next) throws IOException {
     if (next.was() != stand.was()
         || next.is() != stand.is()
         || next.idle() != stand.idle()
@@ -276,7 +276,7 @@ final class Departures implements Closeable {
       stand = next;
       for (Departure way : all) {
         if (way.channel != null) {
-          way.channel.add(stand);
+          way.channel.add(stand, holder);
         }
       }
     }
@@ -292,6 +292,9 @@ final class Departures implements Closeable {
     for (Departure way : all) {
       if (way.lines != null) {
         way.lines.close();
+      }
+      if (way.channel != null) {
+        way.channel.finish(holder);
       }
     }
   }

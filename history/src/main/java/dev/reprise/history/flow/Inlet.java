@@ -14,8 +14,6 @@ import dev.reprise.replay.bundle.Step;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.manifest.Plan;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** A consumer's end of one channel. It hands out what was sent as production's log calls for it. */
@@ -45,8 +43,7 @@ final class Inlet {
   /** Whether it has held the watermark for results that production lacked, and not caught up. */
   private boolean holding;
 
-  private Queue<Passage> waiting = new ArrayDeque<>();
-  private final Queue<Stand> stands = new ArrayDeque<>();
+  private Passages waiting = new Passages();
 
   /** The last that has passed. */
   private Stand stand;
@@ -70,19 +67,10 @@ final class Inlet {
   }
 
   /** Takes an epoch's passages, and says whether any has no place in production's log. */
-  boolean beginEpoch(Queue<Passage> sent) {
+  boolean beginEpoch(Passages sent) {
     waiting = sent;
-    boolean unplaced = !recorded;
-    boolean quiet = !sent.isEmpty();
-    for (Passage passage : sent) {
-      quiet &= passage instanceof Stand it && (it.idle() || it.is() == Long.MAX_VALUE);
-      switch (passage) {
-        case Stand next -> stands.add(next);
-        case Sent some -> unplaced |= some.replaced() == 0;
-      }
-    }
-    silent = quiet && !heard;
-    return unplaced;
+    silent = sent.isQuiet() && !heard;
+    return !recorded || sent.hasAdded();
   }
 
   /** Gives all that takes the place of one of production's batches. */
@@ -173,7 +161,7 @@ final class Inlet {
   /** Returns how many of its records are left. */
   private int open(Sent sent) {
     if (open == null) {
-      open = sent.records().get();
+      open = sent.records();
       left = sent.count();
       leftToReplace = sent.replaced();
     }
@@ -212,7 +200,7 @@ final class Inlet {
 
   private void pass(Stand next) {
     waiting.remove();
-    stands.remove();
+
     stand = next;
     idle = recorded ? idle : next.idle();
     last = Math.max(last, next.last());
@@ -220,7 +208,7 @@ final class Inlet {
 
   /** Whether production's watermarks are no guide here, since the sender's differ from them. */
   private boolean hasOwnTime() {
-    Stand next = stands.peek();
+    Stand next = waiting.nextStand();
     return !recorded || stand.was() != stand.is() || (next != null && next.was() != next.is());
   }
 
@@ -264,7 +252,7 @@ final class Inlet {
 
   /** Gives what {@link #unplaced} has just returned. */
   void takeUnplaced(Feed feed) {
-    switch (waiting.element()) {
+    switch (requireNonNull(waiting.peek())) {
       case Stand next -> pass(next);
       case Sent some -> add(some, feed);
     }

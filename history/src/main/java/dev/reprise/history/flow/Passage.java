@@ -1,7 +1,6 @@
 package dev.reprise.history.flow;
 
 import dev.reprise.data.bytes.Bytes;
-import java.util.function.Supplier;
 
 /** One of the things that a task sends on a channel in an epoch. They keep their order. */
 sealed interface Passage {
@@ -20,7 +19,7 @@ sealed interface Passage {
   record Sent(
       int replaced,
       int count,
-      Supplier<Bytes> records,
+      Bytes records,
       long clock,
       long due,
       long delay,

@@ -150,6 +150,7 @@ public final class PipelineRun implements Closeable {
    */
   public void run(Archive from, List<Epoch> epochs) throws IOException, CannotVerify {
     answers.include(from, epochs);
+    answers.confirm(epochs);
     epochs.forEach(it -> events.addAndGet(it.sizes().events()));
     for (var captures = ReadAhead.of(epochs, CAPTURES_AHEAD, it -> Capture.read(from, it));
         captures.hasNext(); ) {

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.capture.log.OutsideReadings.Answer;
 import dev.reprise.capture.log.OutsideReadings.Question;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.Keys;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Step;
@@ -18,11 +20,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -43,6 +48,14 @@ final class RecordedAnswers {
   private final Map<Long, SoftReference<Map<Question, NavigableMap<Long, Answer>>>> read =
       new HashMap<>();
 
+  /**
+   * By epoch, the sorted hashes of its questions, so that it is read again only if it may have one.
+   */
+  private final Map<Long, int[]> hashes = new ConcurrentHashMap<>();
+
+  /** The answers that were borrowed while no later one was known. */
+  private final Map<Question, Answer> unconfirmed = new ConcurrentHashMap<>();
+
   private @Nullable Archive archive;
 
   RecordedAnswers(Answers given) {
@@ -53,6 +66,32 @@ final class RecordedAnswers {
   synchronized void include(Archive from, List<Epoch> more) {
     archive = from;
     more.forEach(it -> epochs.put(it.number(), it));
+  }
+
+  /**
+   * Holds the answers that were borrowed before these epochs were included to the first that
+   * follow.
+   *
+   * @throws CodeStopped if one would not have been borrowed, had they been there
+   */
+  void confirm(List<Epoch> later) {
+    for (var open : Map.copyOf(unconfirmed).entrySet()) {
+      Answer after = nearest(open.getKey(), later, NavigableMap::firstEntry);
+      if (after != null && !after.body().equals(open.getValue().body())) {
+        throw new CodeStopped(
+            "before epoch %s, this code asks %s, but %s. Give the answer with --answers FILE"
+                .formatted(
+                    later.getFirst().number(), open.getKey(), changed(open.getValue(), after)),
+            true);
+      } else if (after != null) {
+        unconfirmed.remove(open.getKey());
+      }
+    }
+  }
+
+  private static String changed(Answer before, Answer after) {
+    return "production was told %s before that moment and %s after it"
+        .formatted(before.text(), after.text());
   }
 
   /** How many answers were taken from other events. */
@@ -72,31 +111,38 @@ final class RecordedAnswers {
       return supplied;
     }
     Answer before =
-        nearest(question, epochs.headMap(epoch, true).reversed(), it -> it.floorEntry(clock));
-    Answer after = nearest(question, epochs.tailMap(epoch, true), it -> it.ceilingEntry(clock));
+        nearest(
+            question, epochs.headMap(epoch, true).reversed().values(), it -> it.floorEntry(clock));
+    Answer after =
+        nearest(question, epochs.tailMap(epoch, true).values(), it -> it.ceilingEntry(clock));
     Answer nearest = before == null ? after : before;
     String lacking = nearest == null ? null : missing.apply(nearest);
     if (lacking != null) {
       whyNone.accept("production's answer has no field " + lacking);
       return null;
     } else if (before != null && after != null && !before.body().equals(after.body())) {
-      whyNone.accept(
-          "production was told %s before that moment and %s after it"
-              .formatted(before.text(), after.text()));
+      whyNone.accept(changed(before, after));
       return null;
     } else if (nearest == null) {
       whyNone.accept("production got no answer to that in these epochs");
       return null;
     }
     borrowed.incrementAndGet();
+    if (after == null) {
+      unconfirmed.put(question, nearest);
+    }
     return nearest;
   }
 
   private @Nullable Answer nearest(
       Question question,
-      Map<Long, Epoch> inOrder,
+      Collection<Epoch> inOrder,
       Function<NavigableMap<Long, Answer>, Map.@Nullable Entry<Long, Answer>> pick) {
-    for (Epoch epoch : inOrder.values()) {
+    for (Epoch epoch : inOrder) {
+      int[] known = hashes.get(epoch.number());
+      if (known != null && Arrays.binarySearch(known, hash(question)) < 0) {
+        continue;
+      }
       NavigableMap<Long, Answer> answers = of(epoch).get(question);
       Map.Entry<Long, Answer> found = answers == null ? null : pick.apply(answers);
       if (found != null) {
@@ -104,6 +150,11 @@ final class RecordedAnswers {
       }
     }
     return null;
+  }
+
+  private static int hash(Question question) {
+    Bytes json = question.json();
+    return Long.hashCode(Keys.hash(json.array(), json.from(), json.length()));
   }
 
   private synchronized Map<Question, NavigableMap<Long, Answer>> of(Epoch epoch) {
@@ -116,6 +167,9 @@ final class RecordedAnswers {
         throw new UncheckedIOException(e);
       }
       read.put(epoch.number(), new SoftReference<>(answers));
+      hashes.put(
+          epoch.number(),
+          answers.keySet().stream().mapToInt(RecordedAnswers::hash).sorted().toArray());
     }
     return answers;
   }

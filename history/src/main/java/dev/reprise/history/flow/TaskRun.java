@@ -255,7 +255,7 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
   }
 
   /** Tells the task's consumers how it stands. */
-  final void stand() {
+  final void stand() throws IOException {
     boolean idle = isIdle();
     departures()
         .stand(

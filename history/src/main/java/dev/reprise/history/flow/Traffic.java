@@ -72,7 +72,7 @@ final class Traffic implements Closeable {
 
   private record Link(int producer, int route) {}
 
-  private final Map<Link, Queue<Passage>> channels = new ConcurrentHashMap<>();
+  private final Map<Link, Passages> channels = new ConcurrentHashMap<>();
   private final Queue<byte[]> taken = new ConcurrentLinkedQueue<>();
   private final Slabs slabs;
   private final Path path;
@@ -85,8 +85,8 @@ final class Traffic implements Closeable {
   }
 
   /** The producer fills it, and then the consumer empties it. */
-  Queue<Passage> channel(Plan.Task producer, int route) {
-    return channels.computeIfAbsent(new Link(producer.id(), route), _ -> new ArrayDeque<>());
+  Passages channel(Plan.Task producer, int route) {
+    return channels.computeIfAbsent(new Link(producer.id(), route), _ -> new Passages());
   }
 
   private Supplier<Bytes> spill(Bytes records) throws IOException {

@@ -132,6 +132,11 @@ record Excerpt(Contents whole, Scratch scratch) {
       slice.all().getFirst().forEachCell(cell -> reading.states.put(Bytes.of(cell.key()), cell));
       for (Rerun.Round round; (round = rerun.next()) != null; ) {
         reading.add(round);
+        if (reading.stateBytes > Runtime.getRuntime().maxMemory() / 8) {
+          throw new CannotVerify(
+              "the states of the events that the fix changes are too large to hold. Fetch a line"
+                  + " nearer to the cause, or test the whole bundle, with Incident.file");
+        }
       }
     }
     reading.pieces.sort(Piece.ORDER);
@@ -143,6 +148,9 @@ record Excerpt(Contents whole, Scratch scratch) {
     final List<Piece> pieces = new ArrayList<>();
     final TableTrail trail = new TableTrail();
     final Map<Bytes, Cell> states = new HashMap<>();
+
+    /** About how much memory the pieces' states take. They share the parts that did not change. */
+    long stateBytes;
 
     private final int part;
     private final Wanted wanted;
@@ -259,6 +267,9 @@ record Excerpt(Contents whole, Scratch scratch) {
     }
 
     private void keep(Bytes key, Piece piece) {
+      if (piece.before != null && piece.before.value() != null) {
+        stateBytes += piece.before.value().length + 8L * piece.before.parts().size();
+      }
       pieces.addAll(Objects.requireNonNullElse(between.put(key, new ArrayList<>()), List.of()));
       pieces.add(piece);
     }

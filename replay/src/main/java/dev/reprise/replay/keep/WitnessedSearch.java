@@ -1,10 +1,16 @@
 package dev.reprise.replay.keep;
 
+import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Event;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.bundle.Tape;
 import dev.reprise.state.KeyedState;
+import dev.reprise.store.manifest.Plan;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -34,9 +40,13 @@ record WitnessedSearch(
       int choices =
           tried.add(demands) ? needs.stream().mapToInt(it -> it.ways().size()).max().orElse(0) : 0;
       for (int choice = 0; choice < choices; choice++) {
-        SubsetSearch.Found found =
-            new SubsetSearch(versions, whole, excerpt, target, demands)
-                .among(pieces(needs, choice));
+        var search = new SubsetSearch(versions, whole, excerpt, target, demands);
+        SortedMap<Integer, Excerpt.Wanted> wanted = wanted(needs, choice);
+        List<Excerpt.Piece> pieces = read(wanted);
+        SubsetSearch.Found found = search.among(pieces);
+        if (found == null && wantSenders(pieces, wanted)) {
+          found = search.among(read(wanted));
+        }
         if (found != null) {
           return found;
         }
@@ -57,7 +67,7 @@ record WitnessedSearch(
   }
 
   /** What leads to the target, and for each need the witness with this rank, or else its last. */
-  private List<Excerpt.Piece> pieces(List<Witnesses.Need> needs, int rank)
+  private SortedMap<Integer, Excerpt.Wanted> wanted(List<Witnesses.Need> needs, int rank)
       throws IOException, CannotVerify {
     SortedMap<Integer, Excerpt.Wanted> wanted = new TreeMap<>();
     suspects.want(suspects.leadingTo(target, whole.all()), wanted);
@@ -74,7 +84,38 @@ record WitnessedSearch(
         case Witnesses.PendingTimer _ -> wantPendingTimer(need.anchor(), wanted);
       }
     }
-    return read(wanted);
+    return wanted;
+  }
+
+  /**
+   * A record that the fix adds keeps its place only among those whose senders are there too.
+   * Returns whether that wants any more events.
+   */
+  private boolean wantSenders(List<Excerpt.Piece> pieces, SortedMap<Integer, Excerpt.Wanted> wanted)
+      throws IOException {
+    Set<List<Object>> records = new HashSet<>();
+    pieces.forEach(it -> records.add(List.of(it.epoch(), it.step().inputs())));
+    boolean more = false;
+    for (int part = target.part() - 1; part >= 0; part--) {
+      try (Tape tape = whole.all().get(part).tape()) {
+        while (tape.next() instanceof Frame.Opening opening) {
+          long epoch = opening.header().epoch();
+          List<Plan.Route> routes = opening.plan().routes(opening.task());
+          while (tape.next() instanceof Step step) {
+            for (Event event : step.split(routes)) {
+              if (event.outputs().stream()
+                  .anyMatch(it -> records.contains(List.of(epoch, it.records())))) {
+                Excerpt.Wanted here = suspects.wantedOf(part, wanted);
+                here.keys.add(Bytes.of(event.key().toArray()));
+                more |= here.events.add(new Excerpt.Place(epoch, event.number()));
+                records.add(List.of(epoch, Bytes.of(event.input().toArray())));
+              }
+            }
+          }
+        }
+      }
+    }
+    return more;
   }
 
   /** Lets time run on, just after an event, until the timer that the fix then has for its key. */

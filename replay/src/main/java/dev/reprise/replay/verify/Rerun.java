@@ -1,5 +1,7 @@
 package dev.reprise.replay.verify;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.data.bytes.Bytes;
@@ -279,13 +281,32 @@ public final class Rerun implements AutoCloseable {
             .findFirst()
             .orElseThrow()
             .equals(event)) {
-          after = player.cell(event.key().toArray());
+          after = sharing(player.cell(event.key().toArray()), before);
           states.put(event.key(), after);
           budget.saw(place, after);
         }
       }
       played.add(handled.between(before, after));
     }
+  }
+
+  /**
+   * Takes the unchanged parts of a long list or map from the state before, so that both can be
+   * kept.
+   */
+  private static Cell sharing(Cell cell, @Nullable Cell before) {
+    if (before == null || cell.parts().isEmpty()) {
+      return cell;
+    }
+    Map<Long, Cell.Part> old = new HashMap<>();
+    before.parts().forEach(part -> old.put(part.id(), part));
+    return new Cell(
+        cell.key(),
+        cell.value(),
+        cell.wake(),
+        cell.parts().stream()
+            .map(it -> it.equals(old.get(it.id())) ? requireNonNull(old.get(it.id())) : it)
+            .toList());
   }
 
   private Verifier verifier() {

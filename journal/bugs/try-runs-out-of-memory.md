@@ -1,0 +1,8 @@
+# A trial ran out of memory, or all but hung
+
+- **Found by** the independent check of the on-call tools, a model, with `try-runs-out-of-memory.sh` and `try-rereads-logs-for-each-lookup.sh`.
+- **How it showed.** With 512 MB, a filter that dropped every other of 8 million records ended in `OutOfMemoryError`. With 320 MB, borrowing 1,000 answers took many minutes.
+- **Cause.** Each event whose count of records differed left objects on the heap, and only its records' bytes could spill. Each borrowed answer went through every later epoch's answers, which were held softly and so read again.
+- **Fix.** `Passages` packs a channel's passages into the slabs and the file that held only records. Each epoch keeps the hashes of its questions, and is read again only if it may have the one that is asked.
+- **Tests.** `PassagesTest` has the packing. No test of the project's own bounds the heap, so only the scripts show either bug.
+- **Cost.** Records between operators are copied once more, and a question takes four bytes for as long as the run lasts. Neither was measured.
