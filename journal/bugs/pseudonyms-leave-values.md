@@ -8,4 +8,5 @@
   Wherever the code is seen to store such a value, what the starting state has there counts as one too. Tables' rows are rewritten, approved files are checked, and `keep` lists the texts that it leaves in starting states.
 - **What is left.** A value that is older than the bundle, in a place where no event of the test stores one, can't be recognised. It is in that list if it is a text.
 - **Tests.** Three in `LeaksTest`. The first attempt took a CSV file's header for a row, and refused because the word `email` was left.
+  A tester, a model, then found that a map's keys stayed if they were short or numbers (`pseudonyms-leave-map-keys.sh`). `PseudonymsTest` has those.
 - **Cost.** Not measured. `keep --pseudonyms` reads the fetched bundle once more.

@@ -3,11 +3,13 @@ package dev.reprise.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import dev.reprise.history.lines.OutputChange;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Recording;
 import dev.reprise.replay.sample.EveryOperator;
+import dev.reprise.replay.sample.Rated;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import java.io.IOException;
@@ -88,4 +90,16 @@ class EarlierReleasesTest {
           .withMessageContaining("release 0.2.0");
     }
   }
+
+  @Test
+  void otherCodeDrawsTheRandomNumbersThatAnEarlierReleaseDid() throws Exception {
+    var same = new Trial.Subject(Recording.jar(dir, Rerated.class), new Answers());
+
+    assertThat(attempt("0.3.0/features/effects.zip", same, 1).changes().rows())
+        .extracting(OutputChange::of)
+        .doesNotContain("large", "turnover");
+  }
+
+  /** The same code in another jar. */
+  public static final class Rerated extends Rated {}
 }

@@ -54,6 +54,13 @@ public final class OutputFormats {
     };
   }
 
+  /**
+   * Those words without a schema's fields, which approved records name themselves, and may gain.
+   */
+  public static String forApproval(String words) {
+    return words.startsWith("CSV") ? words : words.replaceFirst(" with .*", "");
+  }
+
   private static String fields(String schema) {
     return FieldPaths.of(new Schema.Parser().parse(schema));
   }

@@ -25,8 +25,9 @@ public record Origin(
   /**
    * One random value.
    *
-   * @param count how many its event had drawn with it
-   * @param low the second half of a UUID, or null for a number
+   * @param count how many its event had drawn with it, or 0 for the block that all its numbers
+   *     follow from
+   * @param low the second half of that block or of a UUID, or null for a number of release 0.2.0
    */
   public record Drawn(
       long event,

@@ -49,16 +49,11 @@ final class RandomDraws {
     seedHigh = origin.seedHigh();
     seedLow = origin.seedLow();
     cipher = origin.keyed() ? cipher(bytes(seedHigh, seedLow)) : null;
-    if (cipher != null) {
-      encrypt(cipher, 0, 0); // Draws count from 1.
-      seedHigh = block.getLong(0);
-      seedLow = block.getLong(8);
-    }
   }
 
   long nextLong(long event) {
     long value = derive(event);
-    return kept.isEmpty() && listener == null
+    return cipher != null || !settles()
         ? value
         : settle(new Origin.Drawn(event, draws, value, null)).high();
   }
@@ -66,14 +61,32 @@ final class RandomDraws {
   /** Draws use each half of the seed in turn. */
   private long derive(long event) {
     count(event);
-    if (cipher != null && byEvent && !seeded) {
-      encrypt(cipher, event, -1);
-      seedHigh = block.getLong(0);
-      seedLow = block.getLong(8);
-      seeded = true;
+    if (cipher != null && !seeded) {
+      seed(cipher, event);
     }
     long seed = (draws & 1) == 0 ? seedLow : seedHigh;
     return mix(mix(seed + event * GOLDEN_GAMMA) + draws * GOLDEN_GAMMA);
+  }
+
+  /** A kept test has this block in place of the numbers that follow from it, however many. */
+  private void seed(Cipher aes, long event) {
+    if (byEvent) {
+      encrypt(aes, event, -1);
+    } else {
+      encrypt(aes, 0, 0); // Draws count from 1.
+    }
+    seedHigh = block.getLong(0);
+    seedLow = block.getLong(8);
+    if (settles()) {
+      Origin.Drawn own = settle(new Origin.Drawn(event, 0, seedHigh, seedLow));
+      seedHigh = own.high();
+      seedLow = Objects.requireNonNull(own.low());
+    }
+    seeded = true;
+  }
+
+  private boolean settles() {
+    return !kept.isEmpty() || listener != null;
   }
 
   UUID nextUuid(long event) {
@@ -84,7 +97,7 @@ final class RandomDraws {
       encrypt(cipher, event, count(event));
       value = uuid(block.getLong(0), block.getLong(8));
     }
-    if (kept.isEmpty() && listener == null) {
+    if (!settles()) {
       return value;
     }
     Origin.Drawn drawn =

@@ -32,7 +32,8 @@ final class Passages {
     private @Nullable Passage head;
 
     void add(Passage passage, Traffic.Holder holder) throws IOException {
-      ByteWriter to = out = out == null ? new ByteWriter(64) : out;
+      out = out == null ? new ByteWriter(64) : out;
+      ByteWriter to = out;
       switch (passage) {
         case Sent it -> {
           write(

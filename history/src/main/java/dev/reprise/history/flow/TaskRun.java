@@ -121,6 +121,7 @@ abstract sealed class TaskRun implements AutoCloseable permits SourceRun, KeyedR
     player = new Player(setting.code, opening(production, start), state(), player);
     player.task().allowKernels();
     player.supply(this::answer);
+    player.drawAsIn(production);
     wasEmitted = production.emittedWatermark();
     isEmitted = start.emittedWatermark;
     try (var out = new Departures(run, recorded, self)) {

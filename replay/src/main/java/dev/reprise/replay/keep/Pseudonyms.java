@@ -84,6 +84,9 @@ final class Pseudonyms {
       numbers.add(value.asText());
     } else if (value.isTextual() && !isIn(value)) {
       texts.add(value.textValue());
+      if (value.textValue().matches("[1-9][0-9]{4,}")) {
+        numbers.add(value.textValue()); // A map's key must still be a number.
+      }
     }
   }
 
@@ -92,8 +95,7 @@ final class Pseudonyms {
     String text = value.asText();
     return value.isNumber()
         ? text.length() >= TELLING_LENGTH && numbers.contains(text)
-        : (!text.isEmpty() && texts.contains(text))
-            || telling(texts).stream().anyMatch(text::contains);
+        : (!text.isEmpty() && isNoted(text)) || telling(texts).stream().anyMatch(text::contains);
   }
 
   /** Whether a value that should have been replaced is in a tree, under any name. */
@@ -104,9 +106,7 @@ final class Pseudonyms {
           && !replace(tree).equals(tree);
     }
     return tree.valueStream().anyMatch(this::isLeftIn)
-        || tree.propertyStream()
-            .anyMatch(it ->
-                it.getKey().length() >= TELLING_LENGTH && isLeftIn(TextNode.valueOf(it.getKey())));
+        || tree.propertyStream().anyMatch(it -> isLeftIn(TextNode.valueOf(it.getKey())));
   }
 
   /** Refuses a name that nothing noted had: it is probably misspelt, and would hide nothing. */
@@ -147,17 +147,20 @@ final class Pseudonyms {
                     .anyMatch(it ->
                         Trees.sameName(name, it)
                             || Trees.sameName(name, it.substring(it.lastIndexOf('.') + 1)));
-        object.set(
-            name.length() >= TELLING_LENGTH && texts.contains(name) ? standIn(name) : name,
-            replace(field.getValue(), isNamed));
+        object.set(isNoted(name) ? standIn(name) : name, replace(field.getValue(), isNamed));
       }
       return object;
     }
     return tree;
   }
 
+  /** A number is a text where it is a map's key, or a cell of CSV. */
+  private boolean isNoted(String text) {
+    return texts.contains(text) || (text.length() >= TELLING_LENGTH && numbers.contains(text));
+  }
+
   String replace(String text) {
-    if (texts.contains(text)) {
+    if (isNoted(text)) {
       return standIn(text);
     }
     String replaced = text;

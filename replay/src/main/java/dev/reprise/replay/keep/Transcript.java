@@ -239,7 +239,12 @@ public record Transcript(
     lines.addAll(withStates ? states : List.of());
     outputs.stream()
         .filter(it -> !it.format.equals(OutputFormats.JSON))
-        .map(it -> FORMAT + TextNode.valueOf(it.format) + ",\"to\":\"" + it.to + "\"}")
+        .map(it ->
+            FORMAT
+                + TextNode.valueOf(OutputFormats.forApproval(it.format))
+                + ",\"to\":\""
+                + it.to
+                + "\"}")
         .distinct()
         .forEach(lines::add);
     return lines;

@@ -261,6 +261,11 @@ public final class Player {
     return dataflow;
   }
 
+  /** Draws the random values that a log's own rules gave, though the task follows newer ones. */
+  public void drawAsIn(LogHeader recorded) {
+    outside.begin(recorded);
+  }
+
   /** Takes answers for questions that production's event did not ask. */
   public void supply(RecordedOutside.Supply answers) {
     outside.supply(answers);

@@ -55,4 +55,16 @@ class PseudonymsTest {
         .isThrownBy(() -> MessageTrees.rewrite(message(new byte[] {0, 1}), it -> it))
         .withMessageContaining("binary");
   }
+
+  @Test
+  void theKeysOfAMapAreReplacedWhetherShortOrNumbers() {
+    var pseudonyms = new Pseudonyms(List.of("user"));
+    pseudonyms.note(Trees.of("[{\"user\":\"anna\"},{\"user\":731904552}]"));
+    JsonNode state = Trees.of("{\"posts\":{\"anna\":1,\"731904552\":2}}");
+
+    assertThat(pseudonyms.isLeftIn(state)).isTrue();
+    assertThat(pseudonyms.replace(state).toString())
+        .contains("posts")
+        .doesNotContain("anna", "731904552");
+  }
 }

@@ -133,4 +133,12 @@ class SoundnessTest {
     assertThat(failure(kept, "")).isPresent();
     assertThat(failure(kept, "patience,no-report")).isPresent();
   }
+
+  @Test
+  void aTestOfAvroOutlivesANewField() throws Exception {
+    Keeper.Kept kept = keep(run.fetch(new Selection.Task("in", 1, 1, 0)), "avro");
+
+    assertThat(failure(kept, "")).isPresent();
+    assertThat(failure(kept, "avro,wider")).isEmpty();
+  }
 }

@@ -26,6 +26,8 @@ public class Alarms extends Bank {
 
   public record Row(long credit, long debit) {}
 
+  public record Wider(long credit, long debit, String currency) {}
+
   public record Swapped(long debit, long credit) {}
 
   @Override
@@ -72,7 +74,11 @@ public class Alarms extends Bank {
     } else {
       payments.map(Receipt.class, it -> new Receipt(it.id(), it.account())).writeTo("large");
     }
-    if (fix.contains("header")) {
+    if (fix.contains("wider")) {
+      payments
+          .map(Wider.class, it -> new Wider(it.amount(), 0, "EUR"))
+          .writeTo("turnover", Format.avro());
+    } else if (fix.contains("header")) {
       payments
           .map(Swapped.class, it -> new Swapped(it.amount(), 0))
           .writeTo("turnover", Format.csv());

@@ -47,7 +47,7 @@ public class Reviews extends Bank {
                       it.amount() > (fix.equals("large") ? 999 : 1000),
                       approver != null && it.amount() <= approver.limit(),
                       UUID.randomUUID().toString(),
-                      new Random().nextLong()));
+                      new Random().longs(1000).sum()));
               last.set(it.branch());
             })
         .writeTo("posted");
