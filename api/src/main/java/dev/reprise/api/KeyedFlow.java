@@ -47,7 +47,8 @@ public interface KeyedFlow<K, T> {
   /**
    * Makes the state of the next {@code process} expire. The value, each total, each list element
    * and each map entry is gone once the watermark is {@code lifetime} past the latest event time at
-   * which it was written. A timer does not expire, and finds all that was there at its time.
+   * which it was written. A timer does not expire, and finds all that was there at its time. Every
+   * input but a table must have an event time.
    */
   KeyedFlow<K, T> expireAfter(Duration lifetime);
 

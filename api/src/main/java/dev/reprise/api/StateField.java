@@ -28,8 +28,9 @@ public sealed interface StateField<V> {
 
   /**
    * Processing-time timers, whose times are those of {@code System.currentTimeMillis()}. What they
-   * emit has the event time just after the watermark. At the end of input each that is set fires at
-   * once, and any that is then set is dropped.
+   * emit has the event time just after the watermark, or with no watermark that of the event that
+   * set them. At the end of input each that is set fires at once. Any that is then set fires only
+   * while the key's lists and maps keep shrinking, and is otherwise dropped.
    */
   static <I> StateField<TimerState<I>> clockTimers(String name, Class<I> idType) {
     return new OfTimers<>(name, idType, true);

@@ -193,4 +193,22 @@ class StartingTimeTest {
       assertThat(watermark(run, "both")).isLessThan(1);
     }
   }
+
+  @Test
+  void aTableThatHasAnUntimedInputTooHoldsNothingBack() throws Exception {
+    PipelineDefinition code =
+        pipeline -> {
+          var rows = timed(pipeline, "prices").union(pipeline.read("rules", Long.class).untimed());
+          timed(pipeline, "in")
+              .keyBy(_ -> "")
+              .reading(rows.keyBy(_ -> "").broadcast("table"))
+              .operator("reader");
+        };
+    try (var run = new LocalPipeline(code, append("in", "a", 900) + "?follow=true")) {
+      run.otherInputs.put("prices", append("prices", "a", 100));
+      run.otherInputs.put("rules", append("rules", "a", 1) + "?follow=true&idle=never");
+      until(run.start(1), () -> watermark(run, "in") == 899);
+      assertThat(watermark(run, "reader")).isEqualTo(899);
+    }
+  }
 }

@@ -95,9 +95,9 @@ public final class Dataflow {
     }
   }
 
-  /** Whether none of the records that reach an operator, other than as a table, has a time. */
+  /** Whether any records reach an operator, other than as a table, that give it no watermark. */
   public boolean isUntimed(Plan plan, String operator) {
-    return sources(plan, operator).allMatch(this::isUntimedSource);
+    return sources(plan, operator).anyMatch(this::isUntimedSource);
   }
 
   private boolean isUntimedSource(String name) {

@@ -225,9 +225,12 @@ public final class PipelineRun implements Closeable {
     }
   }
 
+  /** Null if the task starts where production's did, as a table does, which keeps no watermark. */
   private static @Nullable Long watermark(Snapshots snapshots, Plan.Task task) {
     long[] all = snapshots.of(task).stream().mapToLong(TaskSnapshot::watermark).toArray();
-    return all.length == 0 ? null : EndOfInput.resumed(all);
+    return all.length == 0 || task.operator().kind() == Plan.Kind.BROADCAST
+        ? null
+        : EndOfInput.resumed(all);
   }
 
   /**

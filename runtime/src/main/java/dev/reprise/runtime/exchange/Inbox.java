@@ -65,9 +65,11 @@ public final class Inbox {
     this.aligned = new boolean[channels.size()];
     this.watermarks = new Watermarks(groups(channels), watermark);
     this.start = EndOfInput.plain(watermark);
-    for (int channel = 0; start > Long.MIN_VALUE && channel < channels.size(); channel++) {
-      tablesBehind.set(
-          channel, channels.get(channel).producer().operator().kind() == Plan.Kind.BROADCAST);
+    for (int channel = 0; channel < channels.size(); channel++) {
+      if (channels.get(channel).producer().operator().kind() == Plan.Kind.BROADCAST) {
+        watermarks.noteTable(channel);
+        tablesBehind.set(channel, start > Long.MIN_VALUE);
+      }
     }
   }
 

@@ -23,12 +23,13 @@ final class Watermarks {
   /** How far each idle channel lets the watermark go. */
   private final long[] limits;
 
+  private final BitSet tables = new BitSet();
   private long merged;
   private long highest;
 
   /**
-   * The highest at which a channel has ended, leaving out times in the future, such as those of
-   * bookings. They would make a live input's records late after its first quiet minute.
+   * The highest at which a channel has ended, leaving out tables, and times in the future, such as
+   * those of bookings. They would make a live input's records late after its first quiet minute.
    */
   private long highestEnded = Long.MIN_VALUE;
 
@@ -45,6 +46,13 @@ final class Watermarks {
     this.merged = EndOfInput.plain(start);
     this.highest = EndOfInput.last(start);
     Arrays.fill(byChannel, merged);
+  }
+
+  /**
+   * Notes that a channel brings a table, whose last row says nothing of the time of the records.
+   */
+  void noteTable(int channel) {
+    tables.set(channel);
   }
 
   /** Notes that a batch has arrived, which may have to wait before it is taken. */
@@ -88,7 +96,7 @@ final class Watermarks {
     } else {
       byChannel[channel] = Math.max(before, said);
       highest = Math.max(highest, EndOfInput.last(said));
-      if (said == Long.MAX_VALUE && before <= System.currentTimeMillis()) {
+      if (said == Long.MAX_VALUE && !tables.get(channel) && before <= System.currentTimeMillis()) {
         highestEnded = Math.max(highestEnded, before);
       }
       if (said <= before || (before > merged && said != Long.MAX_VALUE)) {

@@ -84,4 +84,13 @@ class WatermarksTest {
     all.take(0, Batch.IDLE, nanos);
     assertThat(all.merged()).isEqualTo(50);
   }
+
+  @Test
+  void anEndedTableDoesNotMoveTimeOnForAnIdleInput() {
+    Watermarks all = at(10, 50);
+    all.noteTable(1);
+    all.take(1, Long.MAX_VALUE, nanos);
+    all.take(0, Batch.IDLE, nanos);
+    assertThat(all.merged()).isEqualTo(10);
+  }
 }
