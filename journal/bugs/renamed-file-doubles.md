@@ -29,12 +29,15 @@ and an operator who does only what a message asks. It runs 60 seeds, and passed 
 - Remembering only the id made a held copy look renamed when it was given another name, as the message asks. The task's own reading must have the same id.
 - The first version lost the line after an object's completed last line, since it called the file caught up too early.
 
-A model that tested the fix then found these, all but the last two of which it had caused:
+A model that tested the fix then found these, of which it had caused the first three:
 
 | Script | Cause | Fix |
 |---|---|---|
 | `turnover-of-objects-stalls-a-prefix` | Every file that went was compared with every new one, by a read. | Each new file's start is read once, and an object must have the same length. |
 | `archive-folder-fills-the-heap` | Each listing kept every file that is not input. | It keeps only known inodes, and enters hidden folders only when a file has left, and now and then in the background. |
+| `pipe-in-a-folder-is-refused` | The lister refused what is no plain file. | It passes over that. |
+| `reused-name-and-a-crash-stop-the-pipeline` | After a rollback, a new file was held to the position of the deleted one whose name it had. | The note that it was opened at its start shows that the old one had gone. |
+| `unread-file-is-replaced-in-silence` | With nothing read, any file passed for the same. | The cursor notes the listed length, and a shorter file stops the pipeline. A longer one still passes, since a mended first line looks the same. |
 | `hard-link-at-submission-doubles` | Both names were planned. | Only the first is. |
 | `lost-does-not-pass-a-truncated-file` | A bounded file that was cut before its position ignored `lost=`. | It ends there. |
 

@@ -50,12 +50,30 @@ final class FileFate {
         "was renamed %s, which is not input, before all of it had been read".formatted(other));
   }
 
-  /** Whether the file is still to be followed under its name. */
-  boolean stays() throws IOException {
+  /**
+   * Whether the file is still to be followed under its name.
+   *
+   * @param tookForNew whether an attempt that was rolled back opened that name at its start
+   */
+  boolean stays(boolean tookForNew) throws IOException {
     if (!source.lister.isInput(file.name) || listing.aliases.contains(file.name)) {
       return false;
     }
     Entry now = listing.inputs.get(file.name);
+    boolean givenUp = source.lost.contains(file.name);
+    if (now != null
+        && (givenUp || (tookForNew && file.read.all()))
+        && file.read.offset() > 0
+        && !file.read.isLastIn(source.folder, file.name)) {
+      return false; // It was deleted, and another has its name.
+    }
+    if (now != null
+        && !file.gaveRecords()
+        && !file.read.all()
+        && now.length() < file.read.traits().length()
+        && otherName() == null) {
+      source.goOnWithout(file.name, "was cut or replaced before any of its records had been read");
+    }
     if (now != null && now.length() > file.read.offset()) {
       file.owe();
     }
@@ -74,7 +92,7 @@ final class FileFate {
       }
       return intact;
     }
-    if (source.lost.contains(file.name)) {
+    if (givenUp) {
       return intact;
     }
     if (listing.inputs.containsKey(other)) {

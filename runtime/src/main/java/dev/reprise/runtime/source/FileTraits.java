@@ -8,10 +8,11 @@ import java.util.List;
  * Releases up to 0.3.0 noted none of it.
  *
  * @param directory the inode of the input's folder, by which an empty mount point is told from it
+ * @param length as it was last listed
  * @param starts checksums of the file up to the ends of its first lines
  */
-record FileTraits(FileId id, long modifiedMillis, long directory, List<Start> starts) {
-  static final FileTraits NONE = new FileTraits(FileId.UNKNOWN, 0, 0, List.of());
+record FileTraits(FileId id, long modifiedMillis, long directory, long length, List<Start> starts) {
+  static final FileTraits NONE = new FileTraits(FileId.UNKNOWN, 0, 0, 0, List.of());
 
   /** A header, and a row that other files are not likely to share. */
   static final int STARTS = 2;
@@ -23,17 +24,22 @@ record FileTraits(FileId id, long modifiedMillis, long directory, List<Start> st
       return NONE;
     }
     List<Start> starts = new ArrayList<>();
-    for (int at = from + 4; at < note.length; at += 2) {
+    for (int at = from + 5; at < note.length; at += 2) {
       starts.add(new Start((int) note[at], (int) note[at + 1]));
     }
     var id = new FileId(note[from], (int) note[from + 1]);
-    return new FileTraits(id, note[from + 2], note[from + 3], starts);
+    return new FileTraits(id, note[from + 2], note[from + 3], note[from + 4], starts);
   }
 
   void appendTo(StringBuilder note) {
     if (!equals(NONE)) {
       note.append(' ').append(id.number()).append(' ').append(id.stamp());
-      note.append(' ').append(modifiedMillis).append(' ').append(directory);
+      note.append(' ')
+          .append(modifiedMillis)
+          .append(' ')
+          .append(directory)
+          .append(' ')
+          .append(length);
       starts.forEach(it -> note.append(' ').append(it.length).append(' ').append(it.crc32c));
     }
   }
@@ -46,6 +52,6 @@ record FileTraits(FileId id, long modifiedMillis, long directory, List<Start> st
   FileTraits plus(Start start) {
     List<Start> more = new ArrayList<>(starts);
     more.add(start);
-    return new FileTraits(id, modifiedMillis, directory, more);
+    return new FileTraits(id, modifiedMillis, directory, length, more);
   }
 }

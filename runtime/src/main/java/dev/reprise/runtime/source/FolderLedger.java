@@ -262,7 +262,7 @@ final class FolderLedger {
       long after =
           source.remote ? Math.min(file.listedInRound, roundAtBarrier) : file.listedInRound;
       Predicate<String> cameSince = other -> requireNonNull(inputs.get(other)).since > after;
-      if (!new FileFate(file, listing, recent, cameSince).stays()) {
+      if (!new FileFate(file, listing, recent, cameSince).stays(seen.tookForNew(file.name))) {
         return false;
       }
       file.listed = now;
@@ -274,7 +274,8 @@ final class FolderLedger {
 
   private ReadSoFar described(ReadSoFar read, Entry entry, FileId id) {
     long inode = directory == null ? 0 : directory.inode();
-    return read.with(new FileTraits(id, entry.modifiedMillis(), inode, read.traits().starts()));
+    return read.with(
+        new FileTraits(id, entry.modifiedMillis(), inode, entry.length(), read.traits().starts()));
   }
 
   /** The task's files that have gone since the last call. */

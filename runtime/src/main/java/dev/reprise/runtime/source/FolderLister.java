@@ -204,22 +204,24 @@ final class FolderLister {
         if (!entered.contains(child) && (listing.deep || !isHidden(name))) {
           through(child, name + "/", linked);
         }
-      } else if (!isInput(printable(name))) {
-        if (sought.contains(entry(stat).id().number())
-            && is("isRegularFile", stat)
-            && isFaithful(name)) {
-          listing.others.put(name, entry(stat));
+      } else if (is("isRegularFile", stat)) {
+        take(child, name, entry(stat), linked);
+      }
+    }
+
+    private void take(Path child, String name, Entry entry, boolean linked) throws IOException {
+      if (!isInput(printable(name))) {
+        if (sought.contains(entry.id().number()) && isFaithful(name)) {
+          listing.others.put(name, entry);
         }
       } else if (!isFaithful(name)) {
         refuse(listing, printable(name), "has a name that is not UTF-8: rename it");
-      } else if (!is("isRegularFile", stat)) {
-        refuse(listing, name, "is not a plain file: remove it");
       } else if (linked && (isInputItself(child) || !linkedTo.add(child))) {
         listing.aliases.add(name);
       } else if (linked && isPrivate(child, realRoot)) {
         refuse(listing, name, PRIVATE);
       } else {
-        listing.inputs.put(name, entry(stat));
+        listing.inputs.put(name, entry);
       }
     }
 

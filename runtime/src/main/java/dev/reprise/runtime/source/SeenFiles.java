@@ -102,6 +102,11 @@ public final class SeenFiles {
     return rolledBack.keySet().stream().anyMatch(files);
   }
 
+  /** Whether one of those attempts opened a file of that name at its start. */
+  boolean tookForNew(String file) {
+    return rolledBack.getOrDefault(file, List.of()).stream().anyMatch(it -> it.offset() == 0);
+  }
+
   Stream<ReadSoFar> expected() {
     return rolledBack.values().stream().flatMap(List::stream);
   }

@@ -222,6 +222,33 @@ class FollowedFolderTest {
   }
 
   @Test
+  void aNameThatWasUsedAgainSinceTheLastCommitIsANewFileAfterARollback() throws IOException {
+    Path file = Files.write(in.resolve("a"), lines(0, 3));
+    run.start(1).readAll().commit();
+    Files.delete(file);
+    run.readAll();
+    Files.write(file, lines(3, 5));
+    run.readAll();
+    assertThat(run.start(2).readAll().commit().committed).isEqualTo(lines(0, 8));
+  }
+
+  @Test
+  void anUnreadFileThatIsReplacedByAShorterOneIsMissed() throws IOException {
+    Path file = Files.write(in.resolve("a"), lines(0, 9));
+    run.start(1).commit();
+    Files.write(file, lines(20, 2));
+    assertThatThrownBy(run.start(1)::commit).hasMessageContaining("cut or replaced");
+    run.url += "&lost=a";
+    assertThat(run.start(1).readAll().commit().committed).isEqualTo(lines(20, 2));
+  }
+
+  @Test
+  void aPipeIsPassedOver() throws Exception {
+    assertThat(new ProcessBuilder("mkfifo", in + "/pipe").start().waitFor()).isZero();
+    assertThat(run.start(1).readAll().commit().problem()).isEmpty();
+  }
+
+  @Test
   void aSecondNameIsNotPlanned() throws IOException {
     Files.createLink(in.resolve("b"), Files.write(in.resolve("a"), lines(0, 3)));
     try (var source = new Connectors("p", null).source("in", run.url)) {
