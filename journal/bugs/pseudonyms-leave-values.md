@@ -9,4 +9,6 @@
 - **What is left.** A value that is older than the bundle, in a place where no event of the test stores one, can't be recognised. It is in that list if it is a text.
 - **Tests.** Three in `LeaksTest`. The first attempt took a CSV file's header for a row, and refused because the word `email` was left.
   A tester, a model, then found that a map's keys stayed if they were short or numbers (`pseudonyms-leave-map-keys.sh`). `PseudonymsTest` has those.
+  It also found a number whose place only a dropped event showed (`pseudonyms-leave-an-older-number.sh`), and a line that could not be parsed (`pseudonyms-leave-a-bad-line.sh`). A fetched bundle of up to 20,000 events is now played
+  to learn such places, long numbers are listed too, and such a line is refused. `OlderValuesTest` has both.
 - **Cost.** Not measured. `keep --pseudonyms` reads the fetched bundle once more.

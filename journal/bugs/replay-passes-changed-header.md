@@ -6,5 +6,6 @@
 - **Fix.** Both now ask `OutputFormats`. A replay diverges at the first record for an output whose encoding differs, and the list of changes names it. An approved file ends with the format of each output that is
   not JSON, and a CSV file's header. One that has no such line, as those of 0.3.0 don't, is compared without them.
 - **What failed on the way.** The first form approved Avro's fields too, so a test failed once its record gained one. A tester, a model, found that with `kept-avro-test-fails-on-a-gained-field.sh`. The records name their fields themselves.
+  It also found that a test which approved JSON passed on Avro (`kept-test-passes-on-another-format.sh`). A file now names JSON where production had another format, and one with no such line is held to production's.
 - **Test.** `SoundnessTest.anotherHeaderOrFormatDivergesAndIsKept`.
 - **Cost.** Code that only renames the class of an Avro output now diverges, since the schema in its files does change.

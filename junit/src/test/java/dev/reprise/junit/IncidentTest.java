@@ -331,4 +331,36 @@ class IncidentTest {
       TimeZone.setDefault(own);
     }
   }
+
+  /** A test sets it up through a final field. */
+  public static final class Labelled implements PipelineDefinition {
+    static final class Settings {
+      String label = "as made";
+    }
+
+    final Settings settings = new Settings();
+
+    @Override
+    public void define(Pipeline pipeline) {
+      pipeline
+          .read("legs", Leg.class)
+          .untimed()
+          .keyBy(Leg::depot)
+          .process(
+              "estimate",
+              Speed.class,
+              String.class,
+              (_, _, out) -> out.emit(String.format("%s.", settings.label)))
+          .writeTo("estimates");
+    }
+  }
+
+  @Test
+  void whatATestHasSetUpStays() {
+    var definition = new Labelled();
+    definition.settings.label = "as set";
+
+    assertThat(Incident.resource(BUNDLE).replay(definition).outputs("estimates", String.class))
+        .containsOnly("as set.");
+  }
 }

@@ -12,11 +12,9 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.net.URL;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Enumeration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
@@ -36,6 +34,13 @@ public final class Reloaded {
       };
 
   private static final Pattern SIMPLE = Pattern.compile("java\\.(lang|time|math|net)\\.\\w+");
+
+  /** The JDK's classes whose objects may differ though nobody has set them up. */
+  private static final Pattern UNCHANGING =
+      Pattern.compile(
+          "java\\.(time\\..*|util\\.(regex\\.Pattern|UUID|Random)|lang\\.(Object|String|Long|Double))");
+
+  private static final int MOST_DEPTH = 4;
 
   private Reloaded() {}
 
@@ -78,7 +83,8 @@ public final class Reloaded {
 
   /**
    * Whether nothing but its plain constructor can have given a definition its fields, so that a new
-   * one is as good. A collection that has since been filled counts against that.
+   * one is as good. A collection that has since been filled, or an object that has been changed,
+   * counts against that.
    */
   public static boolean isAsConstructed(PipelineDefinition definition) {
     Constructor<?>[] constructors = definition.getClass().getDeclaredConstructors();
@@ -87,27 +93,41 @@ public final class Reloaded {
     }
     try {
       constructors[0].setAccessible(true);
-      Object fresh = constructors[0].newInstance();
-      for (Class<?> type = fresh.getClass(); type != null; type = type.getSuperclass()) {
-        for (Field field : type.getDeclaredFields()) {
-          if (!Modifier.isStatic(field.getModifiers()) && !isAsIn(fresh, definition, field)) {
-            return false;
-          }
-        }
-      }
-      return true;
+      return hasTheFieldsOf(constructors[0].newInstance(), definition, MOST_DEPTH);
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException("can't copy the pipeline's definition: " + e, e);
     }
   }
 
-  private static boolean isAsIn(Object fresh, Object definition, Field field)
+  private static boolean hasTheFieldsOf(Object fresh, Object used, int depth)
       throws IllegalAccessException {
-    field.setAccessible(true);
-    Object value = field.get(definition);
-    return Objects.deepEquals(value, field.get(fresh))
-        || (Modifier.isFinal(field.getModifiers())
-            && !(value instanceof Collection || value instanceof Map));
+    for (Class<?> type = fresh.getClass(); type != null; type = type.getSuperclass()) {
+      for (Field field : type.getDeclaredFields()) {
+        if (!Modifier.isStatic(field.getModifiers())
+            && !(field.trySetAccessible() && isAsIn(fresh, used, field, depth))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private static boolean isAsIn(Object fresh, Object used, Field field, int depth)
+      throws IllegalAccessException {
+    Object value = field.get(used);
+    Object own = field.get(fresh);
+    if (Objects.deepEquals(value, own)) {
+      return true;
+    } else if (value == null
+        || own == null
+        || value.getClass() != own.getClass()
+        || value.getClass().isArray()) {
+      return false;
+    }
+    return value.getClass().getModule().isNamed()
+        ? Modifier.isFinal(field.getModifiers())
+            && UNCHANGING.matcher(value.getClass().getName()).matches()
+        : depth > 0 && hasTheFieldsOf(own, value, depth - 1);
   }
 
   /** The class that a test's own code knows by the name of one that may have been reloaded. */

@@ -49,6 +49,14 @@ public final class GainedFields {
   /** By place, the same for the objects that production had. */
   private final Map<String, Set<Set<String>>> production = new HashMap<>();
 
+  /**
+   * A field of production's, by the field that held its object, and the object's case if it had
+   * one.
+   */
+  private record Held(String place, String holder, String variant, String field) {}
+
+  private final Set<Held> held = new HashSet<>();
+
   GainedFields() {}
 
   static GainedFields of(Bundle bundle, Supplier<PipelineDefinition> code, Scratch scratch)
@@ -75,11 +83,13 @@ public final class GainedFields {
     var task = new Describer(opening.plan(), opening.task());
     if (task.operator().stateSchema() != null) {
       addRecords(task.schema(task.operator().stateSchema()), at(STATE));
+      addHeld("state", "", Shape.of(task.schema(task.operator().stateSchema())), new HashSet<>());
     }
     while (epoch.next() instanceof Step step) {
       for (Event event : step.split(task.routes())) {
         for (LogEntry.Output output : event.outputs()) {
-          addObjects(Trees.of(task.output(output)), at(task.routes().get(output.route()).target()));
+          addObjects(
+              task.routes().get(output.route()).target(), "record", Trees.of(task.output(output)));
         }
       }
     }
@@ -89,11 +99,37 @@ public final class GainedFields {
     return production.computeIfAbsent(place, _ -> new HashSet<>());
   }
 
-  private static void addObjects(JsonNode tree, Set<Set<String>> found) {
+  private void addObjects(String place, String holder, JsonNode tree) {
     if (tree.isObject()) {
-      found.add(names(tree));
+      at(place).add(names(tree));
+      names(tree).forEach(it -> held.add(new Held(place, holder, variant(tree), it)));
+      tree.properties().forEach(it -> addObjects(place, it.getKey(), it.getValue()));
+    } else {
+      tree.forEach(item -> addObjects(place, holder, item));
     }
-    tree.forEach(child -> addObjects(child, found));
+  }
+
+  private void addHeld(String holder, String variant, Shape shape, Set<List<Object>> seen) {
+    if (!seen.add(List.of(holder, shape))) {
+      return;
+    }
+    switch (shape.kind()) {
+      case NULLABLE, LIST, SET -> addHeld(holder, "", shape.element(), seen);
+      case SEALED ->
+          shape.members().forEach(it -> addHeld(holder, it.jsonName(), it.shape(), seen));
+      case RECORD ->
+          shape
+              .members()
+              .forEach(it -> {
+                held.add(new Held(STATE, holder, variant, it.jsonName()));
+                addHeld(it.jsonName(), "", it.shape(), seen);
+              });
+      default -> {}
+    }
+  }
+
+  private static String variant(JsonNode object) {
+    return object.path(JsonLines.CASE_FIELD).asText();
   }
 
   private static Set<String> names(JsonNode object) {
@@ -147,7 +183,7 @@ public final class GainedFields {
   private boolean onlyGained(String approved, String actual) {
     JsonNode was = Trees.of(approved);
     JsonNode is = Trees.of(actual);
-    return dropGained(was, is, at(is.path("to").asText(STATE)))
+    return dropGained(was, is, is.path("to").asText(STATE), "")
         && was.toString().equals(is.toString());
   }
 
@@ -161,21 +197,24 @@ public final class GainedFields {
   }
 
   /** Returns whether it dropped any. */
-  private boolean dropGained(JsonNode was, JsonNode is, Set<Set<String>> before) {
+  private boolean dropGained(JsonNode was, JsonNode is, String place, String holder) {
     boolean dropped = false;
     if (is instanceof ObjectNode object && was.isObject()) {
       Set<String> names = names(object);
       if (records.contains(names)) {
-        names.removeIf(it -> was.has(it) || wasRemoved(it, names(was), before));
+        names.removeIf(it ->
+            was.has(it)
+                || held.contains(new Held(place, holder, variant(is), it))
+                || wasRemoved(it, names(was), at(place)));
         dropped = !names.isEmpty();
         object.remove(names);
       }
       for (var field : object.properties()) {
-        dropped |= dropGained(was.path(field.getKey()), field.getValue(), before);
+        dropped |= dropGained(was.path(field.getKey()), field.getValue(), place, field.getKey());
       }
     }
     for (int i = 0; is.isArray() && i < is.size(); i++) {
-      dropped |= dropGained(was.path(i), is.get(i), before);
+      dropped |= dropGained(was.path(i), is.get(i), place, holder);
     }
     return dropped;
   }

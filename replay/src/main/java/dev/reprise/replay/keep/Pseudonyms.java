@@ -32,10 +32,11 @@ final class Pseudonyms {
   static final int TELLING_LENGTH = 5;
 
   private static final int TRIES = 1000;
+  private static final SecureRandom RANDOM = new SecureRandom();
 
   private final List<String> names;
   private final Set<String> met = new HashSet<>();
-  private final SecureRandom random = new SecureRandom();
+
   private final Map<String, String> standIns = new HashMap<>();
 
   /** Longest first, since one may hold another. */
@@ -52,6 +53,11 @@ final class Pseudonyms {
 
   Pseudonyms(List<String> names) {
     this.names = names;
+  }
+
+  /** One for the same fields, which has noted nothing. */
+  Pseudonyms blank() {
+    return new Pseudonyms(names);
   }
 
   /** Notes the named fields' values. All must be noted before any is replaced. */
@@ -221,7 +227,7 @@ final class Pseudonyms {
     int first = Integer.parseInt(parts.group(2));
     // Those of 10 or 19 digits may be near the top of an int or a long.
     int lead =
-        digits == 10 || digits == 19 ? 1 : first == 0 && digits > 1 ? 0 : 1 + random.nextInt(9);
+        digits == 10 || digits == 19 ? 1 : first == 0 && digits > 1 ? 0 : 1 + RANDOM.nextInt(9);
     return parts.group(1) + lead + draw(parts.group(3)) + parts.group(4);
   }
 
@@ -233,10 +239,10 @@ final class Pseudonyms {
         .codePoints()
         .map(it ->
             Character.isDigit(it)
-                ? '0' + random.nextInt(10)
+                ? '0' + RANDOM.nextInt(10)
                 : !Character.isLetter(it)
                     ? it
-                    : (Character.isUpperCase(it) ? 'A' : 'a') + random.nextInt(letters))
+                    : (Character.isUpperCase(it) ? 'A' : 'a') + RANDOM.nextInt(letters))
         .forEach(drawn::appendCodePoint);
     return drawn.toString();
   }

@@ -25,7 +25,14 @@ final class SensitiveValues {
   /** Where in an operator's state a text or a number stands. The keys of maps are all {@code *}. */
   private record Slot(String operator, String path) {}
 
+  private static final int MOST_EVENTS_PLAYED = 20_000;
+
+  /** A shorter number is more likely a count or an amount than an account or a phone. */
+  private static final int DIGITS_LISTED = 7;
+
   private final Pseudonyms pseudonyms;
+  private final Set<Slot> sensitive = new HashSet<>();
+  private boolean hasUnreadableLine;
   private final Set<String> whole = new HashSet<>();
   private final Set<String> pieces = new HashSet<>();
   private final Map<Slot, Set<JsonNode>> stored = new HashMap<>();
@@ -49,6 +56,11 @@ final class SensitiveValues {
             data(tree);
             collect(task, "", tree, start ? atTheStart : stored);
           }
+
+          @Override
+          public void unreadable() {
+            hasUnreadableLine = true;
+          }
         };
     for (Path file : test) {
       try (Bundle bundle = Bundle.open(file)) {
@@ -59,8 +71,38 @@ final class SensitiveValues {
     }
     // An event that was dropped may have left its value in a state.
     data.recorded(fetched, tree -> pseudonyms.note(tree, this::mayBeInTheTest));
+    if (hasUnreadableLine) {
+      throw new CannotVerify(
+          "the test needs a line of input that neither version can read, so the values in it can't"
+              + " be found and replaced. Review the data, and keep it without pseudonyms");
+    }
     pseudonyms.checkAllMet();
+    if (fetched.contents().events() <= MOST_EVENTS_PLAYED) {
+      data.played(fetched, new Stores());
+    }
     noteOlderValues();
+  }
+
+  /** Notes where an event that is not in the test stores a value that it was given. */
+  private final class Stores implements UserData.Visitor {
+    private Pseudonyms given = pseudonyms.blank();
+
+    @Override
+    public void data(JsonNode tree) {
+      given.note(tree);
+    }
+
+    @Override
+    public void state(Describer task, JsonNode tree, boolean atTheStart) {
+      Map<Slot, Set<JsonNode>> slots = new HashMap<>();
+      collect(task, "", tree, slots);
+      slots.forEach((slot, values) -> {
+        if (!sensitive.contains(slot) && values.stream().anyMatch(given::isIn)) {
+          sensitive.add(slot);
+        }
+      });
+      given = pseudonyms.blank();
+    }
   }
 
   private void index(JsonNode tree) {
@@ -124,21 +166,24 @@ final class SensitiveValues {
   private void noteOlderValues() {
     List<JsonNode> older = new ArrayList<>();
     atTheStart.forEach((slot, values) -> {
-      if (Stream.concat(values.stream(), stored.getOrDefault(slot, Set.of()).stream())
-          .anyMatch(pseudonyms::isIn)) {
+      if (sensitive.contains(slot)
+          || Stream.concat(values.stream(), stored.getOrDefault(slot, Set.of()).stream())
+              .anyMatch(pseudonyms::isIn)) {
         older.addAll(values);
       }
     });
     older.forEach(pseudonyms::noteAnywhere);
   }
 
-  /** The texts of the starting states that are not known to be such values, and so stay. */
+  /**
+   * The texts and long numbers of the starting states that are not known to be such values, and so
+   * stay.
+   */
   List<String> textsLeft() {
     return atTheStart.values().stream()
         .flatMap(Set::stream)
         .filter(it ->
-            it.isTextual()
-                && !it.textValue().isEmpty()
+            (it.isTextual() ? !it.textValue().isEmpty() : it.asText().length() >= DIGITS_LISTED)
                 && !pseudonyms.isIn(it)
                 && pseudonyms.replace(it).equals(it))
         .map(JsonNode::toString)

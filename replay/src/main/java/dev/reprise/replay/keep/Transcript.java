@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,7 @@ public record Transcript(
    * @param by production's event, unless a fix upstream added the record that gave this
    * @param from the operator, in a chain
    * @param format the layout of a sink's records, in words
+   * @param formerly the same in production
    */
   public record Output(
       long epoch,
@@ -73,6 +75,7 @@ public record Transcript(
       @Nullable EventId by,
       @Nullable String from,
       String format,
+      String formerly,
       Voice voice) {
     /** All but its place among the events. */
     List<String> content() {
@@ -188,6 +191,11 @@ public record Transcript(
               event.added() ? null : event.id(),
               from,
               event.writes().format(route),
+              event.reads().routes().stream()
+                  .filter(it -> it.target().equals(route.target()))
+                  .findFirst()
+                  .map(event.reads()::format)
+                  .orElse(OutputFormats.JSON),
               Voice.of(event, route, json)));
     }
     return outputs;
@@ -231,14 +239,21 @@ public record Transcript(
 
   /**
    * The lines of an approved file: the outputs in order, the states after the chosen events, and
-   * then the final states if asked for, and the layout of each output that is not JSON.
+   * then the final states if asked for, and the layout of each output that is or was not JSON.
    */
   public List<String> lines(boolean withStates) {
     List<String> lines = new ArrayList<>(outputs.stream().map(Output::toString).toList());
     lines.addAll(statesAfter);
     lines.addAll(withStates ? states : List.of());
-    outputs.stream()
-        .filter(it -> !it.format.equals(OutputFormats.JSON))
+    lines.addAll(
+        formats(it ->
+            !it.format.equals(OutputFormats.JSON) || !it.formerly.equals(OutputFormats.JSON)));
+    return lines;
+  }
+
+  private List<String> formats(Predicate<Output> wanted) {
+    return outputs.stream()
+        .filter(wanted)
         .map(it ->
             FORMAT
                 + TextNode.valueOf(OutputFormats.forApproval(it.format))
@@ -246,8 +261,7 @@ public record Transcript(
                 + it.to
                 + "\"}")
         .distinct()
-        .forEach(lines::add);
-    return lines;
+        .toList();
   }
 
   /**
@@ -256,7 +270,10 @@ public record Transcript(
   public Optional<String> differenceFrom(List<String> approved, boolean withStates) {
     List<String> actual = lines(withStates);
     if (approved.stream().noneMatch(it -> it.startsWith(FORMAT))) {
-      actual.removeIf(it -> it.startsWith(FORMAT)); // Release 0.3.0 approved no layouts.
+      // Release 0.3.0 approved no layouts, so they are held to production's.
+      actual.removeAll(
+          formats(it ->
+              OutputFormats.forApproval(it.format).equals(OutputFormats.forApproval(it.formerly))));
     }
     return Approval.difference(approved, gained.overlooked(approved, actual));
   }

@@ -17,9 +17,11 @@ import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.bundle.Tape;
 import dev.reprise.replay.describe.CsvTrees;
 import dev.reprise.replay.describe.Describer;
+import dev.reprise.replay.describe.MessageTrees;
 import dev.reprise.replay.describe.Trees;
 import dev.reprise.replay.verify.HandledEvent;
 import dev.reprise.replay.verify.Rerun;
+import dev.reprise.replay.verify.StateBudget;
 import dev.reprise.state.Cell;
 import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.Plan;
@@ -32,6 +34,9 @@ record UserData(List<? extends Supplier<PipelineDefinition>> versions, Scratch s
   @FunctionalInterface
   interface Visitor {
     void data(JsonNode tree);
+
+    /** A source's line whose fields no version of the code can read. */
+    default void unreadable() {}
 
     /** A key's state. */
     default void state(Describer task, JsonNode tree, boolean atTheStart) {
@@ -70,7 +75,14 @@ record UserData(List<? extends Supplier<PipelineDefinition>> versions, Scratch s
                   opening.header(), task, step, part.contents().crash() != null)) {
             event(event, visitor);
             if (step.cause() instanceof LogEntry.Lines read) {
-              lines.of(read.context(), event.event().input()).forEach(visitor::data);
+              List<JsonNode> decoded = lines.of(read.context(), event.event().input());
+              decoded.forEach(visitor::data);
+              JsonNode tree = MessageTrees.decoded(event.input());
+              if (decoded.isEmpty()
+                  && (MessageTrees.isMessage(event.input()) ? tree.path("value") : tree)
+                      .isTextual()) {
+                visitor.unreadable();
+              }
             }
           }
         }
@@ -78,11 +90,15 @@ record UserData(List<? extends Supplier<PipelineDefinition>> versions, Scratch s
     }
   }
 
-  /** What each version sends and stores. It looks at every state, so it is for small bundles. */
+  /**
+   * What each version sends and stores. It looks at large states only as far as a budget allows.
+   */
   void played(Bundle bundle, Visitor visitor) throws IOException, CannotVerify {
     for (Supplier<PipelineDefinition> code : versions) {
       try (ChainParts parts = ChainParts.of(bundle, scratch);
-          var rerun = new Rerun(parts, code, scratch, Rerun.ALL_STATES)) {
+          var rerun =
+              new Rerun(parts, code, scratch, Rerun.ALL_STATES)
+                  .within(StateBudget.fromTheStart())) {
         for (Rerun.Round round; (round = rerun.next()) != null; ) {
           for (HandledEvent event : round.played()) {
             event(event, visitor);

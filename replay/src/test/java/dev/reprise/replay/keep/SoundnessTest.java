@@ -89,6 +89,7 @@ class SoundnessTest {
 
     assertThat(failure(kept, "receipt")).isEmpty();
     assertThat(failure(kept, "")).get().asString().contains("record.account");
+    assertThat(failure(kept, "careless")).get().asString().contains("record.payer.account");
   }
 
   @Test
@@ -111,6 +112,7 @@ class SoundnessTest {
     assertThat(failure(kept, "limit")).isEmpty();
     assertThat(failure(kept, "")).isPresent();
     assertThat(failure(kept, "no-alarm")).isPresent();
+    assertThat(failure(kept, "limit,notes-in-avro")).get().asString().contains("Avro");
   }
 
   @Test

@@ -20,9 +20,15 @@ public class Alarms extends Bank {
 
   public record Stalled(String account, long at) implements Note {}
 
-  public record Receipt(long id, String account) {}
+  public record Till(long id) {}
 
-  public record Anonymous(long id) {}
+  public record Receipt(long id, String account, Payer payer, Till till) {}
+
+  public record Payer(long id, String account) {}
+
+  public record Anonymous(long id, Till payer, Till till) {}
+
+  public record Careless(long id, Payer payer, Till till) {}
 
   public record Row(long credit, long debit) {}
 
@@ -58,7 +64,9 @@ public class Alarms extends Bank {
                     out.emit(new Stalled(account, state.time()));
                   }
                 });
-    notes.filter(it -> !(it instanceof Alarm)).writeTo("posted");
+    notes
+        .filter(it -> !(it instanceof Alarm))
+        .writeTo("posted", fix.contains("notes-in-avro") ? Format.avro() : Format.json());
     notes
         .only(Alarm.class)
         .keyBy(Alarm::branch)
@@ -69,10 +77,20 @@ public class Alarms extends Bank {
             (it, state, out) ->
                 out.emit(new Running(it.id(), "paged", state.set(state.orElse(0L) + 1))))
         .writeTo("running");
-    if (fix.contains("receipt")) {
-      payments.map(Anonymous.class, it -> new Anonymous(it.id())).writeTo("large");
+    if (fix.contains("careless")) {
+      payments
+          .map(Careless.class, it -> new Careless(it.id(), new Payer(1, it.account()), new Till(2)))
+          .writeTo("large");
+    } else if (fix.contains("receipt")) {
+      payments
+          .map(Anonymous.class, it -> new Anonymous(it.id(), new Till(1), new Till(2)))
+          .writeTo("large");
     } else {
-      payments.map(Receipt.class, it -> new Receipt(it.id(), it.account())).writeTo("large");
+      payments
+          .map(
+              Receipt.class,
+              it -> new Receipt(it.id(), it.account(), new Payer(1, it.account()), new Till(2)))
+          .writeTo("large");
     }
     if (fix.contains("wider")) {
       payments
