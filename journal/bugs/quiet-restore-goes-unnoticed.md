@@ -14,7 +14,15 @@ Scripts: `protocol/quiet-restore-goes-unnoticed.sh`, `known/own-sink-after-resto
 
 **Designs set aside.** Checking each place as a leader takes office is not enough if the place is away just then, and waiting for it would let an idle output that is down stop all the others.
 Handing over by publishing an empty epoch under the old name would lose that epoch whenever the two URLs turn out to share their ids, as when only `batch.size` differs. So the note is apart, and nothing is skipped for it.
-Refusing every sink that leaves parts unread would stop one that throws its output away, so that habit is learnt in a version's first attempt.
+Refusing every sink that leaves parts unread would stop one that throws its output away, so that habit is learnt in the pipeline's first attempt.
+
+**What a tester of the fixes, a model, then found.**
+
+| Script | Cause | Fix and test in `RestoredStoreTest` |
+|---|---|---|
+| `restored-sink-is-taken-for-one-that-discards.sh` | The habit was first learnt in any version's first attempt, which a restored store can run again. | Only the pipeline's first counts: `aSinkThatSkipsInALaterVersionsFirstAttemptIsRefused`. A sink that discards, and comes later, must call `check`. |
+| `fork-after-a-restore-repeats-output.sh` | A handover wrote its note and checked nothing. | It checks the old name's epochs first: `aForkOfARestoredPipelineRepeatsNothingUntilItIsRedirected`. A fork with `--republish` neither checks nor leaves a note. |
+| `fork-into-an-emptied-folder-never-publishes.sh` | This fix caused it: the handover claimed the folder as the parent. | A folder that is not the parent's gets no note: `aForkPublishesToAFolderThatWasEmptiedAfterItsParentEnded`. |
 
 **What is left.**
 

@@ -94,6 +94,8 @@ final class KafkaSink implements ParallelSink {
 
   @Override
   public void handOver(Output next) throws IOException {
+    checked(next, NEXT);
+    checked(next, DONE);
     note(next, NEXT);
   }
 

@@ -93,7 +93,7 @@ public interface Sink extends Closeable {
 
   /**
    * Says that the pipeline carries on in this place under another name or other options, as after a
-   * fork. A sink that checks {@link Commits} should keep this epoch and its time under the old
+   * fork. A sink that checks {@link Commits} should check what it has, keep this epoch and its time under the old
    * name, and check them too, so that it notices a store from before the change. It must skip
    * nothing on their account. The output has no parts.
    */

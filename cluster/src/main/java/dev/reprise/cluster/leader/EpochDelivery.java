@@ -201,7 +201,7 @@ final class EpochDelivery {
         fresh.remove(output);
       }
     }
-    if (mustTake && receipt.skipped() && (receipt.claimed() || !discards(history, target))) {
+    if (mustTake && receipt.skipped() && (receipt.claimed() || !discards(target))) {
       owed.add(output);
       throw ForeignEpoch.skipped(target.to(), epoch());
     }
@@ -213,16 +213,13 @@ final class EpochDelivery {
   }
 
   /**
-   * A sink that throws its output away looks like one that skips. It is known by doing so from a
-   * version's first attempt on, since a store that has been restored begins a later one.
+   * A sink that throws its output away looks like one that skips. It is known by doing so in the
+   * pipeline's first attempt, the only one that no other history can have come before.
    */
-  private boolean discards(History history, Target target) {
+  private boolean discards(Target target) {
     Habit habit = habit(target);
-    Version to = history.destination(epoch, target.output());
     return !owed.contains(target.output())
-        && (habit == Habit.UNKNOWN
-            ? epoch.attempt() <= to.firstAttempt()
-            : habit == Habit.DISCARDS);
+        && (habit == Habit.UNKNOWN ? epoch.attempt() == 1 : habit == Habit.DISCARDS);
   }
 
   private Habit habit(Target target) {
@@ -245,7 +242,7 @@ final class EpochDelivery {
       if (url != null && heir != null) {
         Target old = Target.of(heir.submission(), earlier.getKey(), url);
         if (targets.stream().noneMatch(target -> target.to().equals(old.to()))) {
-          handOver(history, sinks, old, partsFor(history, old, List.of()));
+          handOver(history, sinks, old, heir, partsFor(history, old, List.of()));
           noted.add(old.output());
         }
       }
@@ -268,6 +265,7 @@ final class EpochDelivery {
             history,
             sinks,
             new Target(to, heir.submission()),
+            heir,
             CommittedParts.afterEnd(to, publisher(parent.name(), parent.id()), parent));
       }
     }
@@ -281,14 +279,21 @@ final class EpochDelivery {
     return UpgradeCheck.place(url).equals(UpgradeCheck.place(other));
   }
 
-  /** A connector's old options may have been changed just because they no longer work. */
-  private void handOver(History history, OutputSinks sinks, Target old, CommittedParts next)
+  /**
+   * The old name's epochs are checked too, unless a redirect has accepted a repeat. Any other failure
+   * of a connector is let pass, as its old options may have been changed because they no longer work.
+   */
+  private void handOver(History history, OutputSinks sinks, Target old, Target heir, CommittedParts next)
       throws IOException {
     if (handedOver.contains(old.to())) {
       return;
     }
     try {
       sinks.use(history, old, sink -> sink.handOver(next));
+    } catch (ForeignEpoch e) {
+      if (history.destination(epoch, heir.output()).firstAttempt() <= epoch.attempt()) {
+        throw ForeignEpoch.inherited(heir.to(), old.to());
+      }
     } catch (IOException | IllegalArgumentException e) {
       if (Connectors.isFolder(old.url())) {
         throw e;

@@ -107,6 +107,63 @@ class RestoredStoreTest {
   }
 
   @Test
+  void aForkOfARestoredPipelineRepeatsNothingUntilItIsRedirected() throws Exception {
+    var backup = new MemoryStore();
+    var table = new Table(dir);
+    try (var cluster = new TestCluster(dir, 1)) {
+      table.submit(cluster.client, table.folder.toString());
+      table.awaitPublished(cluster.client, "p");
+      cluster.client.stop("p");
+      copy(cluster.store, backup);
+      cluster.client.resume("p");
+      table.send();
+      table.awaitPublished(cluster.client, "p");
+    }
+    restore(backup);
+    try (var cluster = new TestCluster(dir, 1)) {
+      ClusterClient client = cluster.client;
+      client.cancel("p");
+      client.fork("p", "next", Upgrade.of(null, Map.of(), Map.of()));
+      eventually(() -> String.valueOf(client.status("next").problem()).contains("upgrade next"));
+      Path again = dir.resolve("again");
+      client.upgrade(
+          "next", Upgrade.of(null, Map.of(), Map.of("out", "" + again)).redirecting(List.of("out")));
+      table.awaitPublished(client, "next");
+      assertThat(Table.rows(table.folder)).isEqualTo(table.sent());
+      assertThat(Table.rows(again)).containsExactly(table.sent().getLast());
+    }
+  }
+
+  @Test
+  void aForkPublishesToAFolderThatWasEmptiedAfterItsParentEnded() throws Exception {
+    var table = new Table(dir);
+    try (var cluster = new TestCluster(dir, 1)) {
+      table.submit(cluster.client, table.folder.toString());
+      table.awaitPublished(cluster.client, "p");
+      cluster.client.cancel("p");
+      Files.move(table.folder, dir.resolve("archive"));
+      cluster.client.fork("p", "next", Upgrade.of(null, Map.of(), Map.of()));
+      table.send();
+      table.awaitPublished(cluster.client, "next");
+      assertThat(Table.rows(table.folder)).containsExactly(table.sent().getLast());
+    }
+  }
+
+  /** The version may have run before, in a history that was lost. */
+  @Test
+  void aSinkThatSkipsInALaterVersionsFirstAttemptIsRefused() throws Exception {
+    var table = new Table(dir);
+    Files.createFile(table.folder.resolve("discards"));
+    try (var cluster = new TestCluster(dir, 1)) {
+      table.submit(cluster.client, dir.resolve("first").toString());
+      table.awaitPublished(cluster.client, "p");
+      cluster.client.upgrade("p", Upgrade.of(null, Map.of(), Map.of("out", table.url())));
+      table.send();
+      Table.awaitProblem(cluster.client, "never been given");
+    }
+  }
+
+  @Test
   void aSinkThatThrowsAllAwayIsNotTakenForOneThatSkips() throws Exception {
     var table = new Table(dir);
     Files.createFile(table.folder.resolve("discards"));

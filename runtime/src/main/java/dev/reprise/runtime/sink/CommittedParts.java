@@ -56,8 +56,8 @@ public record CommittedParts(
         publisher,
         last + 1,
         Map.of(last + 1, ended.endMillis()),
-        new Deliveries(last, Map.of()),
-        last,
+        ended.deliveries(),
+        ended.deliveries().lastFor(to.output(), ended.outputs().keySet()),
         List.of());
   }
 

@@ -92,8 +92,14 @@ public final class ConnectorSink implements PartSink {
 
   @Override
   public void handOver(CommittedParts next) throws IOException {
-    if (!atOnce) {
-      loaded.sink().handOver(unfetched(next, new Receipt(next.epoch())));
+    var receipt = new Receipt(next.epoch());
+    try {
+      if (!atOnce) {
+        loaded.sink().handOver(unfetched(next, receipt));
+      }
+    } catch (IOException e) {
+      // What a connector throws has lost its type.
+      throw receipt.refused() ? ForeignEpoch.inherited(next.to(), next.to()) : e;
     }
   }
 

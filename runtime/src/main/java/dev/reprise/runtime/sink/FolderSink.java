@@ -94,8 +94,7 @@ public final class FolderSink implements PartSink {
 
   @Override
   public void handOver(CommittedParts next) throws IOException {
-    OutputFolder.claim(here.store, to.pipeline(), to.output(), folder)
-        .handOver(next.epoch(), next.committed());
+    OutputFolder.handOver(here.store, to.pipeline(), folder, next.epoch(), next.committed(), next::checkOwn);
   }
 
   /** Each node hides the files of its own tasks. */

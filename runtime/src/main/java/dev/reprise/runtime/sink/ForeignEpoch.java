@@ -20,6 +20,14 @@ public final class ForeignEpoch extends IOException {
         to, "already has an epoch %d that this store did not commit".formatted(epoch));
   }
 
+  /** {@code to} carries on in the place that {@code earlier} had. */
+  public static ForeignEpoch inherited(Destination to, Destination earlier) {
+    return new ForeignEpoch(
+        to,
+        "carries on where '%s' of %s has an epoch that this store did not commit"
+            .formatted(earlier.output(), earlier.pipeline()));
+  }
+
   public static ForeignEpoch skipped(Destination to, long epoch) {
     return new ForeignEpoch(
         to, "passed over epoch %d, which it had never been given".formatted(epoch));

@@ -151,6 +151,16 @@ final class FolderClaim {
     }
   }
 
+  /** Whether this store's pipeline has ever claimed the folder. */
+  boolean isOwn() throws IOException {
+    try {
+      checkOwner();
+      return true;
+    } catch (NoSuchFileException | OutputFolder.Taken _) {
+      return false;
+    }
+  }
+
   private void checkOwner() throws IOException {
     if (!Arrays.equals(folder.read(owner()), StoreIdentity.of(store).getBytes(UTF_8))) {
       throw new OutputFolder.Taken(folder, pipeline);

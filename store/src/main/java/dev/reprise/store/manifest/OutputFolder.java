@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,9 @@ public final class OutputFolder {
 
   private static final Pattern ANY_MARK =
       Pattern.compile("([^/]+)/\\.(\\d{" + Layout.DIGITS + "})");
+
+  /** No output can have this name. */
+  private static final String FORK = ".fork";
 
   private final FolderClaim claim;
   private final Store folder;
@@ -230,7 +234,7 @@ public final class OutputFolder {
       throws IOException {
     claim.note();
     if (!othersChecked) {
-      checkOthers(commits);
+      checkMarks(name -> !name.equals(output), commits);
       othersChecked = true;
     }
     String mark = mark(epoch);
@@ -293,17 +297,27 @@ public final class OutputFolder {
     }
   }
 
-  /** Leaves a mark that the pipeline finds if its store is restored from before the fork. */
-  public void handOver(long epoch, Instant ended) throws IOException {
-    var mark = new EpochMark(ended.toEpochMilli(), 0, Map.of(), null);
-    folder.create(hidden + ".fork/." + Layout.number(epoch), Json.bytes(mark));
+  /**
+   * For a fork, checks the marks of its parent, and leaves one that the parent finds if its store is
+   * restored from before the fork. A folder that is not the parent's has nothing to repeat.
+   */
+  public static void handOver(
+      Store store, String parent, Store folder, long epoch, Instant ended, Commits commits)
+      throws IOException {
+    var claim = new FolderClaim(store, parent, folder);
+    if (claim.isOwn()) {
+      var forks = new OutputFolder(claim, parent, FORK, new MarksUnderWay());
+      forks.checkMarks(_ -> true, commits);
+      var mark = new EpochMark(ended.toEpochMilli(), 0, Map.of(), null);
+      forks.folder.create(forks.mark(epoch), Json.bytes(mark));
+    }
   }
 
   /** Another history may have published here under another output's name, or by way of a fork. */
-  private void checkOthers(Commits commits) throws IOException {
+  private void checkMarks(Predicate<String> outputs, Commits commits) throws IOException {
     for (Store.Listed object : folder.list(hidden, "")) {
       Matcher mark = ANY_MARK.matcher(object.name().substring(hidden.length()));
-      if (mark.matches() && !mark.group(1).equals(output)) {
+      if (mark.matches() && outputs.test(mark.group(1))) {
         try {
           commits.check(
               mark.group(1),

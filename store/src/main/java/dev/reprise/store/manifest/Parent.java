@@ -10,9 +10,20 @@ import org.jspecify.annotations.Nullable;
  * @param outputs the URLs of its last version
  */
 public record Parent(
-    String name, @Nullable String id, Map<String, String> outputs, long lastEpoch, long endMillis) {
+    String name,
+    @Nullable String id,
+    Map<String, String> outputs,
+    long lastEpoch,
+    long endMillis,
+    Deliveries deliveries) {
   public static Parent of(History ended) {
     Submission last = ended.version().submission();
-    return new Parent(last.name(), last.id(), last.outputs(), ended.lastEpoch(), ended.endMillis());
+    // Its leader may have published more than the manifest yet says.
+    Deliveries given =
+        ended.published() < ended.lastEpoch()
+            ? new Deliveries(ended.lastEpoch(), Map.of())
+            : ended.deliveries();
+    return new Parent(
+        last.name(), last.id(), last.outputs(), ended.lastEpoch(), ended.endMillis(), given);
   }
 }
