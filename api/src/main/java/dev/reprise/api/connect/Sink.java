@@ -33,6 +33,8 @@ public interface Sink extends Closeable {
    * again, for other records. So a sink should keep each epoch's {@code committed} with its number,
    * and check the newest that it has before it skips or writes anything. The output stops if a sink
    * that makes no such check leaves parts unread of an epoch that it has never been given.
+   * If it has yet to read any, it is first offered one of the publisher {@code reprise-probe}, whose
+   * part throws when read. One that leaves that unread too just discards its output, and goes on.
    */
   @FunctionalInterface
   interface Commits {

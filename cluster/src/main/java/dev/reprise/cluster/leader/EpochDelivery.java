@@ -12,6 +12,7 @@ import dev.reprise.runtime.sink.CommittedParts;
 import dev.reprise.runtime.sink.Destination;
 import dev.reprise.runtime.sink.ForeignEpoch;
 import dev.reprise.runtime.sink.OutgoingPart;
+import dev.reprise.runtime.sink.PartSink;
 import dev.reprise.runtime.sink.PublishingNodes;
 import dev.reprise.runtime.sink.Receipt;
 import dev.reprise.store.Parallel;
@@ -193,17 +194,22 @@ final class EpochDelivery {
     boolean mustTake = fresh.contains(output) || owed.contains(output);
     var receipt = new Receipt(epoch());
     try {
-      sinks.use(history, target, sink -> sink.publish(parts, nodes, receipt));
+      sinks.use(
+          history,
+          target,
+          sink -> {
+            sink.publish(parts, nodes, receipt);
+            if (mustTake && receipt.skipped() && (receipt.claimed() || !discards(target, sink))) {
+              owed.add(output);
+              throw ForeignEpoch.skipped(target.to(), epoch());
+            }
+          });
     } finally {
       if (receipt.refused()) {
         owed.add(output);
       } else if (receipt.handedOut()) {
         fresh.remove(output);
       }
-    }
-    if (mustTake && receipt.skipped() && (receipt.claimed() || !discards(target))) {
-      owed.add(output);
-      throw ForeignEpoch.skipped(target.to(), epoch());
     }
     if (mustTake) {
       habits.put(output, receipt.skipped() ? Habit.DISCARDS : Habit.READS);
@@ -213,13 +219,13 @@ final class EpochDelivery {
   }
 
   /**
-   * A sink that throws its output away looks like one that skips. It is known by doing so in the
-   * pipeline's first attempt, the only one that no other history can have come before.
+   * A sink that throws its output away looks like one that skips. No other history can have come
+   * before the pipeline's first attempt. Later, one that has shown no habit has to be asked.
    */
-  private boolean discards(Target target) {
+  private boolean discards(Target target, PartSink sink) {
     Habit habit = habit(target);
     return !owed.contains(target.output())
-        && (habit == Habit.UNKNOWN ? epoch.attempt() == 1 : habit == Habit.DISCARDS);
+        && (habit == Habit.UNKNOWN ? epoch.attempt() == 1 || sink.discards() : habit == Habit.DISCARDS);
   }
 
   private Habit habit(Target target) {

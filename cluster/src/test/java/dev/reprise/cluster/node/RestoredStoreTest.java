@@ -150,16 +150,22 @@ class RestoredStoreTest {
   }
 
   /** The version may have run before, in a history that was lost. */
-  @Test
-  void aSinkThatSkipsInALaterVersionsFirstAttemptIsRefused() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"ahead", "discards"})
+  void aSinkThatComesLaterIsRefusedIfItSkipsButNotIfItDiscards(String how) throws Exception {
     var table = new Table(dir);
-    Files.createFile(table.folder.resolve("discards"));
+    Files.createFile(table.folder.resolve(how));
     try (var cluster = new TestCluster(dir, 1)) {
       table.submit(cluster.client, dir.resolve("first").toString());
       table.awaitPublished(cluster.client, "p");
       cluster.client.upgrade("p", Upgrade.of(null, Map.of(), Map.of("out", table.url())));
       table.send();
-      Table.awaitProblem(cluster.client, "never been given");
+      if (how.equals("ahead")) {
+        Table.awaitProblem(cluster.client, "never been given");
+      } else {
+        table.awaitPublished(cluster.client, "p");
+      }
+      assertThat(Table.rows(table.folder)).isEmpty();
     }
   }
 

@@ -21,7 +21,7 @@ import java.util.concurrent.CountDownLatch;
 /**
  * Copies numbers to the output that the parameter "output" names. As a connector, it appends them
  * to the file "rows" of a folder, skips the epochs that it has, and checks nothing. Other files in
- * that folder make {@code publish} misbehave: "fails", "hangs" and "discards".
+ * that folder make {@code publish} misbehave: "fails", "hangs", "ahead" and "discards".
  */
 public final class Tabling implements PipelineDefinition, Connector {
   public record Row(long n) {}
@@ -60,6 +60,7 @@ public final class Tabling implements PipelineDefinition, Connector {
       }
       Path newest = folder.resolve("." + output.publisher());
       if (Files.exists(folder.resolve("discards"))
+ || (Files.exists(folder.resolve("ahead")) && output.epoch() < 1_000_000)
           || (Files.exists(newest) && Long.parseLong(Files.readString(newest)) >= output.epoch())) {
         return;
       }

@@ -91,6 +91,11 @@ public final class ConnectorSink implements PartSink {
   }
 
   @Override
+  public boolean discards() {
+    return DiscardProbe.discards(loaded.sink());
+  }
+
+  @Override
   public void handOver(CommittedParts next) throws IOException {
     var receipt = new Receipt(next.epoch());
     try {
