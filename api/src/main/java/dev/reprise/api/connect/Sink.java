@@ -32,9 +32,9 @@ public interface Sink extends Closeable {
    * The pipeline's committed epochs. A store that is restored from a backup uses their numbers
    * again, for other records. So a sink should keep each epoch's {@code committed} with its number,
    * and check the newest that it has before it skips or writes anything. The output stops if a sink
-   * that makes no such check leaves parts unread of an epoch that it has never been given.
-   * If it has yet to read any, it is first offered one of the publisher {@code reprise-probe}, whose
-   * part throws when read. One that leaves that unread too just discards its output, and goes on.
+   * that makes no such check leaves parts unread of an epoch that it has never been given. If it
+   * has yet to read any, it is first offered one of the publisher {@code reprise-probe}, whose part
+   * throws when read. One that leaves that unread too just discards its output, and goes on.
    */
   @FunctionalInterface
   interface Commits {
@@ -95,9 +95,9 @@ public interface Sink extends Closeable {
 
   /**
    * Says that the pipeline carries on in this place under another name or other options, as after a
-   * fork. A sink that checks {@link Commits} should check what it has, keep this epoch and its time under the old
-   * name, and check them too, so that it notices a store from before the change. It must skip
-   * nothing on their account. The output has no parts.
+   * fork. A sink that checks {@link Commits} should check what it has, keep this epoch and its time
+   * under the old name, and check them too, so that it notices a store from before the change. It
+   * must skip nothing on their account. The output has no parts.
    */
   default void handOver(Output next) throws IOException {}
 

@@ -148,7 +148,9 @@ final class Upgrader {
           forks
               ? new Request.Submit(
                   id,
-                  carriesOn(start) && !change.republish() ? submission.following(Parent.of(history)) : submission,
+                  carriesOn(start) && !change.republish()
+                      ? submission.following(Parent.of(history))
+                      : submission,
                   plan,
                   origin)
               : new Request.Upgrade(

@@ -37,6 +37,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +46,8 @@ import org.slf4j.LoggerFactory;
 /** A leader's tries at giving one committed epoch to its sinks. */
 final class EpochDelivery {
   private static final Logger LOG = LoggerFactory.getLogger(EpochDelivery.class);
+
+  private static final Pattern ENDPOINT = Pattern.compile("[?&]endpoint=([^&]*)");
 
   private final Context context;
   private final Manifest manifest;
@@ -225,7 +229,9 @@ final class EpochDelivery {
   private boolean discards(Target target, PartSink sink) {
     Habit habit = habit(target);
     return !owed.contains(target.output())
-        && (habit == Habit.UNKNOWN ? epoch.attempt() == 1 || sink.discards() : habit == Habit.DISCARDS);
+        && (habit == Habit.UNKNOWN
+            ? epoch.attempt() == 1 || sink.discards()
+            : habit == Habit.DISCARDS);
   }
 
   private Habit habit(Target target) {
@@ -282,14 +288,23 @@ final class EpochDelivery {
   }
 
   static boolean samePlace(String url, String other) {
-    return UpgradeCheck.place(url).equals(UpgradeCheck.place(other));
+    return UpgradeCheck.place(url).equals(UpgradeCheck.place(other))
+        && endpoint(url).equals(endpoint(other));
+  }
+
+  /** Buckets of one name on two servers are two places. */
+  private static String endpoint(String url) {
+    Matcher option = ENDPOINT.matcher(url);
+    return Connectors.isFolder(url) && option.find() ? option.group(1) : "";
   }
 
   /**
-   * The old name's epochs are checked too, unless a redirect has accepted a repeat. Any other failure
-   * of a connector is let pass, as its old options may have been changed because they no longer work.
+   * The old name's epochs are checked too, unless a redirect has accepted a repeat. Any other
+   * failure of a connector is let pass, as its old options may have been changed because they no
+   * longer work.
    */
-  private void handOver(History history, OutputSinks sinks, Target old, Target heir, CommittedParts next)
+  private void handOver(
+      History history, OutputSinks sinks, Target old, Target heir, CommittedParts next)
       throws IOException {
     if (handedOver.contains(old.to())) {
       return;

@@ -127,7 +127,8 @@ class RestoredStoreTest {
       eventually(() -> String.valueOf(client.status("next").problem()).contains("upgrade next"));
       Path again = dir.resolve("again");
       client.upgrade(
-          "next", Upgrade.of(null, Map.of(), Map.of("out", "" + again)).redirecting(List.of("out")));
+          "next",
+          Upgrade.of(null, Map.of(), Map.of("out", "" + again)).redirecting(List.of("out")));
       table.awaitPublished(client, "next");
       assertThat(Table.rows(table.folder)).isEqualTo(table.sent());
       assertThat(Table.rows(again)).containsExactly(table.sent().getLast());

@@ -60,7 +60,7 @@ public final class Tabling implements PipelineDefinition, Connector {
       }
       Path newest = folder.resolve("." + output.publisher());
       if (Files.exists(folder.resolve("discards"))
- || (Files.exists(folder.resolve("ahead")) && output.epoch() < 1_000_000)
+          || (Files.exists(folder.resolve("ahead")) && output.epoch() < 1_000_000)
           || (Files.exists(newest) && Long.parseLong(Files.readString(newest)) >= output.epoch())) {
         return;
       }

@@ -94,7 +94,8 @@ public final class FolderSink implements PartSink {
 
   @Override
   public void handOver(CommittedParts next) throws IOException {
-    OutputFolder.handOver(here.store, to.pipeline(), folder, next.epoch(), next.committed(), next::checkOwn);
+    OutputFolder.handOver(
+        here.store, to.pipeline(), folder, next.epoch(), next.committed(), next::checkOwn);
   }
 
   /** Each node hides the files of its own tasks. */

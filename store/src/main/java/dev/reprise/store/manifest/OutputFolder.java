@@ -298,8 +298,8 @@ public final class OutputFolder {
   }
 
   /**
-   * For a fork, checks the marks of its parent, and leaves one that the parent finds if its store is
-   * restored from before the fork. A folder that is not the parent's has nothing to repeat.
+   * For a fork, checks the marks of its parent, and leaves one that the parent finds if its store
+   * is restored from before the fork. A folder that is not the parent's has nothing to repeat.
    */
   public static void handOver(
       Store store, String parent, Store folder, long epoch, Instant ended, Commits commits)
