@@ -13,6 +13,8 @@ The first two are the rule `EXPIRY`, which goes by the plan of the version that 
 
 A plan of release 0.2.0 has no lifetime even where state expired, so its first upgrade looks like one that adds expiry. A key is left as it is if its timer is exactly the sweep that the lifetime gives. One that has an earlier timer of its own is renewed, and so lives up to one lifetime longer.
 
+**A case that the fix missed** (`replay-of-an-added-expiry-erases-state`, found by a tester of the fixes, a model). `replay` with other code converted only the types of a bundle's state. It now changes its times as an upgrade would, for logs of this release. `ReplayedLifetimeTest` has it.
+
 **Test.** Four tests in `DormantKeysTest`. Each fails on 0.3.0. The case of 0.2.0 has no test of its own.
 
 **What was set aside.** Counting from the first real watermark needs that watermark in every later snapshot, or a visit to every key once it has come.

@@ -10,6 +10,8 @@ Scripts: `operators/spreading-swallows-late-records` and `operators/spreading-ca
 
 **Fix.** A new `NAME-hot` starts at its window's restored watermark. If the window reads a table, `NAME-hot` passes each record on, which is part of the rule `PANES`.
 
+**A bug of the fix** (`spread-table-reader-does-not-replay`, found by a tester of the fixes, a model). The shortcut for a pane that is in memory still added records up, so a `NAME-hot` with a pane from 0.3.0 did not replay. It now declines. Only the script covers that.
+
 **Test.** `StartingTimeTest.lateRecordsAreNotAddedUpJustAfterSpreadingBegins` and `HotKeysTest.anAggregateMayReadATable` fail on 0.3.0.
 
 **What was set aside.** Giving `NAME-hot` the tables adds ports to the plan, and a running pipeline that reads a table only in its result function would then not restart.

@@ -60,6 +60,11 @@ public final class ZoneHistory {
         : read(write(zone), writeEarlier(zone));
   }
 
+  /** A state's schema without the rules from before 1970, which older plans lack. */
+  public static @Nullable String withoutEarlier(@Nullable String state) {
+    return state == null ? null : state.replaceFirst(",\"" + EARLIER + "\":\"[^\"]*\"", "");
+  }
+
   /** Whether two versions could cut the time before 1970 otherwise. */
   public static boolean differBefore1970(Schema was, Schema is) {
     return !Objects.equals(was.getProp(EARLIER), is.getProp(EARLIER));

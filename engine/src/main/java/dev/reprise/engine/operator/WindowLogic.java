@@ -120,7 +120,8 @@ public final class WindowLogic<K, T, R> implements InPlaceLogic {
   public Outcome tryInPlace(Rows row, OpenValue value) {
     moveToPaneOf(row.time());
     int count = ((int) value.word(0) & 0xFF) >>> 1;
-    if (paneFirstEnd - 1 <= slot.watermark
+    if (passesAll
+        || paneFirstEnd - 1 <= slot.watermark
         || paneFirstEnd - 1 < value.wake()
         || count > MOST_INLINE_PANES
         || paneWord == -1) {

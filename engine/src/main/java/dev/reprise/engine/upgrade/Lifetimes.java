@@ -1,5 +1,7 @@
 package dev.reprise.engine.upgrade;
 
+import dev.reprise.capture.log.LogHeader;
+import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.operator.FieldsLogic;
@@ -41,6 +43,21 @@ public final class Lifetimes {
               + " Give its inputs an eventTime first, and add expireAfter once status shows a"
               + " watermark");
     }
+  }
+
+  /**
+   * What becomes of production's state when a log is replayed by other code. A plan of an earlier
+   * release may lack a lifetime that its code had, so that is not taken for a change.
+   */
+  public static @Nullable UnaryOperator<Cell> inReplay(
+      @Nullable UnaryOperator<Cell> types,
+      Plan.Operator recorded,
+      Plan.Operator is,
+      LogHeader log) {
+    return log.follows(Rule.EXPIRY)
+            && (Rule.EXPIRY.isIn(recorded.rules()) || of(recorded) != FOR_EVER)
+        ? around(types, recorded, is, log.watermark())
+        : types;
   }
 
   /** Adds to the upgrade of a key's {@code types}, which is null if they stay as they are. */

@@ -7,6 +7,7 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.codec.SameBytes;
 import dev.reprise.engine.graph.Logic;
+import dev.reprise.engine.graph.ZoneHistory;
 import dev.reprise.state.Cell;
 import dev.reprise.state.collection.TreeSchemas;
 import dev.reprise.state.collection.TreeUpgrade;
@@ -59,15 +60,16 @@ public final class StateUpgrade implements UnaryOperator<Cell> {
     if (was.kind() != is.kind()) {
       throw new IllegalArgumentException("it was a " + was.kind() + ", and is now a " + is.kind());
     }
-    if (Objects.equals(was.keySchema(), is.keySchema())
-        && Objects.equals(was.stateSchema(), is.stateSchema())) {
+    String stateWas = ZoneHistory.withoutEarlier(was.stateSchema());
+    String stateNow = ZoneHistory.withoutEarlier(is.stateSchema());
+    if (Objects.equals(was.keySchema(), is.keySchema()) && Objects.equals(stateWas, stateNow)) {
       return null;
     }
     if (!SameBytes.test(parse(was.keySchema()), parse(is.keySchema()))) {
       throw new IllegalArgumentException("the type of its key has changed");
     }
-    Schema before = parse(was.stateSchema());
-    Schema after = parse(is.stateSchema());
+    Schema before = parse(stateWas);
+    Schema after = parse(stateNow);
     var upgrade = new StateUpgrade(before, after, watermark);
     boolean same =
         upgrade.trees.keepsEntries()

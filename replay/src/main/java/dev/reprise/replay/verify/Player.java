@@ -17,6 +17,7 @@ import dev.reprise.engine.task.EventFailed;
 import dev.reprise.engine.task.KeyedTask;
 import dev.reprise.engine.task.SourceTask;
 import dev.reprise.engine.task.Task;
+import dev.reprise.engine.upgrade.Lifetimes;
 import dev.reprise.engine.upgrade.StartingState;
 import dev.reprise.engine.upgrade.StateUpgrade;
 import dev.reprise.replay.Answers;
@@ -60,6 +61,7 @@ public final class Player {
   private final RecordedDefaults defaults;
   private final ClassLoader loader;
   private final @Nullable StateUpgrade upgrade;
+  private final @Nullable UnaryOperator<Cell> onLoad;
   private final ByteWriter dueKey = new ByteWriter();
 
   /**
@@ -99,6 +101,7 @@ public final class Player {
               plan, plan.tasks(header.operator()).get(header.task()), header.hasOldRules());
       this.reformatted = OutputFormats.changed(opening.plan(), plan);
       this.upgrade = StateUpgrade.between(recorded, replay.operator(), header.watermark());
+      this.onLoad = Lifetimes.inReplay(upgrade, recorded, replay.operator(), header);
       this.task =
           recorded.kind() == Plan.Kind.SOURCE
               ? new SourceTask(dataflow, opening.plan(), header)
@@ -145,7 +148,7 @@ public final class Player {
     if (task instanceof KeyedTask keyed && keyed.tables().load(cell)) {
       return;
     }
-    state.put(upgrade == null ? cell : upgrade.apply(cell));
+    state.put(onLoad == null ? cell : onLoad.apply(cell));
   }
 
   /** What an upgrade does to the state that another player left, or null if it does nothing. */
