@@ -38,6 +38,8 @@ A model that tested the fix then found these, of which it had caused the first t
 | `pipe-in-a-folder-is-refused` | The lister refused what is no plain file. | It passes over that. |
 | `reused-name-and-a-crash-stop-the-pipeline` | After a rollback, a new file was held to the position of the deleted one whose name it had. | The note that it was opened at its start shows that the old one had gone. |
 | `unread-file-is-replaced-in-silence` | With nothing read, any file passed for the same. | The cursor notes the listed length, and a shorter file stops the pipeline. A longer one still passes, since a mended first line looks the same. |
+| `tasks-disagree-on-a-hard-link` | Each task took the name that it had listed first, so a file was read twice or not at all. The fix had caused the latter. | A task that could disagree fails, and the next attempt goes by the commit or by order. Links that keep coming faster than epochs keep it restarting. |
+| `empty-file-and-a-crash-stop-the-pipeline` | A note of an empty file was owed. | It is not, and the file is noted again once it has bytes. |
 | `hard-link-at-submission-doubles` | Both names were planned. | Only the first is. |
 | `lost-does-not-pass-a-truncated-file` | A bounded file that was cut before its position ignored `lost=`. | It ends there. |
 

@@ -145,6 +145,7 @@ final class FolderLedger {
   void beforeBarrier() throws IOException {
     lookNow();
     roundAtBarrier = round;
+    formerNames.barrier();
   }
 
   private void judge(FolderListing made) throws IOException {
@@ -234,25 +235,32 @@ final class FolderLedger {
     long now = System.currentTimeMillis();
     for (FollowedFile file : List.copyOf(open.values())) {
       if (!waitsFor(file.name) && !stays(file, recent)) {
-        file.gone = true;
-        open.remove(file.name);
-        gone.add(file.name);
-        seen.gone(file.name);
-        deleted.add(file.name, file.read, file.linesRead, now);
-        source.holdUps.remove(file.name);
-        source.ended();
+        retire(file, now);
       }
     }
     if (!started) {
       new OwedFiles(source, listing, open).check(seen.claim(owns));
     }
-    for (FollowedFile file : round == 1 ? open.values() : List.<FollowedFile>of()) {
+    formerNames.learn(listing);
+    for (FollowedFile file : round == 1 ? List.copyOf(open.values()) : List.<FollowedFile>of()) {
       // It may have been opened at a barrier, by a task that had never listed its former name.
-      if (file.read.offset() == 0 && file.listed != null) {
-        var _ = formerNames.check(file.name, file.listed, listing);
+      if (file.read.offset() == 0
+          && file.listed != null
+          && formerNames.check(file.name, file.listed, listing) != null) {
+        retire(file, now);
       }
     }
     deleted.listed(listing, name -> !before.containsKey(name));
+  }
+
+  private void retire(FollowedFile file, long nowMillis) {
+    file.gone = true;
+    open.remove(file.name);
+    gone.add(file.name);
+    seen.gone(file.name);
+    deleted.add(file.name, file.read, file.linesRead, nowMillis);
+    source.holdUps.remove(file.name);
+    source.ended();
   }
 
   private boolean stays(FollowedFile file, List<String> recent) throws IOException {
@@ -294,7 +302,6 @@ final class FolderLedger {
     admitted = true;
     notices.clear();
     notices.putAll(listing.unusable);
-    formerNames.learn(listing);
     List<String> names =
         listing.inputs.keySet().stream()
             .filter(it -> !open.containsKey(it) && owns.test(it))

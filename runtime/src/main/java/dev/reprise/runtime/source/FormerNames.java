@@ -18,12 +18,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class FormerNames {
   /** {@code committed} is null unless some of the file had been when the attempt began. */
-  private record Former(String name, @Nullable ReadSoFar committed) {}
+  private record Former(String name, @Nullable ReadSoFar committed, long barriersBefore) {}
+
+  /** Every task lists at each barrier, so after so many all have listed what this one had. */
+  private static final int BARRIERS_TO_AGREE = 3;
 
   private final FolderSource source;
   private final Predicate<String> owns;
   private final Function<String, @Nullable ReadSoFar> ownReading;
   private final Map<FileId, Former> byId = new HashMap<>();
+  private long barriers;
 
   FormerNames(
       FolderSource source,
@@ -38,18 +42,42 @@ final class FormerNames {
     if (file.offset() > 0 && !source.remote) {
       ReadSoFar read = ReadSoFar.of(file);
       if (read.traits().id().isKnown()) {
-        byId.put(read.traits().id(), new Former(file.name(), read));
+        byId.put(read.traits().id(), new Former(file.name(), read, 0));
       }
     }
   }
 
+  void barrier() {
+    barriers++;
+  }
+
+  /**
+   * Of two names that a task first lists together, it reads the first in order. One that had listed
+   * the other alone would disagree, so it fails, and in the next attempt all list them together.
+   */
+  private void checkAgreed(String name, Former former) throws IOException {
+    if (former.committed == null
+        && barriers - former.barriersBefore < BARRIERS_TO_AGREE
+        && name.compareTo(former.name) < 0
+        && owns.test(name) != owns.test(former.name)
+        && source.lister.areOneFile(name, former.name)) {
+      throw new IOException(
+          "%s in %s became another name of %s, which is new, so the tasks must start again to agree on which to read. If that is usual, leave one of the names out with files=PATTERN"
+              .formatted(name, source.folder.url(), former.name));
+    }
+  }
+
   /** Takes the files that are new. */
-  void learn(FolderListing listing) {
-    listing.inputs.forEach((name, entry) -> {
-      if (entry.id().isKnown()) {
-        byId.computeIfAbsent(entry.id(), _ -> new Former(name, null));
+  void learn(FolderListing listing) throws IOException {
+    for (var each : listing.inputs.entrySet()) {
+      FileId id = each.getValue().id();
+      if (id.isKnown()) {
+        Former former = byId.computeIfAbsent(id, _ -> new Former(each.getKey(), null, barriers));
+        if (!former.name.equals(each.getKey()) && stillHas(former, id, listing)) {
+          checkAgreed(each.getKey(), former);
+        }
       }
-    });
+    }
   }
 
   /**
@@ -83,7 +111,7 @@ final class FormerNames {
     listing.inputs.forEach((name, entry) -> {
       Former former = byId.get(entry.id());
       if (former != null && !stillHas(former, entry.id(), listing)) {
-        byId.put(entry.id(), new Former(name, null));
+        byId.put(entry.id(), new Former(name, null, barriers));
       }
     });
     byId.entrySet()

@@ -27,7 +27,9 @@ final class OwedFiles {
           && !source.lost.contains(name)
           && !listing.aliases.contains(name)) {
         for (ReadSoFar reached : each.getValue()) {
-          check(name, reached);
+          if (reached.offset() > 0 || !reached.all()) { // An empty file owes nothing.
+            check(name, reached);
+          }
         }
       }
     }

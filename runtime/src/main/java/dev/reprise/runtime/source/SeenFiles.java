@@ -43,8 +43,8 @@ public final class SeenFiles {
   private final Supplier<String> names;
   private final Map<String, List<ReadSoFar>> rolledBack = new HashMap<>();
 
-  /** The files that have a note in the open epoch, and whether it covers any of their bytes. */
-  private final Map<String, Boolean> noted = new HashMap<>();
+  /** The files that have a note in the open epoch, and the {@link #weight} of it. */
+  private final Map<String, Integer> noted = new HashMap<>();
 
   private final List<Sighting> unwritten = new ArrayList<>();
   private CompletableFuture<?> written = CompletableFuture.completedFuture(null);
@@ -62,7 +62,7 @@ public final class SeenFiles {
   public void recall(Store store, String pipeline, long attempt, long epoch) throws IOException {
     for (FileRead file : since(store, pipeline, attempt, epoch, input, folder)) {
       expect(file);
-      noted.merge(file.name(), file.offset() > 0, Boolean::logicalOr);
+      noted.merge(file.name(), weight(ReadSoFar.of(file)), Math::max);
     }
   }
 
@@ -120,11 +120,15 @@ public final class SeenFiles {
   }
 
   void saw(String file, ReadSoFar reached) {
-    Boolean hasBytes = noted.get(file);
-    if (hasBytes == null || (!hasBytes && reached.offset() > 0)) {
-      noted.put(file, reached.offset() > 0);
+    if (weight(reached) > noted.getOrDefault(file, -1)) {
+      noted.put(file, weight(reached));
       unwritten.add(new Sighting(file, reached.cursor()));
     }
+  }
+
+  /** A note says more once the file has bytes, and more again once it covers some. */
+  private static int weight(ReadSoFar reached) {
+    return reached.offset() > 0 ? 2 : reached.all() ? 0 : 1;
   }
 
   /** Another file may take its name. */

@@ -214,7 +214,7 @@ class FollowedFolderTest {
     Path file = Files.write(in.resolve("log-1"), lines(0, 3));
     Files.createSymbolicLink(in.resolve("current"), file.getFileName());
     Files.createSymbolicLink(in.resolve("all"), Path.of("."));
-    run.start(2).readAll().commit();
+    run.start(2).readAll().commit().commit().commit();
     assertThat(run.problem()).isEmpty();
     Files.createLink(in.resolve("hard"), file);
     assertThat(run.readAll().commit().committed).isEqualTo(lines(0, 3));
@@ -240,6 +240,28 @@ class FollowedFolderTest {
     assertThatThrownBy(run.start(1)::commit).hasMessageContaining("cut or replaced");
     run.url += "&lost=a";
     assertThat(run.start(1).readAll().commit().committed).isEqualTo(lines(20, 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void tasksThatListAHardLinkAtOtherTimesReadOneName(int early) throws IOException {
+    Path file = Files.write(in.resolve("b"), lines(0, 3));
+    run.start(2).tasks.get(early).look();
+    Files.createLink(in.resolve("a"), file);
+    assertThatThrownBy(run::readAll).hasMessageContaining("agree on which");
+    assertThat(run.start(2).readAll().commit().committed).isEqualTo(lines(0, 3));
+  }
+
+  @Test
+  void aFileThatCameAndWentBeforeARollbackIsOwedOnlyIfItHadBytes() throws IOException {
+    Path lock = Files.createFile(in.resolve("lock"));
+    Path log = Files.createFile(in.resolve("log"));
+    run.start(1).readAll();
+    Files.write(log, lines(0, 1));
+    run.tasks.getFirst().look();
+    Files.delete(lock);
+    Files.delete(log);
+    assertThatThrownBy(run.start(1)::commit).hasMessageContaining("lost=log ");
   }
 
   @Test
