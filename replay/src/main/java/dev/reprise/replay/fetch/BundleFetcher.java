@@ -16,7 +16,6 @@ import dev.reprise.replay.bundle.Frame;
 import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.replay.describe.Describer;
-import dev.reprise.replay.search.TypedKey;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.replay.stored.StoredTape;

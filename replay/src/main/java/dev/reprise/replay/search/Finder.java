@@ -13,6 +13,7 @@ import dev.reprise.replay.bundle.ItemCursor;
 import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.describe.CsvTrees;
 import dev.reprise.replay.describe.MessageTrees;
+import dev.reprise.replay.fetch.TypedKey;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.CommittedOutput;
 import dev.reprise.store.BackgroundRead;

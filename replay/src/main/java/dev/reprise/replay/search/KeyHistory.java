@@ -15,6 +15,7 @@ import dev.reprise.replay.bundle.Contents;
 import dev.reprise.replay.bundle.Event;
 import dev.reprise.replay.describe.Describer;
 import dev.reprise.replay.fetch.SliceFetch;
+import dev.reprise.replay.fetch.TypedKey;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.replay.stored.SliceReader;

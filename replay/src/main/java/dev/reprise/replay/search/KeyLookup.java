@@ -3,6 +3,7 @@ package dev.reprise.replay.search;
 import static java.util.stream.Collectors.toSet;
 
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.replay.fetch.TypedKey;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.stored.Capture;
 import dev.reprise.replay.stored.SliceReader;

@@ -9,6 +9,7 @@ import dev.reprise.engine.upgrade.StartingState;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.describe.Describer;
 import dev.reprise.replay.describe.Trees;
+import dev.reprise.replay.fetch.TypedKey;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.state.Cell;
 import dev.reprise.state.SnapshotReader;

@@ -1,4 +1,4 @@
-package dev.reprise.replay.search;
+package dev.reprise.replay.fetch;
 
 import static java.util.stream.Collectors.joining;
 
@@ -41,7 +41,7 @@ public record TypedKey(String text) {
   }
 
   /** The same, with those that stand for it where hot keys were added up by so many tasks. */
-  List<byte[]> in(Plan plan, Plan.Operator operator, Set<Integer> widths) {
+  public List<byte[]> in(Plan plan, Plan.Operator operator, Set<Integer> widths) {
     List<byte[]> keys = new ArrayList<>(in(operator));
     Plan.Operator window = spreadBy(plan, operator);
     for (byte[] own : window == null ? List.<byte[]>of() : in(window)) {
@@ -57,7 +57,7 @@ public record TypedKey(String text) {
   }
 
   /** The window whose hot keys an operator adds up, if that is what it does. */
-  static Plan.@Nullable Operator spreadBy(Plan plan, Plan.Operator adder) {
+  public static Plan.@Nullable Operator spreadBy(Plan plan, Plan.Operator adder) {
     return adder.kind() != Plan.Kind.WINDOW || !"\"bytes\"".equals(adder.keySchema())
         ? null
         : adder.ports().stream()
@@ -68,7 +68,7 @@ public record TypedKey(String text) {
   }
 
   /** Whether an operator is the one with a name, or adds up its hot keys. Null names them all. */
-  static boolean isNamed(@Nullable String name, Plan plan, Plan.Operator operator) {
+  public static boolean isNamed(@Nullable String name, Plan plan, Plan.Operator operator) {
     Plan.Operator window = spreadBy(plan, operator);
     return name == null
         || operator.name().equals(name)
@@ -79,7 +79,7 @@ public record TypedKey(String text) {
    * Refuses a key that no operator, or not the named one, can have in any of some plans, newest
    * last.
    */
-  void check(List<Plan> plans, @Nullable String operator) {
+  public void check(List<Plan> plans, @Nullable String operator) {
     Plan plan = having(plans, operator);
     if (plans.stream()
         .noneMatch(each ->
@@ -99,7 +99,7 @@ public record TypedKey(String text) {
   }
 
   /** The newest of some plans that has an operator. It refuses a name that none has. */
-  static Plan having(List<Plan> plans, @Nullable String operator) {
+  public static Plan having(List<Plan> plans, @Nullable String operator) {
     Plan plan =
         plans.reversed().stream()
             .filter(each -> each.operators().stream().anyMatch(it -> it.name().equals(operator)))
