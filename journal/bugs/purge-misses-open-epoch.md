@@ -13,7 +13,7 @@ This also covers `purge-misses-waiting-logs`, `purge-leaves-crash-of-stopped`, `
 | A held crash was deleted. | Only epochs were compared with holds. | Crashes are too. |
 | A range that ended in the future never returned. | Each repeat of the request took its own time as the end. | The client cuts the range once. |
 
-**Tests.** `StorageTest.aPurgeTakesTheOpenEpoch` and `aPurgeOfAStoppedPipelineTakesWhatItsLastAttemptLeftAndItsOldChanges`, and `UploadQueueTest.aCaptureThatLandsAfterItWasWithdrawnIsDeleted`. The last two rows have only their scripts.
+**Tests.** `StorageTest.aPurgeTakesTheOpenEpoch` and `aPurgeOfAStoppedPipelineTakesWhatItsLastAttemptLeftAndItsOldChanges`, and `UploadQueueTest.aCaptureThatLandsAfterItWasWithdrawnIsDeleted`. `LifecycleTest.aPurgeIsRefusedForACrashThatIsHeld` has the held crash. The last row has only its script.
 
 **What failed on the way.** We first had the purge wait for pending logs. `LateCaptureTest` showed that it then never answers while they are stuck. Aborting the upload is not enough, since a proxy may already hold the whole request.
 

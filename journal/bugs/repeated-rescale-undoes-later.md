@@ -8,8 +8,8 @@
 | `overtaken-stop-reports-success` | Any stop or resume that was overtaken counted as done. | It is refused unless the pipeline is as it asked. | The same |
 | `rescale-never-returns` | It waited for an attempt that unpublished output held back. | It answers with that problem, as an upgrade does. | `LifecycleTest.aRescaleAnswersWithTheProblemThatKeepsItFromStarting` |
 | `early-cancel-loses-jar` | No epochs passed for expired epochs. | The jar stays for the retention. | `LifecycleTest.aPipelineThatIsCancelledInItsFirstEpochKeepsItsJarForItsRetention` |
-| `damaged-manifest-blocks-drain` | A leader without a history never asked whether to hand over. | It does. | Its script |
-| `upgrade-refused-after-first-epoch` | No snapshots passed for collected ones. | The epoch says whether it was collected. | Its script |
+| `damaged-manifest-blocks-drain` | A leader without a history never asked whether to hand over. | It does. | `FailoverTest.aDamagedManifestStopsOnlyItsPipelineAndSaysSo` |
+| `upgrade-refused-after-first-epoch` | No snapshots passed for collected ones. | The epoch says whether it was collected. | `ForkTest.aForkFromTheFirstEpochCanBeUpgradedBeforeItCommits` |
 | `dead-letter-refused-for-old-pipeline` | Rules for new code were put to the same code. | They are asked only of a new jar or new parameters. | Its script |
 
 **What failed on the way.** Nothing.

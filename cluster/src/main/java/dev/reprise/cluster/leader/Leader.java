@@ -256,11 +256,18 @@ public final class Leader {
   private void load() {
     long begunAt = context.now();
     Store store = context.env.store();
+    long wall = context.env.wallMillis();
     writer.run(
-        () ->
-            Term.current(store).orElseThrow().number() > fence.term()
-                ? Optional.<History>empty()
-                : Optional.of(manifest.read()),
+        () -> {
+          if (Term.current(store).orElseThrow().number() > fence.term()) {
+            return Optional.<History>empty();
+          }
+          History read = manifest.read();
+          if (read.fence().term() > fence.term()) {
+            Term.reach(store, read.fence().term(), wall);
+          }
+          return Optional.of(read);
+        },
         read -> read.ifPresentOrElse(found -> adopt(found, begunAt), this::stop));
   }
 

@@ -44,6 +44,17 @@ public record Term(
     }
   }
 
+  /**
+   * Gives the controller a term beyond one that a manifest has, if the store has lost that, as when
+   * a backup copied its terms first. Otherwise no leader of its choosing could outrank that fence.
+   */
+  public static void reach(Store store, long number, long nowMillis) throws IOException {
+    Term newest = current(store).orElseThrow();
+    if (newest.number < number) {
+      new Term(number + 1, newest.controller, nowMillis).claim(store);
+    }
+  }
+
   /** Tries to create this term, and returns the newest, which may be a rival's or a later one. */
   public Term claim(Store store) throws IOException {
     store.create(

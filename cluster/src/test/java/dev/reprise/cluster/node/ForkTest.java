@@ -11,7 +11,9 @@ import dev.reprise.store.manifest.Layout;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,6 +81,27 @@ class ForkTest {
             () -> client.submit(cluster.job("second", cluster.jar(Counting.class), 1, 4, 1)))
         .withMessageContaining("already has output");
     assertThat(client.fork("words", "second", to(dir + "/other")).name()).isEqualTo("second");
+  }
+
+  @Test
+  void aForkFromTheFirstEpochCanBeUpgradedBeforeItCommits() throws Exception {
+    var quiet =
+        new Upgrade(
+            null,
+            Map.of(),
+            Map.of(),
+            Map.of("counts", dir + "/other"),
+            0,
+            Duration.ofHours(1),
+            it -> it,
+            List.of(),
+            1,
+            false,
+            List.of(),
+            List.of());
+    client.fork("words", "second", quiet);
+
+    assertThat(client.upgrade("second", to(dir + "/third")).epoch()).isOne();
   }
 
   private void refusesRepeating(String origin, String place) {

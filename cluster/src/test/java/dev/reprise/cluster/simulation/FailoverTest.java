@@ -271,6 +271,29 @@ class FailoverTest {
         .isInstanceOfSatisfying(
             Reply.Refused.class,
             refused -> assertThat(refused.why()).contains("summary-0000000099 is damaged"));
+
+    var overview = (Reply.Cluster) rig.world.call(new Request.Overview());
+    var drain = new Request.Drain(overview.leaders().get("p").address(), false);
+    assertThat(rig.world.call(drain)).isInstanceOf(Reply.Drained.class);
+  }
+
+  @Test
+  void aPipelineRunsOnAStoreWhoseTermsAreOlderThanItsManifest() {
+    var rig = new Rig(1, 1);
+    Ledger ledger = rig.start("p", 1);
+    for (int election = 0; election < 3; election++) {
+      rig.world.kill(rig.controller(), false);
+      rig.world.restart();
+      rig.timeToResume(ledger);
+    }
+    rig.world.kill(rig.controller(), false);
+    rig.time.run(10_000);
+    rig.world.shared.list("cluster/terms/", "").stream()
+        .skip(1)
+        .forEach(term -> rig.world.shared.delete(term.name()));
+    rig.world.restart();
+
+    assertThat(rig.timeToResume(ledger)).isLessThan(30_000);
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.reprise.cluster.protocol.Reply;
 import dev.reprise.cluster.protocol.Request;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Hold;
 import dev.reprise.store.manifest.Retention;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
@@ -168,5 +169,18 @@ class LifecycleTest {
     rig.time.run(50_000);
     assertThat(rig.world.shared.has(jar)).isTrue();
     rig.timeUntil(() -> !rig.world.shared.has(jar));
+  }
+
+  @Test
+  void aPurgeIsRefusedForACrashThatIsHeld() {
+    Ledger ledger = rig.start("p", 2);
+    rig.world.crashChance = 1;
+    rig.world.crashWithinMillis = 10;
+    rig.status(new Request.Rescale("p", 3));
+    rig.timeUntil(() -> ledger.history().crashes().size() == 4);
+    long at = ledger.history().crashes().getLast().timeMillis();
+    rig.status(new Request.Keep("p", new Hold(at, at, Long.MAX_VALUE)));
+
+    assertThat(refusal(new Request.Purge("p", at, at))).contains("the crash of attempt");
   }
 }
