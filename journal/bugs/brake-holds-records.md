@@ -12,8 +12,8 @@ could not start, so nothing could expire a capture.
 **Fix.** A leader whose commit is half an epoch late on a full store says so, through the controller, to all others. Every brake is overruled while any does.
 The probe and the claim delete pipelines' padding until they fit (`Padding`), which stores of 0.3.0 have too. A leader that can't put its padding back counts the store as full.
 
-**Tests.** `StorageTest.capturesAreNotKeptWhileRecordsWaitForTheirRoom` and `aClusterThatIsRestartedOnAFullStoreMakesRoom`.
+**Tests.** `StorageTest.capturesAreNotKeptWhileRecordsWaitForTheirRoom` and `aClusterThatIsRestartedOnAFullStoreMakesRoom`. Each fails with its fix taken out.
 
-**What failed on the way.** Nothing.
+**What failed on the way.** `StorageTest.aStoreThatIsFarTooFullGetsMoreRoomInTime` then failed, since a capture that slipped in during a later round passed for proof of room. That is mended in the brake.
 
 **Cost.** Where deleting brings no room, as on MinIO for five minutes, a pipeline that can't commit now costs every capture that is not held. The brief puts records first.

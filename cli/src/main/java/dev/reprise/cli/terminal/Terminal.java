@@ -7,6 +7,7 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 
@@ -30,9 +31,17 @@ public final class Terminal {
 
   private Terminal() {}
 
-  /** Sends whatever a pipeline's own code prints to standard error. */
+  /** Sends whatever a pipeline's own code prints to standard error, which that code can't close. */
   public static void claimStandardOutput() {
-    System.setOut(System.err);
+    var shared =
+        new PrintStream(System.err, true, System.err.charset()) {
+          @Override
+          public void close() {
+            flush();
+          }
+        };
+    System.setErr(shared);
+    System.setOut(shared);
   }
 
   public static PrintWriter writer() {
