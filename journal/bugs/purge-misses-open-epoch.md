@@ -16,5 +16,6 @@ This also covers `purge-misses-waiting-logs`, `purge-leaves-crash-of-stopped`, `
 **Tests.** `StorageTest.aPurgeTakesTheOpenEpoch` and `aPurgeOfAStoppedPipelineTakesWhatItsLastAttemptLeftAndItsOldChanges`, and `UploadQueueTest.aCaptureThatLandsAfterItWasWithdrawnIsDeleted`. `LifecycleTest.aPurgeIsRefusedForACrashThatIsHeld` has the held crash. The last row has only its script.
 
 **What failed on the way.** We first had the purge wait for pending logs. `LateCaptureTest` showed that it then never answers while they are stuck. Aborting the upload is not enough, since a proxy may already hold the whole request.
+We first cut the range by the client's clock. A tester of the fixes, a model, showed that a slow one then left records (`purge-stops-at-the-clients-clock`), so the controller's pulse counts too. That has only its script.
 
 **Cost.** A purge waits for one commit. A late log is in the store for a moment after the command returns, and a crash's text for 10 s or more, which readers of the old changes get.

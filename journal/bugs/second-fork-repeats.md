@@ -10,11 +10,12 @@ The other way round, a pipeline was refused its own earlier folder, and was not 
 **Cause.** The client knew only the places of the origin's retained versions, and compared them as text without their options.
 
 **Fix.** `OutputPlaces` resolves paths and lists of brokers, and reads the folders that the store has noted. A fork is compared with every pipeline that reads one of its inputs, which takes in all its relatives.
-Only those that ended before a cancelled origin did, in its own places, are let pass.
+Only those that ended before a cancelled origin's oldest epoch began, in its own places, are let pass.
 
 **Test.** `ForkTest`.
 
 **What failed on the way.** We first designed links between forks in the store. Those would miss every fork that 0.3.0 made.
+Our first fix took any pipeline that had ended before the origin for its ancestor. A tester of the fixes, a model, doubled output that way (`fork-repeats-a-fork-that-ended-first`).
 
 **What remains.** Two forks that are asked for within the same second can both pass. Two lists of brokers with none in common pass for two clusters.
 

@@ -5,6 +5,7 @@ import dev.reprise.cluster.protocol.Member;
 import dev.reprise.cluster.protocol.PipelineStatus;
 import dev.reprise.cluster.protocol.Reply;
 import dev.reprise.cluster.protocol.Request;
+import dev.reprise.cluster.protocol.Term;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.runtime.Planner;
@@ -54,6 +55,7 @@ import org.slf4j.LoggerFactory;
 public final class ClusterClient implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterClient.class);
   private static final long MAX_JAR_BYTES = 512 << 20;
+  private static final long PULSE_AGE_MILLIS = 2_000;
   private static final int UPGRADE_TRIES = 4;
   private static final int MAX_DEFAULT_PARALLELISM = 8;
 
@@ -308,8 +310,10 @@ public final class ClusterClient implements AutoCloseable {
     Job.checkName(name);
     deleteLeftovers(name);
     // A range that went on would take each new epoch too, for as long as the request is repeated.
-    long end =
-        Math.max(from.toEpochMilli(), Math.min(to.toEpochMilli(), System.currentTimeMillis()));
+    // This machine's clock may be slow, so the present is also taken from the controller's pulse.
+    long pulse = Term.current(store).map(Term::pulseMillis).orElse(0L);
+    long now = Math.max(System.currentTimeMillis(), pulse + PULSE_AGE_MILLIS);
+    long end = Math.max(from.toEpochMilli(), Math.min(to.toEpochMilli(), now));
     return ask(new Request.Purge(name, from.toEpochMilli(), end));
   }
 

@@ -305,11 +305,13 @@ final class Upgrader {
     List<OutputPlaces> writers = new ArrayList<>(carriesOn ? List.of() : List.of(own));
     writers.addAll(OutputPlaces.ofRelatives(store, job, own.pipeline()));
     for (OutputPlaces writer : writers) {
-      // The pipelines that the origin itself carried on from wrote only what came before.
+      // The pipelines that the origin itself carried on from had ended before it began.
       boolean earlier =
           carriesOn
               && writer.history().ended()
-              && writer.history().endMillis() <= history.endMillis();
+              && history.epochs().stream()
+                  .limit(1)
+                  .anyMatch(first -> writer.history().endMillis() <= first.startMillis());
       List<String> shared =
           job.outputs().entrySet().stream()
               .filter(it -> writer.mayInclude(it.getValue()))

@@ -53,6 +53,21 @@ class ForkTest {
   }
 
   @Test
+  void aForkThatEndedBeforeItsOriginIsNotTakenForAnAncestor() throws Exception {
+    client.stop("words");
+    var republishing =
+        new Upgrade(
+            null, Map.of(), Map.of(), Map.of(), 0, null, it -> it, List.of(), 0, true, List.of(),
+            List.of());
+    client.fork("words", "second", republishing);
+    eventually(() -> client.status("second").published() > 1);
+    client.cancel("second");
+    client.cancel("words");
+
+    refusesRepeating("words", null);
+  }
+
+  @Test
   void aPlaceIsKnownHoweverItIsSpeltAndWhicheverRelativeWritesThere() throws Exception {
     Path own = dir.resolve("out-words");
     refusesRepeating("words", own.toUri().toString());
