@@ -6,3 +6,5 @@
 - **Fix.** `Passages` packs a channel's passages into the slabs and the file that held only records. Each epoch keeps the hashes of its questions, and is read again only if it may have the one that is asked.
 - **Tests.** `PassagesTest` has the packing. No test of the project's own bounds the heap, so only the scripts show either bug.
 - **Cost.** Records between operators are copied once more, and a question takes four bytes for as long as the run lasts. Neither was measured.
+- **What is left.** `try-rereads-logs-for-each-lookup.sh` was run twice on the fix. Alone, the small heap took 16 s. With a build and two other scripts on its three cores, it missed its 120 s, at 3.7 of 4 million events.
+  An epoch's answers are still loaded whole, and again if they were dropped and a question is among them.
