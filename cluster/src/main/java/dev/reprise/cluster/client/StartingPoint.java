@@ -1,7 +1,7 @@
 package dev.reprise.cluster.client;
 
 import dev.reprise.cluster.protocol.Request;
-import dev.reprise.runtime.source.ReadSince;
+import dev.reprise.runtime.connect.ReadSince;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;

@@ -2,7 +2,7 @@ package dev.reprise.cluster.leader;
 
 import dev.reprise.cluster.protocol.Request;
 import dev.reprise.runtime.UpgradeCheck;
-import dev.reprise.runtime.source.ReadSince;
+import dev.reprise.runtime.connect.ReadSince;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;

@@ -15,15 +15,15 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** What one followed folder has given since some snapshots, as its later commits show it. */
-final class ReadInFolder {
-  final String input;
+public final class ReadInFolder {
+  public final String input;
   private final Set<String> atStart = new HashSet<>();
   private final Map<String, FileRead> owed = new TreeMap<>();
   private Map<String, FileRead> partitions = new HashMap<>();
   private Set<String> deleted = new HashSet<>();
 
   /** The snapshots here and below are this input's. */
-  ReadInFolder(String input, List<TaskSnapshot> start) {
+  public ReadInFolder(String input, List<TaskSnapshot> start) {
     this.input = input;
     for (TaskSnapshot task : start) {
       deleted(task).forEach(file -> deleted.add(place(file)));
@@ -39,7 +39,7 @@ final class ReadInFolder {
    *
    * @return the most records that its files can have given since the last one that was taken
    */
-  long take(List<TaskSnapshot> tasks) {
+  public long take(List<TaskSnapshot> tasks) {
     Map<String, FileRead> now = new HashMap<>();
     Set<String> gone = new HashSet<>();
     long records = 0;
@@ -66,6 +66,13 @@ final class ReadInFolder {
     return records;
   }
 
+  /** Whether a source has never run, and has no snapshot but one that says what it owes. */
+  static boolean isBeforeFirstEpoch(List<TaskSnapshot> restored) {
+    return restored.stream()
+        .allMatch(task ->
+            !task.readAgain().isEmpty() && task.positions().isEmpty() && task.deleted().isEmpty());
+  }
+
   private long growth(FileRead file) {
     FileRead before = partitions.get(file.name());
     return file.lines() - (before != null && continues(before, file) ? before.lines() : 0);
@@ -86,12 +93,12 @@ final class ReadInFolder {
   }
 
   /** Owes a file that was known to have more, even if none of that was read. */
-  void demand(FileRead file) {
+  public void demand(FileRead file) {
     owed.put(place(file), file);
   }
 
   /** Call it once the last commit has been taken. */
-  List<FileRead> owed() {
+  public List<FileRead> owed() {
     for (FileRead file : partitions.values()) {
       owe(file);
       if (!ReadSoFar.of(file).all()) {
@@ -102,7 +109,7 @@ final class ReadInFolder {
   }
 
   /** The names that are owed, and that the last commit no longer followed. */
-  Stream<String> goneNames() {
+  public Stream<String> goneNames() {
     return owed().stream().map(FileRead::name).filter(it -> !partitions.containsKey(it)).distinct();
   }
 
@@ -111,7 +118,7 @@ final class ReadInFolder {
   }
 
   /** Whether these snapshots have forgotten a file that may have gone after that earlier epoch. */
-  static boolean forgotSince(Epoch before, List<TaskSnapshot> tasks) {
+  public static boolean forgotSince(Epoch before, List<TaskSnapshot> tasks) {
     return tasks.stream()
         .map(TaskSnapshot::deleted)
         .anyMatch(files ->
@@ -132,7 +139,7 @@ final class ReadInFolder {
     return task.deleted().stream().filter(file -> !file.standsForForgotten());
   }
 
-  static Stream<FileRead> partitions(TaskSnapshot task) {
+  public static Stream<FileRead> partitions(TaskSnapshot task) {
     return task.positions().stream()
         .filter(at -> at.name() != null)
         .map(at ->

@@ -67,7 +67,7 @@ public final class SeenFiles {
   }
 
   /** What those notes say of one input. */
-  static List<FileRead> since(
+  public static List<FileRead> since(
       Store store, String pipeline, long attempt, long epoch, String input, String folder)
       throws IOException {
     List<FileRead> files = new ArrayList<>();

@@ -99,7 +99,7 @@ public final class SourceIntake {
     nextNumber = everyones = plan.size();
     Map<String, Position> saved = new TreeMap<>();
     // Once an unbounded source has run, a planned partition that has no position is gone.
-    if (bounded || ReadSince.isBeforeFirstEpoch(restored)) {
+    if (bounded || ReadInFolder.isBeforeFirstEpoch(restored)) {
       for (Plan.Partition each : plan) {
         saved.put(
             each.name(),

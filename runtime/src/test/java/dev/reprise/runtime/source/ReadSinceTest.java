@@ -3,6 +3,7 @@ package dev.reprise.runtime.source;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.reprise.runtime.connect.ReadSince;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.Fence;

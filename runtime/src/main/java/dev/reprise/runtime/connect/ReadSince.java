@@ -1,10 +1,10 @@
-package dev.reprise.runtime.source;
+package dev.reprise.runtime.connect;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Gatherers.windowFixed;
 
-import dev.reprise.runtime.connect.Connectors;
-import dev.reprise.runtime.connect.FolderUrl;
+import dev.reprise.runtime.source.ReadInFolder;
+import dev.reprise.runtime.source.SeenFiles;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Epoch;
@@ -115,13 +115,6 @@ public final class ReadSince {
         task.operator().equals(folder.input) && task.index() == 0
             ? task.withFiles(task.deleted(), owed)
             : task);
-  }
-
-  /** Whether a source has never run, and has no snapshot but one that says what it owes. */
-  static boolean isBeforeFirstEpoch(List<TaskSnapshot> restored) {
-    return restored.stream()
-        .allMatch(task ->
-            !task.readAgain().isEmpty() && task.positions().isEmpty() && task.deleted().isEmpty());
   }
 
   private static void scan(List<ReadInFolder> folders, long first, Store store, History history)
