@@ -387,7 +387,7 @@ class UpgradeTest {
                   ? left.join(right, ofMillis(-9), ofMillis(9))
                       .inner("op", Long.class, (_, _) -> 0L)
                   : left.connect(right)
-                      .inTimeOrder("late")
+                      .inTimeOrder(_ -> {})
                       .process("op", Long.class, Long.class, (_, _, _) -> {});
         };
   }

@@ -113,11 +113,22 @@ public final class UploadQueue implements AutoCloseable {
 
     private boolean slowBefore;
 
-    /** How long its state, output and commits may take before captures are aborted for them. */
+    /**
+     * How long its state, output and commits may be held up before captures are aborted for them.
+     */
     private final long patienceNanos;
 
     /** When its commit will be that late. It is null once that has been acted on. */
     private @Nullable Long lateAt;
+
+    private long barrierAt;
+
+    /** Its quickest commit, or 0. A distant store takes that long whatever captures do. */
+    private long quickestNanos;
+
+    private long allowedNanos() {
+      return quickestNanos + patienceNanos;
+    }
 
     private Session(String pipeline, long patienceNanos) {
       this.pipeline = pipeline;
@@ -134,7 +145,8 @@ public final class UploadQueue implements AutoCloseable {
       synchronized (UploadQueue.this) {
         slowBefore = slow;
         slow = false;
-        lateAt = System.nanoTime() + patienceNanos;
+        barrierAt = System.nanoTime();
+        lateAt = barrierAt + allowedNanos();
         if (!ended) {
           committing.add(this);
         }
@@ -145,6 +157,8 @@ public final class UploadQueue implements AutoCloseable {
     public void committed() {
       synchronized (UploadQueue.this) {
         if (committing.remove(this)) {
+          long took = System.nanoTime() - barrierAt;
+          quickestNanos = quickestNanos == 0 ? took : Math.min(quickestNanos, took);
           if (slow || slowBefore) {
             congestion.restartCaptures();
           }
@@ -238,7 +252,7 @@ public final class UploadQueue implements AutoCloseable {
 
   /** For a pipeline's state and output. */
   public Session open(String pipeline, Duration epoch) {
-    return new Session(pipeline, Math.max(Congestion.GRACE_NANOS / 2, epoch.toNanos() / 2));
+    return new Session(pipeline, Math.max(Congestion.GRACE_NANOS, epoch.toNanos() / 2));
   }
 
   /** Whether the store has just refused a write for lack of space. */
@@ -322,7 +336,7 @@ public final class UploadQueue implements AutoCloseable {
         Stream.concat(
                 committing.stream().filter(it -> it.lateAt != null && now - it.lateAt > 0),
                 Stream.concat(lane(CHECKPOINT).running.stream(), lane(OUTPUT).running.stream())
-                    .filter(it -> now - it.queuedAt > it.session.patienceNanos)
+                    .filter(it -> now - it.queuedAt > it.session.allowedNanos())
                     .map(it -> it.session))
             .toList();
     // A commit may be late for any reason, so it costs the node's captures only once.
