@@ -1,0 +1,507 @@
+# The last round
+
+This page is the state of the round, which is for correctness alone. **This is landing 1 of 4.** Every tester and fixer is a model. [bugs/](bugs) has each fix, and
+[faults/known](../faults/known) each open bug's case.
+
+## Where it stands
+
+| Scripts | Right | Open |
+|---|---|---|
+| Starred, class A | 95 | 0 |
+| Starred, class B | 6 | 0 |
+| Starred, class C | 14 | 1 |
+| Other A | 63 | 12 |
+| Other B | 5 | 9 |
+| Other C | 41 | 28 |
+| D | 31, and 1 with no verdict | 15 |
+| Found during this landing | 86 | 24 |
+
+These come from one run of all scripts on c2b7316d, 20 to 24 at a time on 21 cores. One commit of code followed, 4326b7b4, in `UploadQueue`.
+
+- The starred one that is open is `capture-delays-records`. It showed its bug in that run (10.6 s against a limit of 7.4), and was right on 4326b7b4 with cores to spare (4.7 s against 7.1).
+  `neighbour-aborts-every-log` was right only on 4326b7b4, which mends it.
+- `restore-skips-deleted-input` and `backup-of-a-running-store-cannot-run` pass only because the manual or a message now warns, so they count as open.
+- Three slow scripts that nobody tried to mend were left out of that run, and count as open: `fetch-quota-stops-the-output`, `slow-cache-disk-holds-commits` and `held-crash-is-pushed-out`.
+- `kept-test-does-not-compile` has a fix, but no test, and its script could not find the libraries that it needs.
+
+## Checks
+
+| Check | On | Result |
+|---|---|---|
+| The check of promises, seed 7301 | 1ac53281 | 15 of 19 scenarios held. `commands`, `pressure` and `endings` broke on known bugs. `operators` had three gaps after two kills, on saturated cores, and was not repeated. |
+| The same, seed 8412, with four new scenarios | 1ac53281 | 12 of 15 held. `commands` and `history` broke on known bugs, and `restored` on a fault of the checker. About 35 promises were not exercised. |
+| Its `files`, `objects`, `backlog` and `endings`, seed 1 | Earlier commits of this landing | The first three held. `endings` broke on `stop`, which is still open, and on a fork, since mended. |
+| Three testers for about an hour: the core, clients, the operator's tools | 1ac53281 | 10, 17 and 14 new bugs |
+| Six testers of the fixes, about half an hour each | As batches landed | 13, 7, 15, 13, 12 and 6 bugs. **Over 40 were caused by the fixes.** Of those, `sibling-in-a-shared-folder-bars-a-fork` is still open. |
+| Changed tests, read by two of those testers | Up to 2a61e798 | None weakened. Several had demanded a bug. |
+| The whole of `.ci/run`, on 16 cores, going on past failures | 7af1838f | 16 minutes. **Failed:** five tests of `cluster` on a null schema, and two modules over their size. Both were mended. |
+| `mvn -Dquick verify`, on 10 cores | About 2a61e798 | **Failed:** a new test of upgrades, and two cycles of packages. All were mended. |
+| `faults/run --rounds 2 --no-trace`, on 8 cores | 3fe409bd | Every promise held: 44 faults, 1,571 of 1,576 epochs listed, all identical. |
+| A short round on S3 | Before 9cb72dfa | **Broke `FEW_GAPS`**, through the new abort of uploads. It passed after that mend. |
+| `faults/run pressure throttled` | Before 4326b7b4; on it | **Missed**, 5.1 s against 4, on three cores that were also compiling, with no cause found. It passed on 4326b7b4 on 11 cores, with 3.1 s. |
+| `faults/run pressure full_directory full_s3`, at a lower rate | About 2422cd71 | Passed |
+| Nine starred scripts that stage races, twice more | 4326b7b4 | 18 of 18 right |
+| The lane of kernels, with kernels on | 35956362 | 6 of 6 right |
+| The generator | 6f415f77; about 728c5d87 | No difference in 200 pipelines. 33 seeds of `tools` and 45 of `crash` passed. Of 20 of `repair`, one showed a bug that is now mended, and four mixed two modes. |
+| `./reprise demo` | About 2a61e798 | Ran, through its killed node and its kept test |
+| 0.3.0 killed under load, and carried on | Several commits | Exactly once with identical audits, on a directory and on S3. A Kafka output carried on. Its bundles and 12 kept tests passed. Its calendar captures did not, until 33d61c28. |
+
+**Not run:** the whole of `faults/run`, six scenarios of `pressure`, `faults/kafka/run`, the check of promises on the mended code, and any benchmark. No cost of a fix has been measured.
+
+## What falls short of the round's rules
+
+- **Many tests were not seen to fail first.** That holds for the lanes of inputs and publishing, for most of commands and isolation, and for verdicts after the first batch. Their scripts
+  are the evidence that the bugs were there.
+- **Some fixes have only their script, and no test:** the slow listing, the hung read, `purge` into the future and by the client's clock, `dead-letter` on an old pipeline, `own-folder-refused`,
+  `namesake-on-another-server`, the upgrade of spread keys, `snapshot-error-hides-the-crash`, `neighbour-aborts-every-log`, and the heap of `try` and `keep`.
+- **These have had no tester,** and need one first: 3f386d9a, 09085a59, a96d3e7d, 116b9e2a, 5bfad034, 869508fe, and every mend of a tester's find from 20f68a6a and ea67b52b on. Those
+  include `DiscardProbe`, the fourth design of copies (297c5f37), and the lateness of commits (4326b7b4).
+- **Known issues marked "no case"** have no expected failure yet. They are the console's steps, and limits that fixers saw in their own work.
+- Most scripts that stage a race ran twice, and not three times.
+- The fix for idleness costs a promise: an idle operator's open window now holds later ones back, where 0.3.0 dropped its results as late. It is listed as open.
+- The samples of this release are still to be recorded, after the last change of a rule.
+
+## Leads
+
+- `upgrade --redirect` from one hung sink to another, with a full backlog, had not returned after 590 s. It was seen once.
+- The watchdog can die of a `BootstrapMethodError` around an `OutOfMemoryError`. A lookup's exception whose `getMessage` throws may show no problem.
+- Clock timers were once dated 1970 after an input that had ended under 0.3.0. Generator seed 9477 differs from the model on both releases, and `keep` refuses seed 9126.
+- A capture of 0.3.0 whose code changed a table's `byte[]` diverged. That is probably the old sharing itself, but nobody confirmed it.
+- A `.zst` file of no bytes now stops a job. Nested Protobuf indexes may be off after `map` fields. `audit` says "identical" when the newest epoch's state is missing.
+- A stale copy beneath the store's own mount, a 0.3.0 store that has been full for 15 minutes, and file systems with no time of birth are untried.
+
+## Each bug
+
+| Lane | Class | Script | State |
+|---|---|---|---|
+| Kernels | A starred | `kernels/new-key-corrupts-batch.sh` | right: [journal](bugs/new-key-corrupts-batch.md) |
+| Kernels | A starred | `kernels/new-key-crashes-node.sh` | right: [journal](bugs/new-key-corrupts-batch.md) |
+| Kernels | A starred | `kernels/kernel-skips-a-guard.sh` | right: [journal](bugs/new-key-corrupts-batch.md) |
+| Kernels | A starred | `kernels/nullable-key-corrupts-rows.sh` | right: [journal](bugs/nullable-key-corrupts-rows.md) |
+| Kernels | C | `kernels/wide-record-overflows-translator.sh` | right: [journal](bugs/wide-record-overflows-translator.md) |
+| Kernels | C | `kernels/shared-types-stall-translator.sh` | right: [journal](bugs/wide-record-overflows-translator.md) |
+| Publishing | A starred | `known/store-mount-drops.sh` | right: [journal](bugs/store-mount-drops.md) |
+| Publishing | A starred | `promises/s3-server-crash-loses-file.sh` | right: [journal](bugs/s3-server-crash-loses-file.md) |
+| Publishing | A starred | `known/s3-abort-loses-file.sh` | right: [journal](bugs/s3-server-crash-loses-file.md) |
+| Publishing | A starred | `promises/dropped-mount-gets-files.sh` | right: [journal](bugs/dropped-mount-gets-files.md) |
+| Publishing | A starred | `restores/bare-mount-point-gets-first-files.sh` | right: [journal](bugs/dropped-mount-gets-files.md) |
+| Publishing | A starred | `restores/bare-mount-point-after-old-release.sh` | right: [journal](bugs/dropped-mount-gets-files.md) |
+| Publishing | B starred | `guards/output-link-deletes-elsewhere.sh` | right: [journal](bugs/output-link-deletes-elsewhere.md) |
+| Publishing | A starred | `connectors/kafka-key-order-across-routes.sh` | right: [journal](bugs/kafka-key-order-across-routes.md) |
+| Publishing | A starred | `brokers/at-least-once-overtakes-waiting-epochs.sh` | right: [journal](bugs/at-least-once-overtakes-waiting-epochs.md) |
+| Publishing | A starred | `brokers/fork-overtakes-waiting-epochs.sh` | right: [journal](bugs/at-least-once-overtakes-waiting-epochs.md) |
+| Publishing | A starred | `brokers/refused-record-floods-the-topic.sh` | right: [journal](bugs/refused-record-floods-the-topic.md) |
+| Publishing | A | `clients/sink-failure-is-caught-by-the-code.sh` | right: [journal](bugs/sink-failure-is-caught-by-the-code.md) |
+| Publishing | A | `clients/kafka-failure-blames-a-good-record.sh` | right: [journal](bugs/sink-failure-is-caught-by-the-code.md) |
+| Publishing | A | `clients/sink-takes-the-events-random-values.sh` | right: [journal](bugs/sink-failure-is-caught-by-the-code.md) |
+| Publishing | A | `clients/redirect-to-a-folder-drops-tombstones.sh` | right: [journal](bugs/redirect-to-a-folder-drops-tombstones.md) |
+| Publishing | A | `clients/lost-marker-with-a-fast-clock-doubles.sh` | right: [journal](bugs/lost-marker-with-a-fast-clock-doubles.md) |
+| Publishing | A | `services/late-call-empties-overwritten-output.sh` | right: [journal](bugs/late-call-empties-overwritten-output.md) |
+| Publishing | A | `services/empty-listing-page-loses-files.sh` | right: [journal](bugs/empty-listing-page-loses-files.md) |
+| Publishing | A | `known/edited-output-tears-capture.sh` | right: [journal](bugs/edited-output-tears-capture.md) |
+| Publishing | A | `protocol/renamed-folder-sweeps-namesake.sh` | right: [journal](bugs/renamed-folder-sweeps-namesake.md) |
+| Publishing | C | `protocol/full-folder-never-recovers.sh` | right: [journal](bugs/full-folder-never-recovers.md) |
+| Publishing | C | `protocol/sink-error-leaks-jars.sh` | right, with no file that names it |
+| Publishing | C | `protocol/redirect-hangs-on-blocked-sink.sh` | right: [journal](bugs/redirect-hangs-on-blocked-sink.md) |
+| Publishing | C | `services/at-least-once-is-no-way-out.sh` | right: [journal](bugs/redirect-hangs-on-blocked-sink.md) |
+| Publishing | C | `kernels/long-decimal-blocks-avro-output.sh` | open: [case](../faults/known/kernels/long-decimal-blocks-avro-output.sh) |
+| Publishing | C | `brokers/produce-quota-aborts-every-transaction.sh` | right: [journal](bugs/produce-quota-aborts-every-transaction.md) |
+| Publishing | C | `brokers/fetch-quota-stops-the-output.sh` | open: [case](../faults/known/brokers/fetch-quota-stops-the-output.sh) |
+| Publishing | C | `protocol/stalled-folder-stops-neighbour.sh` | right: [journal](bugs/stalled-folder-stops-neighbour.md) |
+| Publishing | C | `services/five-parts-at-once-hang.sh` | right: [journal](bugs/stalled-folder-stops-neighbour.md) |
+| Publishing | C | `services/only-first-address-is-tried.sh` | right: [journal](bugs/only-first-address-is-tried.md) |
+| Backups | A starred | `admin/node-on-a-backup-joins-production.sh` | right: [journal](bugs/node-on-a-backup-joins-production.md) |
+| Backups | A starred | `admin/command-on-a-backup-hits-production.sh` | right: [journal](bugs/node-on-a-backup-joins-production.md) |
+| Backups | A starred | `core/old-cache-gives-wrong-state.sh` | right: [journal](bugs/old-cache-gives-wrong-state.md) |
+| Backups | A starred | `core/new-store-gets-old-state.sh` | right: [journal](bugs/old-cache-gives-wrong-state.md) |
+| Backups | A starred | `protocol/quiet-restore-goes-unnoticed.sh` | right: [journal](bugs/quiet-restore-goes-unnoticed.md) |
+| Backups | A starred | `known/own-sink-after-restore.sh` | right: [journal](bugs/quiet-restore-goes-unnoticed.md) |
+| Backups | A starred | `admin/restore-misses-what-a-fork-published.sh` | right: [journal](bugs/quiet-restore-goes-unnoticed.md) |
+| Backups | A starred | `admin/restore-overwrites-renamed-output.sh` | right: [journal](bugs/quiet-restore-goes-unnoticed.md) |
+| Backups | A starred | `admin/restore-passes-marks-of-old-release.sh` | right: [journal](bugs/quiet-restore-goes-unnoticed.md) |
+| Backups | A starred | `brokers/restore-repeats-in-kafka.sh` | right: [journal](bugs/quiet-restore-goes-unnoticed.md) |
+| Backups | A | `restores/leader-lives-through-a-restore.sh` | right: [journal](bugs/leader-lives-through-a-restore.md) |
+| Backups | A | `restores/restore-skips-deleted-input.sh` | open: [case](../faults/known/restores/restore-skips-deleted-input.sh) |
+| Backups | A | `restores/repair-from-before-a-restore-is-taken.sh` | right: [journal](bugs/repair-from-before-a-restore-is-taken.md) |
+| Backups | A | `restores/old-release-deletes-unshown-files.sh` | right: [journal](bugs/node-on-a-backup-joins-production.md) |
+| Backups | A | `restores/refused-node-locks-out-old-release.sh` | right: [journal](bugs/node-on-a-backup-joins-production.md) |
+| Backups | C | `admin/backup-of-a-running-store-cannot-run.sh` | open: [case](../faults/known/admin/backup-of-a-running-store-cannot-run.sh) |
+| Backups | C | `restores/backup-across-elections-never-runs.sh` | right: [journal](bugs/backup-across-elections-never-runs.md) |
+| Backups | C | `admin/output-beside-spread-store-blocks-it.sh` | right: [journal](bugs/output-beside-spread-store-blocks-it.md) |
+| Backups | C | `admin/longer-list-of-servers-starts-empty.sh` | right: [journal](bugs/output-beside-spread-store-blocks-it.md) |
+| Backups | D | `admin/moved-cluster-folder-starts-empty.sh` | right: [journal](bugs/moved-cluster-folder-starts-empty.md) |
+| Inputs | A starred | `connectors/renamed-file-doubles.sh` | right: [journal](bugs/renamed-file-doubles.md) |
+| Inputs | A starred | `connectors/deleted-with-unread-lines.sh` | right: [journal](bugs/renamed-file-doubles.md) |
+| Inputs | A starred | `connectors/rotated-away-loses-tail.sh` | right: [journal](bugs/renamed-file-doubles.md) |
+| Inputs | A starred | `promises/renamed-back-stays-stuck.sh` | right: [journal](bugs/renamed-file-doubles.md) |
+| Inputs | A starred | `connectors/equal-files-look-renamed.sh` | right: [journal](bugs/renamed-file-doubles.md) |
+| Inputs | A starred | `connectors/restart-without-mount-doubles.sh` | right: [journal](bugs/restart-without-mount-doubles.md) |
+| Inputs | A starred | `connectors/forgets-before-500-files.sh` | right: [journal](bugs/restart-without-mount-doubles.md) |
+| Inputs | A starred | `known/old-files-return.sh` | right: [journal](bugs/restart-without-mount-doubles.md) |
+| Inputs | A starred | `services/open-transaction-cuts-bounded-input.sh` | right: [journal](bugs/open-transaction-cuts-bounded-input.md) |
+| Inputs | A starred | `services/start-time-reads-earlier-records.sh` | right: [journal](bugs/open-transaction-cuts-bounded-input.md) |
+| Inputs | A starred | `protocol/last-commit-never-reaches-group.sh` | right: [journal](bugs/open-transaction-cuts-bounded-input.md) |
+| Inputs | A starred | `connectors/cut-zstd-finishes.sh` | right: [journal](bugs/cut-zstd-finishes.md) |
+| Inputs | A starred | `connectors/mended-file-loses-its-end.sh` | right: [journal](bugs/cut-zstd-finishes.md) |
+| Inputs | A starred | `connectors/s3-last-line-never-read.sh` | right: [journal](bugs/renamed-file-doubles.md) |
+| Inputs | A starred | `guards/latin-1-folder-is-skipped.sh` | right: [journal](bugs/cut-zstd-finishes.md) |
+| Inputs | A starred | `connectors/double-star-skips-top-files.sh` | right: [journal](bugs/cut-zstd-finishes.md) |
+| Inputs | A starred | `clients/csv-stray-quote-hides-the-rest.sh` | right: [journal](bugs/cut-zstd-finishes.md) |
+| Inputs | A | `clients/deposed-broker-closes-windows.sh` | right: [journal](bugs/open-transaction-cuts-bounded-input.md) |
+| Inputs | A | `clients/fork-overwrites-the-group.sh` | right: [journal](bugs/first-epoch-skips-deleted-files.md) |
+| Inputs | A | `clients/start-group-ignores-pending-offsets.sh` | right: [journal](bugs/open-transaction-cuts-bounded-input.md) |
+| Inputs | A | `known/slow-copy-doubles.sh` | right: [journal](bugs/restart-without-mount-doubles.md) |
+| Inputs | A | `known/reused-name-skips-lines.sh` | right: [journal](bugs/restart-without-mount-doubles.md) |
+| Inputs | A | `connectors/first-epoch-skips-deleted-files.sh` | right: [journal](bugs/first-epoch-skips-deleted-files.md) |
+| Inputs | A | `protocol/first-epoch-skips-deleted-input.sh` | right: [journal](bugs/first-epoch-skips-deleted-files.md) |
+| Inputs | A | `admin/step-back-skips-file-read-by-old-release.sh` | right: [journal](bugs/first-epoch-skips-deleted-files.md) |
+| Inputs | A | `release/damaged-gzip-is-published.sh` | right: [journal](bugs/cut-zstd-finishes.md) |
+| Inputs | A | `connectors/link-to-sibling-doubles.sh` | right: [journal](bugs/renamed-file-doubles.md) |
+| Inputs | A | `guards/input-link-reads-the-secret.sh` | right: [journal](bugs/many-compressed-files.md) |
+| Inputs | A | `services/unclean-election-before-first-record.sh` | right: [journal](bugs/open-transaction-cuts-bounded-input.md) |
+| Inputs | A | `services/compacted-topic-looks-truncated.sh` | right: [journal](bugs/open-transaction-cuts-bounded-input.md) |
+| Inputs | A | `services/deposed-leader-is-believed.sh` | right: [journal](bugs/open-transaction-cuts-bounded-input.md) |
+| Inputs | C | `connectors/many-compressed-files.sh` | right: [journal](bugs/many-compressed-files.md) |
+| Inputs | C | `stress/archive-of-compressed-files.sh` | right: [journal](bugs/many-compressed-files.md) |
+| Inputs | C | `connectors/growing-gzip-never-ends.sh` | right: [journal](bugs/many-compressed-files.md) |
+| Inputs | C | `release/long-line-in-gzip-has-no-way-past.sh` | right: [journal](bugs/many-compressed-files.md) |
+| Inputs | C | `known/oversized-record-has-no-way-past.sh` | right: [journal](bugs/many-compressed-files.md) |
+| Inputs | C | `connectors/files-option-keeps-stray-file.sh` | right: [journal](bugs/many-compressed-files.md) |
+| Inputs | C | `connectors/hidden-link-stops-input.sh` | right: [journal](bugs/many-compressed-files.md) |
+| Inputs | C | `guards/latin-1-file-name-stops-input.sh` | right: [journal](bugs/cut-zstd-finishes.md) |
+| Inputs | C | `services/doubled-slash-in-a-key.sh` | right: [journal](bugs/many-compressed-files.md) |
+| Inputs | C | `connectors/long-fetch-wait-never-idle.sh` | right: [journal](bugs/open-transaction-cuts-bounded-input.md) |
+| Inputs | C | `connectors/following-nothing-is-silent.sh` | right: [journal](bugs/many-compressed-files.md) |
+| Inputs | C | `connectors/offline-partition-is-silent.sh` | right: [journal](bugs/open-transaction-cuts-bounded-input.md) |
+| Inputs | C | `clients/passed-over-messages-hold-windows.sh` | right: [journal](bugs/quiet-partition-starves-a-busy-one.md) |
+| Inputs | C | `clients/bounded-source-with-a-gone-partition.sh` | right: [journal](bugs/many-compressed-files.md) |
+| Inputs | C | `core/ended-source-sleeps-through-barrier.sh` | right: [journal](bugs/many-compressed-files.md) |
+| Inputs | D | `admin/corrected-input-demands-old-files.sh` | right: [journal](bugs/many-compressed-files.md) |
+| Inputs | D | `clients/request-timeout-is-refused.sh` | right: [journal](bugs/open-transaction-cuts-bounded-input.md) |
+| Time | C starred | `operators/restart-deadlocks-on-a-backlog.sh` | right: [journal](bugs/restart-deadlocks-on-a-backlog.md) |
+| Time | C starred | `protocol/first-batches-deadlock.sh` | right: [journal](bugs/restart-deadlocks-on-a-backlog.md) |
+| Time | C starred | `operators/table-from-same-input-hangs.sh` | right: [journal](bugs/restart-deadlocks-on-a-backlog.md) |
+| Time | A starred | `operators/timers-missed-after-idle.sh` | right: [journal](bugs/timers-missed-after-idle.md) |
+| Time | A starred | `operators/idle-operator-loses-its-windows.sh` | right: [journal](bugs/timers-missed-after-idle.md) |
+| Time | A starred | `operators/slow-task-stays-idle.sh` | right: [journal](bugs/timers-missed-after-idle.md) |
+| Time | A starred | `operators/slow-consumer-ends-the-grace.sh` | right: [journal](bugs/timers-missed-after-idle.md) |
+| Time | A starred | `load/timers-missed-after-restart.sh` | right: [journal](bugs/restart-deadlocks-on-a-backlog.md) |
+| Time | A starred | `timers/slow-listing-outlasts-the-grace.sh` | right: [journal](bugs/timers-missed-after-idle.md) |
+| Time | A starred | `operators/timers-see-the-end-early.sh` | right: [journal](bugs/timers-see-the-end-early.md) |
+| Time | A starred | `operators/expiry-runs-time-on-at-the-end.sh` | right: [journal](bugs/timers-see-the-end-early.md) |
+| Time | A starred | `operators/clock-timer-finds-state-expired.sh` | right: [journal](bugs/end-of-input-drops-a-clock-timer.md) |
+| Time | A starred | `operators/clock-timers-late-at-the-end.sh` | right: [journal](bugs/end-of-input-drops-a-clock-timer.md) |
+| Time | A starred | `known/clock-timers-dropped.sh` | right: [journal](bugs/end-of-input-drops-a-clock-timer.md) |
+| Time | A starred | `load/restart-shows-timers-the-end-early.sh` | right: [journal](bugs/timers-see-the-end-early.md) |
+| Time | A starred | `load/table-shows-timers-the-end-early.sh` | right: [journal](bugs/timers-see-the-end-early.md) |
+| Time | A starred | `load/end-of-input-drops-a-clock-timer.sh` | right: [journal](bugs/end-of-input-drops-a-clock-timer.md) |
+| Time | A starred | `load/record-overtakes-due-clock-timer.sh` | right: [journal](bugs/end-of-input-drops-a-clock-timer.md) |
+| Time | A starred | `load/clock-stands-still-in-a-batch.sh` | right: [journal](bugs/clock-stands-still-in-a-batch.md) |
+| Time | A starred | `timers/early-clock-timer-falls-in-1970.sh` | right: [journal](bugs/end-of-input-drops-a-clock-timer.md) |
+| Time | A starred | `timers/early-clock-timer-loses-its-state.sh` | right: [journal](bugs/end-of-input-drops-a-clock-timer.md) |
+| Time | A | `operators/record-overtakes-due-timers.sh` | right: [journal](bugs/record-overtakes-due-timers.md) |
+| Time | A | `known/watermark-depends-on-speed.sh` | right: [journal](bugs/watermark-depends-on-speed.md) |
+| Time | A | `operators/double-sums-depend-on-speed.sh` | right: [journal](bugs/double-sums-depend-on-speed.md) |
+| Time | A | `operators/spreading-swallows-late-records.sh` | right: [journal](bugs/spreading-swallows-late-records.md) |
+| Time | A | `operators/spreading-cannot-read-a-table.sh` | right: [journal](bugs/spreading-swallows-late-records.md) |
+| Time | A | `known/near-future-record.sh` | right: [journal](bugs/near-future-record.md) |
+| Time | A | `timers/own-timer-overtakes-earlier-timer.sh` | right: [journal](bugs/own-timer-overtakes-earlier-timer.md) |
+| Time | A | `operators/calendar-before-1970.sh` | right: [journal](bugs/calendar-before-1970.md) |
+| Time | C | `operators/bounded-input-waits-for-a-live-one.sh` | right: [journal](bugs/bounded-input-waits-for-a-live-one.md) |
+| Time | C | `operators/many-short-timer-series-fail.sh` | right: [journal](bugs/many-short-timer-series-fail.md) |
+| Time | C | `load/one-keys-timers-hold-the-epoch.sh` | open: [case](../faults/known/load/one-keys-timers-hold-the-epoch.sh) |
+| State | A starred | `operators/adding-expiry-erases-state.sh` | right: [journal](bugs/adding-expiry-erases-state.md) |
+| State | A starred | `operators/timing-an-input-erases-state.sh` | right: [journal](bugs/adding-expiry-erases-state.md) |
+| State | A starred | `operators/expired-state-comes-back.sh` | right: [journal](bugs/adding-expiry-erases-state.md) |
+| State | A starred | `timers/untimed-input-loses-its-state.sh` | right: [journal](bugs/adding-expiry-erases-state.md) |
+| State | A starred | `kernels/class-state-never-expires.sh` | right: [journal](bugs/class-state-never-expires.md) |
+| State | A starred | `operators/reading-prolongs-plain-state.sh` | right: [journal](bugs/class-state-never-expires.md) |
+| State | A starred | `kernels/join-shares-one-object.sh` | right: [journal](bugs/fork-shares-one-object.md) |
+| State | A starred | `kernels/fork-shares-one-object.sh` | right: [journal](bugs/fork-shares-one-object.md) |
+| State | A starred | `operators/join-shares-plain-object.sh` | right: [journal](bugs/fork-shares-one-object.md) |
+| State | A starred | `operators/map-changes-a-shared-object.sh` | right: [journal](bugs/fork-shares-one-object.md) |
+| State | A starred | `kernels/session-result-changes-total.sh` | right: [journal](bugs/fork-shares-one-object.md) |
+| State | C starred | `load/lookup-beside-timer-hangs-task.sh` | right: [journal](bugs/lookup-beside-timer-hangs-task.md) |
+| State | C starred | `load/lookup-keeps-a-list-on-the-heap.sh` | right: [journal](bugs/lookup-beside-timer-hangs-task.md) |
+| State | C starred | `load/lookup-keeps-output-on-the-heap.sh` | right: [journal](bugs/lookup-beside-timer-hangs-task.md) |
+| State | C starred | `load/lookup-fetches-cold-keys-singly.sh` | right: [journal](bugs/lookup-beside-timer-hangs-task.md) |
+| State | C | `operators/large-cold-values-fill-the-heap.sh` | open: [case](../faults/known/operators/large-cold-values-fill-the-heap.sh) |
+| State | C | `core/merging-large-values-fills-the-heap.sh` | open: [case](../faults/known/core/merging-large-values-fills-the-heap.sh) |
+| State | C | `core/routes-keep-their-largest-record.sh` | open: [case](../faults/known/core/routes-keep-their-largest-record.sh) |
+| State | C | `known/colliding-keys.sh` | open: [case](../faults/known/admitted/colliding-keys.sh) |
+| State | D | `core/slow-cache-disk-holds-commits.sh` | open: [case](../faults/known/core/slow-cache-disk-holds-commits.sh) |
+| Values | A | `kernels/priority-queue-becomes-a-list.sh` | open: [case](../faults/known/kernels/priority-queue-becomes-a-list.sh) |
+| Values | A | `connectors/protobuf-package-named-message.sh` | right: [journal](bugs/protobuf-other-type-is-read.md) |
+| Values | A | `connectors/protobuf-other-type-is-read.sh` | right: [journal](bugs/protobuf-other-type-is-read.md) |
+| Values | A | `connectors/protobuf-other-package-is-read.sh` | right: [journal](bugs/protobuf-other-type-is-read.md) |
+| Values | A | `connectors/avro-other-branch-is-read.sh` | right: [journal](bugs/protobuf-other-type-is-read.md) |
+| Values | A | `connectors/avro-alias-reads-null.sh` | right: [journal](bugs/avro-alias-reads-null.md) |
+| Values | A | `known/avro-alias-reads-null.sh` | right: [journal](bugs/avro-alias-reads-null.md) |
+| Values | A | `known/class-defaults-become-null.sh` | open: [case](../faults/known/admitted/class-defaults-become-null.sh) |
+| Values | A | `known/wrapper-shares-a-name.sh` | open: [case](../faults/known/admitted/wrapper-shares-a-name.sh) |
+| Values | A | `clients/avro-java-name-beats-json-name.sh` | right: [journal](bugs/avro-alias-reads-null.md) |
+| Values | A | `known/protobuf-loses-values.sh` | open: [case](../faults/known/admitted/protobuf-loses-values.sh) |
+| Values | A | `services/registry-bytes-gain-a-length.sh` | right: [journal](bugs/avro-long-is-rounded.md) |
+| Values | A | `connectors/two-digit-year.sh` | open: [case](../faults/known/connectors/two-digit-year.sh) |
+| Values | A | `guards/csv-output-is-not-utf-8.sh` | open: [case](../faults/known/guards/csv-output-is-not-utf-8.sh) |
+| Values | A | `clients/avro-millis-taken-for-micros.sh` | right: [journal](bugs/avro-long-is-rounded.md) |
+| Values | A | `clients/avro-long-is-rounded.sh` | right: [journal](bugs/avro-long-is-rounded.md) |
+| Values | A | `clients/text-message-loses-bytes.sh` | open: [case](../faults/known/clients/text-message-loses-bytes.sh) |
+| Values | C | `kernels/set-of-plain-class-crashes.sh` | open: [case](../faults/known/kernels/set-of-plain-class-crashes.sh) |
+| Values | C | `kernels/avro-enum-keyword.sh` | open: [case](../faults/known/kernels/avro-enum-keyword.sh) |
+| Values | C | `clients/csv-message-with-its-line-end.sh` | open: [case](../faults/known/clients/csv-message-with-its-line-end.sh) |
+| Values | C | `clients/text-message-with-a-line-feed.sh` | open: [case](../faults/known/clients/text-message-with-a-line-feed.sh) |
+| Values | C | `clients/registry-reference-at-two-versions.sh` | open: [case](../faults/known/clients/registry-reference-at-two-versions.sh) |
+| Values | C | `clients/avro-long-is-no-decimal.sh` | right: [journal](bugs/avro-long-is-rounded.md) |
+| Values | C | `release/small-record-fills-heap.sh` | open: [case](../faults/known/release/small-record-fills-heap.sh) |
+| Values | C | `release/protobuf-time-is-not-a-bad-record.sh` | open: [case](../faults/known/release/protobuf-time-is-not-a-bad-record.sh) |
+| Values | C | `guards/file-line-poses-as-a-message.sh` | open: [case](../faults/known/guards/file-line-poses-as-a-message.sh) |
+| Values | C | `connectors/csv-separator-rows-are-records.sh` | open: [case](../faults/known/connectors/csv-separator-rows-are-records.sh) |
+| Values | D | `clients/avro-damaged-marker-spoils-the-next-block.sh` | open: [case](../faults/known/clients/avro-damaged-marker-spoils-the-next-block.sh) |
+| Values | D | `clients/avro-output-has-an-invalid-default.sh` | open: [case](../faults/known/clients/avro-output-has-an-invalid-default.sh) |
+| Values | D | `tests/file-as-input.sh` | right: [journal](bugs/many-compressed-files.md) |
+| Values | D | `tests/pretty-json.sh` | open: [case](../faults/known/tests/pretty-json.sh) |
+| Values | D | `tests/kafka-compacted-no-key.sh` | open: [case](../faults/known/tests/kafka-compacted-no-key.sh) |
+| Commands | A starred | `known/set-changes-keys-untried.sh` | right: [journal](bugs/set-changes-keys-untried.md) |
+| Commands | A starred | `known/rare-keys-pass-upgrade.sh` | right: [journal](bugs/set-changes-keys-untried.md) |
+| Commands | A starred | `known/changed-aggregate-mixes-totals.sh` | right: [journal](bugs/set-changes-keys-untried.md) |
+| Commands | A starred | `known/widening-rounds-state.sh` | right: [journal](bugs/set-changes-keys-untried.md) |
+| Commands | A starred | `admin/early-upgrade-skips-key-check.sh` | right: [journal](bugs/early-upgrade-skips-key-check.md) |
+| Commands | A starred | `admin/input-added-again-is-never-read.sh` | right: [journal](bugs/early-upgrade-skips-key-check.md) |
+| Commands | A | `promises/second-fork-repeats.sh` | right: [journal](bugs/second-fork-repeats.md) |
+| Commands | A | `protocol/fork-repeats-into-same-folder.sh` | right: [journal](bugs/second-fork-repeats.md) |
+| Commands | A | `protocol/second-submit-overwrites-output.sh` | right: [journal](bugs/second-submit-overwrites-output.md) |
+| Commands | A | `protocol/refused-submit-takes-name.sh` | right: [journal](bugs/second-submit-overwrites-output.md) |
+| Commands | A | `promises/killed-fork-takes-name.sh` | right: [journal](bugs/second-submit-overwrites-output.md) |
+| Commands | A | `stress/killed-fork-leaves-state.sh` | right: [journal](bugs/second-submit-overwrites-output.md) |
+| Commands | C | `operators/upgrade-without-timer-function.sh` | right: [journal](bugs/set-changes-keys-untried.md) |
+| Commands | C | `timers/class-state-hides-missing-timer-function.sh` | right: [journal](bugs/set-changes-keys-untried.md) |
+| Commands | C | `operators/upgrade-merges-map-keys.sh` | right: [journal](bugs/set-changes-keys-untried.md) |
+| Commands | C | `known/big-key-upgrade-crashes.sh` | open: [case](../faults/known/admitted/big-key-upgrade-crashes.sh) |
+| Commands | D | `promises/upgrade-undoes-rescale.sh` | right: [journal](bugs/early-upgrade-skips-key-check.md) |
+| Commands | D | `promises/repeated-rescale-undoes-later.sh` | right: [journal](bugs/repeated-rescale-undoes-later.md) |
+| Commands | D | `promises/redirect-misses-rescaled-epochs.sh` | right: [journal](bugs/early-upgrade-skips-key-check.md) |
+| Commands | D | `promises/stop-returns-unpublished.sh` | open: [case](../faults/known/promises/stop-returns-unpublished.sh) |
+| Commands | D | `known/failed-submit-runs.sh` | open: [case](../faults/known/admitted/failed-submit-runs.sh) |
+| Commands | D | `protocol/rescale-never-returns.sh` | right: [journal](bugs/repeated-rescale-undoes-later.md) |
+| Commands | D | `protocol/damaged-manifest-blocks-drain.sh` | right: [journal](bugs/repeated-rescale-undoes-later.md) |
+| Commands | D | `admin/purge-into-the-future-never-returns.sh` | right: [journal](bugs/purge-misses-open-epoch.md) |
+| Commands | D | `restores/overtaken-stop-reports-success.sh` | right: [journal](bugs/repeated-rescale-undoes-later.md) |
+| Commands | D | `restores/namesake-on-another-server-is-not-refused.sh` | right: [journal](bugs/second-fork-repeats.md) |
+| Commands | D | `brokers/new-start-is-ignored.sh` | open: [case](../faults/known/brokers/new-start-is-ignored.sh) |
+| Commands | D | `protocol/upgrade-refused-after-first-epoch.sh` | right: [journal](bugs/repeated-rescale-undoes-later.md) |
+| Commands | D | `protocol/upgrade-refused-after-step-back.sh` | right: [journal](bugs/early-upgrade-skips-key-check.md) |
+| Commands | D | `release/dead-letter-refused-for-old-pipeline.sh` | right: [journal](bugs/repeated-rescale-undoes-later.md) |
+| Commands | D | `protocol/own-folder-refused.sh` | right: [journal](bugs/second-fork-repeats.md) |
+| Commands | D | `protocol/early-cancel-loses-jar.sh` | right: [journal](bugs/repeated-rescale-undoes-later.md) |
+| Commands | D | `operators/spreading-keys-upgrade-refused.sh` | right: [journal](bugs/set-changes-keys-untried.md) |
+| Commands | D | `clients/brokers-of-an-input-cannot-change.sh` | open: [case](../faults/known/clients/brokers-of-an-input-cannot-change.sh) |
+| Commands | D | `admin/stopping-every-node-drops-captures.sh` | open: [case](../faults/known/admin/stopping-every-node-drops-captures.sh) |
+| Commands | D | `core/paused-machine-blames-its-nodes.sh` | open: [case](../faults/known/core/paused-machine-blames-its-nodes.sh) |
+| Commands | D | `restores/large-record-silences-a-slow-link.sh` | open: [case](../faults/known/restores/large-record-silences-a-slow-link.sh) |
+| Verdicts | A starred | `oncall/repair-longer-lag-after-restart.sh` | right: [journal](bugs/repair-longer-lag-after-restart.md) |
+| Verdicts | A starred | `oncall/repair-makes-up-null-answers.sh` | right: [journal](bugs/repair-makes-up-null-answers.md) |
+| Verdicts | A starred | `oncall/repair-in-another-zone.sh` | right: [journal](bugs/repair-in-another-zone.md) |
+| Verdicts | A starred | `oncall/repair-redoes-clock-timers.sh` | right: [journal](bugs/repair-redoes-clock-timers.md) |
+| Verdicts | A starred | `timers/repair-misses-timers-behind-added-operator.sh` | right: [journal](bugs/repair-misses-timers.md) |
+| Verdicts | A starred | `timers/repair-misses-timers-of-added-operator.sh` | right, with no file that names it |
+| Verdicts | A starred | `timers/repair-misses-timers-of-added-records.sh` | right, with no file that names it |
+| Verdicts | A starred | `timers/repair-misses-timers-that-a-fix-adds.sh` | right, with no file that names it |
+| Verdicts | A starred | `timers/added-operator-gets-a-random-clock.sh` | right: [journal](bugs/added-operator-gets-a-random-clock.md) |
+| Verdicts | A starred | `oncall/kept-test-passes-on-a-removed-field.sh` | right: [journal](bugs/kept-test-passes-on-a-removed-field.md) |
+| Verdicts | A starred | `known/kept-test-misses-moved-timer.sh` | right: [journal](bugs/kept-test-passes-without-the-line.md) |
+| Verdicts | A starred | `tests/kept-test-passes-without-the-line.sh` | right: [journal](bugs/kept-test-passes-without-the-line.md) |
+| Verdicts | A starred | `everyday/kept-test-ignores-recorded-zone.sh` | right: [journal](bugs/kept-test-ignores-recorded-zone.md) |
+| Verdicts | A starred | `oncall/replay-passes-changed-header.sh` | right: [journal](bugs/replay-passes-changed-header.md) |
+| Verdicts | A starred | `known/identical-on-one-byte.sh` | right: [journal](bugs/identical-on-one-byte.md) |
+| Verdicts | A starred | `oncall/exit-in-tried-code-passes.sh` | right: [journal](bugs/exception-without-text-kills-nodes.md) |
+| Verdicts | A starred | `everyday/replay-makes-added-record-late.sh` | right: [journal](bugs/replay-makes-added-record-late.md) |
+| Verdicts | A starred | `everyday/replay-misreads-changed-table-rows.sh` | right: [journal](bugs/replay-misreads-changed-table-rows.md) |
+| Verdicts | A | `oncall/find-misses-rows-with-a-line-feed.sh` | right: [journal](bugs/find-misses-what-is-there.md) |
+| Verdicts | A | `oncall/spread-key-has-no-history.sh` | right: [journal](bugs/spread-key-has-no-history.md) |
+| Verdicts | A | `oncall/find-misses-equal-numbers.sh` | right: [journal](bugs/find-misses-what-is-there.md) |
+| Verdicts | A | `guards/quoted-key-means-another-key.sh` | right: [journal](bugs/spread-key-has-no-history.md) |
+| Verdicts | A | `everyday/find-misses-line-with-byte-order-mark.sh` | right: [journal](bugs/find-misses-what-is-there.md) |
+| Verdicts | A | `everyday/find-field-in-text-says-no.sh` | right: [journal](bugs/find-misses-what-is-there.md) |
+| Verdicts | A | `timers/dropped-operator-cannot-be-searched.sh` | right: [journal](bugs/spread-key-has-no-history.md) |
+| Verdicts | A | `oncall/trace-follows-the-wrong-waiting-record.sh` | right: [journal](bugs/replay-says-the-line-changed.md) |
+| Verdicts | A | `oncall/replay-says-the-line-changed.sh` | right: [journal](bugs/replay-says-the-line-changed.md) |
+| Verdicts | A | `everyday/state-shows-minus-zero-as-zero.sh` | right: [journal](bugs/state-shows-minus-zero-as-zero.md) |
+| Verdicts | A | `timers/state-shows-what-has-expired.sh` | right: [journal](bugs/state-shows-minus-zero-as-zero.md) |
+| Verdicts | C | `oncall/try-runs-out-of-memory.sh` | right: [journal](bugs/try-runs-out-of-memory.md) |
+| Verdicts | C | `oncall/try-rereads-logs-for-each-lookup.sh` | right: [journal](bugs/try-runs-out-of-memory.md) |
+| Verdicts | C | `everyday/keep-fills-heap-on-a-long-list.sh` | right: [journal](bugs/keep-refuses-a-dropped-record.md) |
+| Verdicts | D | `oncall/try-refuses-spreading.sh` | right: [journal](bugs/try-refuses-spreading.md) |
+| Verdicts | D | `promises/try-refuses-spreading.sh` | right: [journal](bugs/try-refuses-spreading.md) |
+| Verdicts | D | `release/old-bad-line-crash-diverges.sh` | right: [journal](bugs/old-bad-line-crash-diverges.md) |
+| Verdicts | D | `release/try-diverges-on-old-expiry.sh` | right: [journal](bugs/try-refuses-spreading.md) |
+| Verdicts | D | `release/try-diverges-across-first-upgrade.sh` | right: [journal](bugs/try-refuses-spreading.md) |
+| Verdicts | D | `release/try-refuses-old-upgrade.sh` | right: [journal](bugs/try-refuses-spreading.md) |
+| Verdicts | D | `oncall/keep-refuses-a-dropped-record.sh` | right: [journal](bugs/keep-refuses-a-dropped-record.md) |
+| Verdicts | D | `guards/kept-test-does-not-compile.sh` | no verdict: [journal](bugs/kept-test-ignores-recorded-zone.md) |
+| Verdicts | D | `everyday/kept-test-fails-on-the-fix.sh` | right: [journal](bugs/kept-test-ignores-recorded-zone.md) |
+| Verdicts | D | `everyday/kept-test-fails-on-half-a-surrogate.sh` | right: [journal](bugs/state-shows-minus-zero-as-zero.md) |
+| Verdicts | D | `everyday/keep-refuses-a-fix-to-a-table-row.sh` | right: [journal](bugs/replay-misreads-changed-table-rows.md) |
+| Verdicts | D | `everyday/repair-borrows-what-try-refuses.sh` | right: [journal](bugs/repair-borrows-what-try-refuses.md) |
+| Verdicts | D | `everyday/test-kit-accepts-refused-upgrade.sh` | right: [journal](bugs/test-kit-accepts-refused-upgrade.md) |
+| Isolation | A starred | `known/statics-survive-rollback.sh` | right: [journal](bugs/statics-survive-rollback.md) |
+| Isolation | C starred | `protocol/exception-without-text-kills-nodes.sh` | right: [journal](bugs/exception-without-text-kills-nodes.md) |
+| Isolation | C starred | `known/exit-kills-every-node.sh` | right: [journal](bugs/exception-without-text-kills-nodes.md) |
+| Isolation | C starred | `stress/own-thread-ends-every-node.sh` | right: [journal](bugs/exception-without-text-kills-nodes.md) |
+| Isolation | C starred | `known/jdk-call-ends-nodes.sh` | right: [journal](bugs/exception-without-text-kills-nodes.md) |
+| Isolation | A | `stress/neighbour-sets-the-zone.sh` | open: [case](../faults/known/stress/neighbour-sets-the-zone.sh) |
+| Isolation | A | `stress/neighbour-sets-a-proxy.sh` | open: [case](../faults/known/stress/neighbour-sets-a-proxy.sh) |
+| Isolation | A | `known/provider-is-shared.sh` | open: [case](../faults/known/admitted/provider-is-shared.sh) |
+| Isolation | A | `known/mbean-crash-loop.sh` | open: [case](../faults/known/admitted/mbean-crash-loop.sh) |
+| Isolation | A | `stress/pipeline-closes-the-nodes-log.sh` | right: [journal](bugs/pipeline-closes-the-nodes-log.md) |
+| Isolation | C | `core/hung-read-freezes-every-node.sh` | right: [journal](bugs/exception-without-text-kills-nodes.md) |
+| Isolation | C | `stress/growing-map-freezes-nodes.sh` | open: [case](../faults/known/stress/growing-map-freezes-nodes.sh) |
+| Isolation | C | `stress/looping-lookup-wedges-the-node.sh` | open: [case](../faults/known/stress/looping-lookup-wedges-the-node.sh) |
+| Isolation | C | `stress/left-threads-fill-the-node.sh` | open: [case](../faults/known/stress/left-threads-fill-the-node.sh) |
+| Isolation | C | `known/threads-outlive-pipeline.sh` | open: [case](../faults/known/admitted/threads-outlive-pipeline.sh) |
+| Isolation | C | `known/regex-outlives-cancel.sh` | open: [case](../faults/known/admitted/regex-outlives-cancel.sh) |
+| Isolation | C | `stress/crash-is-never-reported.sh` | right: [journal](bugs/exception-without-text-kills-nodes.md) |
+| Isolation | C | `stress/long-message-hides-the-crash.sh` | right: [journal](bugs/exception-without-text-kills-nodes.md) |
+| Isolation | C | `stress/snapshot-error-hides-the-crash.sh` | right: [journal](bugs/exception-without-text-kills-nodes.md) |
+| Isolation | C | `stress/interrupt-flag-crash-loop.sh` | open: [case](../faults/known/stress/interrupt-flag-crash-loop.sh) |
+| Isolation | C | `everyday/long-method-fails-to-verify.sh` | open: [case](../faults/known/everyday/long-method-fails-to-verify.sh) |
+| Isolation | C | `stress/idle-connections-use-up-files.sh` | open: [case](../faults/known/stress/idle-connections-use-up-files.sh) |
+| Isolation | C | `stress/healthz-hangs.sh` | open: [case](../faults/known/stress/healthz-hangs.sh) |
+| Pressure | C starred | `promises/capture-delays-records.sh` | open: [case](../faults/known/promises/capture-delays-records.sh) |
+| Pressure | C starred | `known/logs-delay-records.sh` | right: [journal](bugs/capture-delays-records.md) |
+| Pressure | C starred | `known/brake-holds-records.sh` | right: [journal](bugs/brake-holds-records.md) |
+| Pressure | C starred | `known/full-store-cannot-start.sh` | right: [journal](bugs/brake-holds-records.md) |
+| Pressure | C | `known/open-epoch-fills-store.sh` | open: [case](../faults/known/admitted/open-epoch-fills-store.sh) |
+| Pressure | D | `protocol/stopped-keeps-expired-logs.sh` | right, with no file that names it |
+| Leaks | B starred | `oncall/pseudonyms-leave-earlier-values-in-state.sh` | right: [journal](bugs/pseudonyms-leave-values.md) |
+| Leaks | B starred | `oncall/pseudonyms-leave-table-rows.sh` | right: [journal](bugs/pseudonyms-leave-values.md) |
+| Leaks | B starred | `oncall/pseudonyms-leave-dropped-csv-rows.sh` | right: [journal](bugs/pseudonyms-leave-values.md) |
+| Leaks | B starred | `known/pseudonyms-leave-values.sh` | right: [journal](bugs/pseudonyms-leave-values.md) |
+| Leaks | B starred | `known/kept-test-gives-away-tokens.sh` | right: [journal](bugs/kept-test-gives-away-tokens.md) |
+| Leaks | B | `stress/console-repeats-side-effects.sh` | open: [case](../faults/known/stress/console-repeats-side-effects.sh) |
+| Leaks | B | `stress/audit-writes-files.sh` | open: [case](../faults/known/stress/audit-writes-files.sh) |
+| Leaks | B | `stress/purge-deletes-a-held-crash.sh` | right: [journal](bugs/purge-misses-open-epoch.md) |
+| Leaks | B | `protocol/purge-misses-open-epoch.sh` | right: [journal](bugs/purge-misses-open-epoch.md) |
+| Leaks | B | `promises/purge-misses-waiting-logs.sh` | right: [journal](bugs/purge-misses-open-epoch.md) |
+| Leaks | B | `stress/purge-leaves-crash-of-stopped.sh` | right: [journal](bugs/purge-misses-open-epoch.md) |
+| Leaks | B | `known/purge-leaves-crash-record.sh` | right: [journal](bugs/purge-misses-open-epoch.md) |
+| Leaks | B | `stress/secret-in-a-url.sh` | open: [case](../faults/known/stress/secret-in-a-url.sh) |
+| Leaks | B | `stress/repair-stores-a-password.sh` | open: [case](../faults/known/stress/repair-stores-a-password.sh) |
+| Leaks | B | `guards/console-token-reaches-other-ports.sh` | open: [case](../faults/known/guards/console-token-reaches-other-ports.sh) |
+| Leaks | B | `guards/console-link-goes-to-ipv6.sh` | open: [case](../faults/known/guards/console-link-goes-to-ipv6.sh) |
+| Leaks | B | `guards/cache-is-open-to-all-users.sh` | open: [case](../faults/known/guards/cache-is-open-to-all-users.sh) |
+| Leaks | B | `stress/ctrl-c-leaves-production-data.sh` | open: [case](../faults/known/stress/ctrl-c-leaves-production-data.sh) |
+| Leaks | B | `known/ignored-field-still-published.sh` | open: [case](../faults/known/admitted/ignored-field-still-published.sh) |
+| Status | D | `stress/damaged-pipeline-leaves-the-metrics.sh` | open: [case](../faults/known/stress/damaged-pipeline-leaves-the-metrics.sh) |
+| Status | D | `known/behind-by-days.sh` | open: [case](../faults/known/admitted/behind-by-days.sh) |
+| Status | D | `stress/status-prints-terminal-escapes.sh` | open: [case](../faults/known/stress/status-prints-terminal-escapes.sh) |
+| Found by: tester of fixes 1 | | `bytes-in-a-record-slow-every-step.sh` | right: [journal](bugs/fork-shares-one-object.md) |
+| Found by: tester of fixes 1 | | `copy-changes-what-a-record-holds.sh` | right: [journal](bugs/fork-shares-one-object.md) |
+| Found by: tester of fixes 1 | | `copy-runs-the-types-code-again.sh` | right: [journal](bugs/fork-shares-one-object.md) |
+| Found by: tester of fixes 1 | | `copy-takes-all-that-a-record-refers-to.sh` | right: [journal](bugs/fork-shares-one-object.md) |
+| Found by: tester of fixes 1 | | `fork-still-shares-a-list.sh` | open: [case](../faults/known/time-fixes/fork-still-shares-a-list.sh) |
+| Found by: tester of fixes 1 | | `held-records-cost-the-next-grace.sh` | right: [journal](bugs/timers-missed-after-idle.md) |
+| Found by: tester of fixes 1 | | `idle-class-state-holds-windows.sh` | right: [journal](bugs/fork-shares-one-object.md) |
+| Found by: tester of fixes 1 | | `queue-expires-at-the-end.sh` | right: [journal](bugs/end-of-input-drops-a-clock-timer.md) |
+| Found by: tester of fixes 1 | | `restart-of-a-bounded-job-misses-timers.sh` | right: [journal](bugs/chained-process-depends-on-speed.md) |
+| Found by: tester of fixes 1 | | `status-counts-no-dropped-timers.sh` | right, with no file that names it |
+| Found by: tester of fixes 1 | | `timers-of-both-kinds-never-end.sh` | right: [journal](bugs/end-of-input-drops-a-clock-timer.md) |
+| Found by: tester of fixes 1 | | `try-drops-records-behind-a-due-timer.sh` | right, with no file that names it |
+| Found by: tester of fixes 1 | | `try-keeps-productions-last-watermark.sh` | right, with no file that names it |
+| Found by: tester of fixes 2 | | `doubt-note-comes-back.sh` | right: [journal](bugs/doubt-note-comes-back.md) |
+| Found by: tester of fixes 2 | | `first-epoch-on-s3-is-lost.sh` | right: [journal](bugs/doubt-note-comes-back.md) |
+| Found by: tester of fixes 2 | | `forwarded-port-blocks-new-release.sh` | right: [journal](bugs/node-on-a-backup-joins-production.md) |
+| Found by: tester of fixes 2 | | `meta-inf-resource-skips-trial.sh` | right: [journal](bugs/set-changes-keys-untried.md) |
+| Found by: tester of fixes 2 | | `old-copy-under-mount-takes-output.sh` | right: [journal](bugs/doubt-note-comes-back.md) |
+| Found by: tester of fixes 2 | | `older-backup-runs-beside-production.sh` | right: [journal](bugs/node-on-a-backup-joins-production.md) |
+| Found by: tester of fixes 2 | | `status-fails-on-read-only-store.sh` | right: [journal](bugs/node-on-a-backup-joins-production.md) |
+| Found by: tester of fixes 3 | | `archive-folder-fills-the-heap.sh` | right: [journal](bugs/renamed-file-doubles.md) |
+| Found by: tester of fixes 3 | | `avro-alias-refuses-sound-schemas.sh` | right: [journal](bugs/avro-alias-reads-null.md) |
+| Found by: tester of fixes 3 | | `avro-defaults-make-up-records.sh` | right: [journal](bugs/avro-alias-reads-null.md) |
+| Found by: tester of fixes 3 | | `avro-java-name-beats-another-json-name.sh` | right: [journal](bugs/avro-alias-reads-null.md) |
+| Found by: tester of fixes 3 | | `avro-union-refuses-the-classs-own-record.sh` | right: [journal](bugs/protobuf-other-type-is-read.md) |
+| Found by: tester of fixes 3 | | `empty-file-and-a-crash-stop-the-pipeline.sh` | right: [journal](bugs/renamed-file-doubles.md) |
+| Found by: tester of fixes 3 | | `hard-link-at-submission-doubles.sh` | right: [journal](bugs/renamed-file-doubles.md) |
+| Found by: tester of fixes 3 | | `long-fetch-wait-stops-an-old-pipeline.sh` | right: [journal](bugs/open-transaction-cuts-bounded-input.md) |
+| Found by: tester of fixes 3 | | `lost-does-not-pass-a-truncated-file.sh` | right: [journal](bugs/renamed-file-doubles.md) |
+| Found by: tester of fixes 3 | | `pipe-in-a-folder-is-refused.sh` | right: [journal](bugs/renamed-file-doubles.md) |
+| Found by: tester of fixes 3 | | `protobuf-exported-message-is-refused.sh` | right: [journal](bugs/protobuf-other-type-is-read.md) |
+| Found by: tester of fixes 3 | | `reused-name-and-a-crash-stop-the-pipeline.sh` | right: [journal](bugs/renamed-file-doubles.md) |
+| Found by: tester of fixes 3 | | `tasks-disagree-on-a-hard-link.sh` | right: [journal](bugs/renamed-file-doubles.md) |
+| Found by: tester of fixes 3 | | `turnover-of-objects-stalls-a-prefix.sh` | right: [journal](bugs/renamed-file-doubles.md) |
+| Found by: tester of fixes 3 | | `unread-file-is-replaced-in-silence.sh` | right: [journal](bugs/renamed-file-doubles.md) |
+| Found by: tester of fixes 4 | | `emit-copies-the-whole-state.sh` | right: [journal](bugs/fork-shares-one-object.md) |
+| Found by: tester of fixes 4 | | `emit-runs-the-states-constructor.sh` | right, with no file that names it |
+| Found by: tester of fixes 4 | | `keep-refuses-many-random-values.sh` | right: [journal](bugs/kept-test-gives-away-tokens.md) |
+| Found by: tester of fixes 4 | | `kept-avro-test-fails-on-a-gained-field.sh` | right: [journal](bugs/replay-passes-changed-header.md) |
+| Found by: tester of fixes 4 | | `kept-test-passes-on-a-removed-nested-field.sh` | right: [journal](bugs/kept-test-passes-on-a-removed-field.md) |
+| Found by: tester of fixes 4 | | `kept-test-passes-on-another-format.sh` | right: [journal](bugs/replay-passes-changed-header.md) |
+| Found by: tester of fixes 4 | | `later-step-changes-state.sh` | right: [journal](bugs/fork-shares-one-object.md) |
+| Found by: tester of fixes 4 | | `pseudonyms-leave-a-bad-line.sh` | right: [journal](bugs/pseudonyms-leave-values.md) |
+| Found by: tester of fixes 4 | | `pseudonyms-leave-an-older-number.sh` | right: [journal](bugs/pseudonyms-leave-values.md) |
+| Found by: tester of fixes 4 | | `pseudonyms-leave-map-keys.sh` | right: [journal](bugs/pseudonyms-leave-values.md) |
+| Found by: tester of fixes 4 | | `repair-redraws-old-random-numbers.sh` | right: [journal](bugs/kept-test-gives-away-tokens.md) |
+| Found by: tester of fixes 4 | | `test-loses-what-it-set-up.sh` | right: [journal](bugs/kept-test-ignores-recorded-zone.md) |
+| Found by: tester of fixes 4 | | `try-diverges-after-a-resume.sh` | right: [journal](bugs/derived-table-holds-no-watermark.md) |
+| Found by: tester of fixes 5 | | `discarding-sink-is-stopped-after-a-restart.sh` | right: [journal](bugs/quiet-restore-goes-unnoticed.md) |
+| Found by: tester of fixes 5 | | `ended-table-makes-records-late.sh` | right: [journal](bugs/derived-table-holds-no-watermark.md) |
+| Found by: tester of fixes 5 | | `fork-after-a-restore-repeats-output.sh` | right: [journal](bugs/quiet-restore-goes-unnoticed.md) |
+| Found by: tester of fixes 5 | | `fork-into-an-emptied-folder-never-publishes.sh` | right: [journal](bugs/quiet-restore-goes-unnoticed.md) |
+| Found by: tester of fixes 5 | | `fork-to-another-s3-server-never-publishes.sh` | right: [journal](bugs/quiet-restore-goes-unnoticed.md) |
+| Found by: tester of fixes 5 | | `half-timed-table-holds-windows-for-ever.sh` | right: [journal](bugs/derived-table-holds-no-watermark.md) |
+| Found by: tester of fixes 5 | | `old-calendar-captures-cannot-be-verified.sh` | right: [journal](bugs/calendar-before-1970.md) |
+| Found by: tester of fixes 5 | | `replay-of-an-added-expiry-erases-state.sh` | right: [journal](bugs/adding-expiry-erases-state.md) |
+| Found by: tester of fixes 5 | | `restored-sink-is-taken-for-one-that-discards.sh` | right: [journal](bugs/quiet-restore-goes-unnoticed.md) |
+| Found by: tester of fixes 5 | | `restored-sink-skips-inherited-epochs.sh` | open: [case](../faults/known/restore-fixes/restored-sink-skips-inherited-epochs.sh) |
+| Found by: tester of fixes 5 | | `spread-table-reader-does-not-replay.sh` | right: [journal](bugs/spreading-swallows-late-records.md) |
+| Found by: tester of fixes 5 | | `spread-window-crashes-on-an-added-table.sh` | right, with no file that names it |
+| Found by: tester of fixes 6 | | `cache-filled-in-one-call-freezes-the-node.sh` | open: [case](../faults/known/node-fixes/cache-filled-in-one-call-freezes-the-node.sh) |
+| Found by: tester of fixes 6 | | `fork-repeats-a-fork-that-ended-first.sh` | right: [journal](bugs/second-fork-repeats.md) |
+| Found by: tester of fixes 6 | | `forks-at-once-both-carry-on.sh` | open: [case](../faults/known/node-fixes/forks-at-once-both-carry-on.sh) |
+| Found by: tester of fixes 6 | | `neighbour-aborts-every-log.sh` | right: [journal](bugs/capture-delays-records.md) |
+| Found by: tester of fixes 6 | | `purge-stops-at-the-clients-clock.sh` | right: [journal](bugs/purge-misses-open-epoch.md) |
+| Found by: tester of fixes 6 | | `sibling-in-a-shared-folder-bars-a-fork.sh` | open: [case](../faults/known/node-fixes/sibling-in-a-shared-folder-bars-a-fork.sh) |
+| Found by: the fix's own cost | | `idle-operator-holds-later-windows.sh` | open: [case](../faults/known/time-fixes/idle-operator-holds-later-windows.sh) |
+| Found by: tester of clients | | `avro-decimal-string-is-published-as-junk.sh` | right: [journal](bugs/avro-long-is-rounded.md) |
+| Found by: tester of clients | | `cleaning-a-followed-folder-stalls-it.sh` | right: [journal](bugs/quiet-partition-starves-a-busy-one.md) |
+| Found by: tester of clients | | `csv-blank-character-becomes-null.sh` | open: [case](../faults/known/formats/csv-blank-character-becomes-null.sh) |
+| Found by: tester of clients | | `csv-row-is-bad-only-after-a-restart.sh` | open: [case](../faults/known/formats/csv-row-is-bad-only-after-a-restart.sh) |
+| Found by: tester of clients | | `future-record-crash-diverges.sh` | right, with no file that names it |
+| Found by: tester of clients | | `generated-class-cannot-read-its-own-schema.sh` | open: [case](../faults/known/formats/generated-class-cannot-read-its-own-schema.sh) |
+| Found by: tester of clients | | `jackson-annotations-pass-unobeyed.sh` | open: [case](../faults/known/formats/jackson-annotations-pass-unobeyed.sh) |
+| Found by: tester of clients | | `kafka-login-settings-are-refused.sh` | open: [case](../faults/known/formats/kafka-login-settings-are-refused.sh) |
+| Found by: tester of clients | | `login-error-shows-part-of-a-secret.sh` | open: [case](../faults/known/formats/login-error-shows-part-of-a-secret.sh) |
+| Found by: tester of clients | | `lost-option-waives-later-losses.sh` | right: [journal](bugs/first-epoch-skips-deleted-files.md) |
+| Found by: tester of clients | | `low-rate-never-reads.sh` | right: [journal](bugs/quiet-partition-starves-a-busy-one.md) |
+| Found by: tester of clients | | `many-quiet-files-starve-a-growing-one.sh` | right: [journal](bugs/quiet-partition-starves-a-busy-one.md) |
+| Found by: tester of clients | | `masking-annotation-is-published.sh` | open: [case](../faults/known/formats/masking-annotation-is-published.sh) |
+| Found by: tester of clients | | `quiet-objects-stall-a-followed-prefix.sh` | right: [journal](bugs/quiet-partition-starves-a-busy-one.md) |
+| Found by: tester of clients | | `quiet-partition-starves-a-busy-one.sh` | right: [journal](bugs/quiet-partition-starves-a-busy-one.md) |
+| Found by: tester of clients | | `rate-lets-whole-avro-blocks-through.sh` | open: [case](../faults/known/formats/rate-lets-whole-avro-blocks-through.sh) |
+| Found by: tester of clients | | `records-counter-falls-when-files-go.sh` | open: [case](../faults/known/formats/records-counter-falls-when-files-go.sh) |
+| Found by: tester of clients | | `sealed-class-refuses-its-subclass.sh` | open: [case](../faults/known/formats/sealed-class-refuses-its-subclass.sh) |
+| Found by: core tester | | `derived-table-holds-no-watermark.sh` | right: [journal](bugs/derived-table-holds-no-watermark.md) |
+| Found by: core tester | | `emptied-list-skips-elements.sh` | right: [journal](bugs/double-sums-depend-on-speed.md) |
+| Found by: core tester | | `ended-table-given-live-input.sh` | right: [journal](bugs/derived-table-holds-no-watermark.md) |
+| Found by: core tester | | `future-record-crash-does-not-replay.sh` | right: [journal](bugs/near-future-record.md) |
+| Found by: core tester | | `idle-input-holds-windows-of-an-ended-one.sh` | right: [journal](bugs/derived-table-holds-no-watermark.md) |
+| Found by: core tester | | `large-record-cannot-wait.sh` | right: [journal](bugs/double-sums-depend-on-speed.md) |
+| Found by: core tester | | `new-table-is-empty-for-due-records.sh` | right: [journal](bugs/derived-table-holds-no-watermark.md) |
+| Found by: core tester | | `open-panes-outgrow-a-value.sh` | right: [journal](bugs/double-sums-depend-on-speed.md) |
+| Found by: core tester | | `swapped-connect-misreads-waiting-records.sh` | right: [journal](bugs/set-changes-keys-untried.md) |
+| Found by: core tester | | `swapped-self-join-is-accepted.sh` | right: [journal](bugs/set-changes-keys-untried.md) |
+| Found by: tester of the operator's tools | | `dead-letter-refused-after-upgrade.sh` | open: [case](../faults/known/upkeep/dead-letter-refused-after-upgrade.sh) |
+| Found by: tester of the operator's tools | | `deleted-files-leave-the-count.sh` | open: [case](../faults/known/upkeep/deleted-files-leave-the-count.sh) |
+| Found by: tester of the operator's tools | | `ended-input-is-behind-for-ever.sh` | open: [case](../faults/known/upkeep/ended-input-is-behind-for-ever.sh) |
+| Found by: tester of the operator's tools | | `fork-from-held-epoch-skips-deleted-file.sh` | right: [journal](bugs/first-epoch-skips-deleted-files.md) |
+| Found by: tester of the operator's tools | | `held-crash-is-pushed-out.sh` | open: [case](../faults/known/upkeep/held-crash-is-pushed-out.sh) |
+| Found by: tester of the operator's tools | | `hold-loses-last-state-of-a-gap.sh` | open: [case](../faults/known/upkeep/hold-loses-last-state-of-a-gap.sh) |
+| Found by: tester of the operator's tools | | `lost-option-hides-a-later-loss.sh` | right: [journal](bugs/first-epoch-skips-deleted-files.md) |
+| Found by: tester of the operator's tools | | `lost-option-never-lapses.sh` | right: [journal](bugs/first-epoch-skips-deleted-files.md) |
+| Found by: tester of the operator's tools | | `metrics-go-with-the-store.sh` | open: [case](../faults/known/upkeep/metrics-go-with-the-store.sh) |
+| Found by: tester of the operator's tools | | `node-keeps-purged-lines-of-a-trial.sh` | open: [case](../faults/known/upkeep/node-keeps-purged-lines-of-a-trial.sh) |
+| Found by: tester of the operator's tools | | `purge-leaves-hidden-copies.sh` | right: [journal](bugs/purge-leaves-hidden-copies.md) |
+| Found by: tester of the operator's tools | | `removed-output-cannot-be-redirected.sh` | open: [case](../faults/known/upkeep/removed-output-cannot-be-redirected.sh) |
+| Found by: tester of the operator's tools | | `slow-step-back-skips-deleted-file.sh` | right: [journal](bugs/first-epoch-skips-deleted-files.md) |
+| Found by: tester of the operator's tools | | `step-back-forgets-a-missing-file.sh` | right: [journal](bugs/first-epoch-skips-deleted-files.md) |
+| Found by: tester of the operator's tools | | `step-back-over-expired-epochs-skips-file.sh` | right: [journal](bugs/first-epoch-skips-deleted-files.md) |
