@@ -57,6 +57,7 @@ These come from one run of all scripts on c2b7316d, 20 to 24 at a time on 21 cor
 - **These have had no tester,** and need one first: 3f386d9a, 09085a59, a96d3e7d, 116b9e2a, 5bfad034, 869508fe, and every mend of a tester's find from 20f68a6a and ea67b52b on. Those
   include `DiscardProbe`, the fourth design of copies (297c5f37), and the lateness of commits (4326b7b4).
 - **Known issues marked "no case"** have no expected failure yet. They are the console's steps, and limits that fixers saw in their own work.
+- Six scripts are right though no file in `bugs/` names them, as the last table shows. Two of them, `sink-error-leaks-jars` and `stopped-keeps-expired-logs`, went with other fixes and have no test that is known to hold them.
 - Most scripts that stage a race ran twice, and not three times.
 - The fix for idleness costs a promise: an idle operator's open window now holds later ones back, where 0.3.0 dropped its results as late. It is listed as open.
 - The samples of this release are still to be recorded, after the last change of a rule.
@@ -304,9 +305,9 @@ These come from one run of all scripts on c2b7316d, 20 to 24 at a time on 21 cor
 | Verdicts | A starred | `oncall/repair-in-another-zone.sh` | right: [journal](bugs/repair-in-another-zone.md) |
 | Verdicts | A starred | `oncall/repair-redoes-clock-timers.sh` | right: [journal](bugs/repair-redoes-clock-timers.md) |
 | Verdicts | A starred | `timers/repair-misses-timers-behind-added-operator.sh` | right: [journal](bugs/repair-misses-timers.md) |
-| Verdicts | A starred | `timers/repair-misses-timers-of-added-operator.sh` | right, with no file that names it |
-| Verdicts | A starred | `timers/repair-misses-timers-of-added-records.sh` | right, with no file that names it |
-| Verdicts | A starred | `timers/repair-misses-timers-that-a-fix-adds.sh` | right, with no file that names it |
+| Verdicts | A starred | `timers/repair-misses-timers-of-added-operator.sh` | right: [journal](bugs/repair-misses-timers.md) |
+| Verdicts | A starred | `timers/repair-misses-timers-of-added-records.sh` | right: [journal](bugs/repair-misses-timers.md) |
+| Verdicts | A starred | `timers/repair-misses-timers-that-a-fix-adds.sh` | right: [journal](bugs/repair-misses-timers.md) |
 | Verdicts | A starred | `timers/added-operator-gets-a-random-clock.sh` | right: [journal](bugs/added-operator-gets-a-random-clock.md) |
 | Verdicts | A starred | `oncall/kept-test-passes-on-a-removed-field.sh` | right: [journal](bugs/kept-test-passes-on-a-removed-field.md) |
 | Verdicts | A starred | `known/kept-test-misses-moved-timer.sh` | right: [journal](bugs/kept-test-passes-without-the-line.md) |
@@ -431,7 +432,7 @@ These come from one run of all scripts on c2b7316d, 20 to 24 at a time on 21 cor
 | Found by: tester of fixes 3 | | `turnover-of-objects-stalls-a-prefix.sh` | right: [journal](bugs/renamed-file-doubles.md) |
 | Found by: tester of fixes 3 | | `unread-file-is-replaced-in-silence.sh` | right: [journal](bugs/renamed-file-doubles.md) |
 | Found by: tester of fixes 4 | | `emit-copies-the-whole-state.sh` | right: [journal](bugs/fork-shares-one-object.md) |
-| Found by: tester of fixes 4 | | `emit-runs-the-states-constructor.sh` | right, with no file that names it |
+| Found by: tester of fixes 4 | | `emit-runs-the-states-constructor.sh` | right: [journal](bugs/fork-shares-one-object.md) |
 | Found by: tester of fixes 4 | | `keep-refuses-many-random-values.sh` | right: [journal](bugs/kept-test-gives-away-tokens.md) |
 | Found by: tester of fixes 4 | | `kept-avro-test-fails-on-a-gained-field.sh` | right: [journal](bugs/replay-passes-changed-header.md) |
 | Found by: tester of fixes 4 | | `kept-test-passes-on-a-removed-nested-field.sh` | right: [journal](bugs/kept-test-passes-on-a-removed-field.md) |
@@ -466,7 +467,7 @@ These come from one run of all scripts on c2b7316d, 20 to 24 at a time on 21 cor
 | Found by: tester of clients | | `cleaning-a-followed-folder-stalls-it.sh` | right: [journal](bugs/quiet-partition-starves-a-busy-one.md) |
 | Found by: tester of clients | | `csv-blank-character-becomes-null.sh` | open: [case](../faults/known/formats/csv-blank-character-becomes-null.sh) |
 | Found by: tester of clients | | `csv-row-is-bad-only-after-a-restart.sh` | open: [case](../faults/known/formats/csv-row-is-bad-only-after-a-restart.sh) |
-| Found by: tester of clients | | `future-record-crash-diverges.sh` | right, with no file that names it |
+| Found by: tester of clients | | `future-record-crash-diverges.sh` | right: [journal](bugs/near-future-record.md) |
 | Found by: tester of clients | | `generated-class-cannot-read-its-own-schema.sh` | open: [case](../faults/known/formats/generated-class-cannot-read-its-own-schema.sh) |
 | Found by: tester of clients | | `jackson-annotations-pass-unobeyed.sh` | open: [case](../faults/known/formats/jackson-annotations-pass-unobeyed.sh) |
 | Found by: tester of clients | | `kafka-login-settings-are-refused.sh` | open: [case](../faults/known/formats/kafka-login-settings-are-refused.sh) |

@@ -27,7 +27,7 @@ The second design, which landed, copied before every step. A tester of the fixes
 that pointed into a catalogue lost the identity of its product, or overflowed the stack. Now a program that changes nothing gets no copies between steps.
 The wrapper also hid that an operator had no timer function, so an idle one held windows back (`idle-class-state-holds-windows.sh`).
 
-The third design compared each result with a copy of the whole state. The next tester showed that to be quadratic (`emit-copies-the-whole-state.sh`), and
+The third design compared each result with a copy of the whole state. The next tester showed that to be quadratic (`emit-copies-the-whole-state.sh`), to run the state's constructors (`emit-runs-the-states-constructor.sh`), and to be
 blind to what the function stores after it emits (`later-step-changes-state.sh`). It now goes by the state's classes. The first tester's
 `copy-runs-the-types-code-again.sh` and `bytes-in-a-record-slow-every-step.sh` went with the copies between steps.
 

@@ -3,7 +3,7 @@
 This also covers `rare-keys-pass-upgrade`, `changed-aggregate-mixes-totals`, `widening-rounds-state`, `upgrade-merges-map-keys`,
 `upgrade-without-timer-function`, `class-state-hides-missing-timer-function`, `swapped-connect-misreads-waiting-records`, `swapped-self-join-is-accepted` and `spreading-keys-upgrade-refused`.
 
-**Found by** the project's own documents (`known/`), which admitted the first four, and by the independent checks of operators (`operators/`), timers (`timers/`) and the core (`t-core`), all models.
+**Found by** the project's own documents (`known/`), which admitted the first four, and by the independent checks of operators (`operators/`), timers (`timers/`) and the core, all models.
 
 | How it showed | Cause | Fix |
 |---|---|---|
