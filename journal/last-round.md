@@ -36,6 +36,7 @@ These come from one run of all scripts on c2b7316d, 20 to 24 at a time on 21 cor
 | Changed tests, read by two of those testers | Up to 2a61e798 | None weakened. Several had demanded a bug. |
 | The whole of `.ci/run`, on 16 cores, going on past failures | 7af1838f | 16 minutes. **Failed:** five tests of `cluster` on a null schema, and two modules over their size. Both were mended. |
 | `mvn -Dquick verify`, on 10 cores | About 2a61e798 | **Failed:** a new test of upgrades, and two cycles of packages. All were mended. |
+| `.ci/run`, unpinned, with no locale set | 34956495 | All 89 cases showed their bugs. **Failed:** `ConsoleIT.aKeysStateIsShown`, whose key has an `é`. Integration tests had no locale of their own, and now have one. |
 | `faults/run --rounds 2 --no-trace`, on 8 cores | 3fe409bd | Every promise held: 44 faults, 1,571 of 1,576 epochs listed, all identical. |
 | A short round on S3 | Before 9cb72dfa | **Broke `FEW_GAPS`**, through the new abort of uploads. It passed after that mend. |
 | `faults/run pressure throttled` | Before 4326b7b4; on it | **Missed**, 5.1 s against 4, on three cores that were also compiling, with no cause found. It passed on 4326b7b4 on 11 cores, with 3.1 s. |
