@@ -49,12 +49,16 @@ final class GroupOffsets {
     }
   }
 
-  /** Waits a little for the last offsets to arrive, since another run may start from them. */
-  void finish() {
+  /**
+   * Waits a little for the last offsets to arrive, since another run may start from them. A call
+   * that takes longer goes on, and only its end runs {@code then}.
+   */
+  void finish(Runnable then) {
+    told = told.thenRun(then);
     try {
       told.get(CLOSING_MILLIS, TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException e) {
-      LOG.warn("The last offsets may not have reached the consumer group");
+      LOG.warn("The last offsets have not yet reached the consumer group");
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

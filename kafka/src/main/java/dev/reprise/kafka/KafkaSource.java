@@ -249,10 +249,9 @@ final class KafkaSource implements Source, PartitionReader.Owner {
 
   @Override
   public void close() {
-    try (topics;
-        leaders;
+    try (leaders;
         fetcher) {
-      groupOffsets.finish();
+      groupOffsets.finish(topics::close);
     }
   }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -26,5 +27,17 @@ class GroupOffsetsTest {
     }
     answer.completeExceptionally(new IllegalStateException("no coordinator"));
     assertThat(sent).containsExactly(1L, 3L);
+  }
+
+  @Test
+  void theClientStaysOpenForALastCallThatIsSlow() {
+    var answer = new CompletableFuture<Void>();
+    var closed = new AtomicBoolean();
+    var group = new GroupOffsets(_ -> answer);
+    group.tell(Map.of(new TopicPartition("topic", 0), new OffsetAndMetadata(1)));
+    group.finish(() -> closed.set(true));
+    assertThat(closed).isFalse();
+    answer.complete(null);
+    assertThat(closed).isTrue();
   }
 }

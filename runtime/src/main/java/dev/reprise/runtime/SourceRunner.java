@@ -357,9 +357,7 @@ final class SourceRunner extends TaskRunner {
   @Override
   void release() {
     if (source != null) {
-      synchronized (owner) { // Closing interrupts the tasks while it holds this.
-        Thread.interrupted();
-      }
+      outliveInterrupt();
       try (var _ = source) {
         tellCommitted(committedBefore);
       } catch (IOException | RuntimeException e) {

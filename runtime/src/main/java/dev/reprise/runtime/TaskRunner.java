@@ -9,7 +9,6 @@ import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.capture.recorder.LogWriter;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
-import dev.reprise.data.host.Threads;
 import dev.reprise.data.host.Thrown;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineChoice;
@@ -38,8 +37,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -55,8 +52,8 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   private static final long TURN_NANOS = 2_000_000;
   private static final long BUSY_AFTER_NANOS = 20_000_000;
   private static final long IDLE = Long.MIN_VALUE;
-  private static final Executor INTERRUPTERS =
-      Executors.newCachedThreadPool(Threads.shared("reprise-interrupt"));
+
+  private volatile CompletableFuture<Void> interruption = CompletableFuture.completedFuture(null);
 
   final RunningTasks owner;
   final Plan.Task self;
@@ -490,7 +487,17 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
 
   /** Interrupting closes any channel that the task is reading, which waits for that read. */
   final void interrupt() {
-    INTERRUPTERS.execute(thread::interrupt);
+    interruption = CompletableFuture.runAsync(thread::interrupt, owner.worker.interrupters);
+  }
+
+  /** Lets the task's own thread wait again, once any interrupt that is on its way has come. */
+  final void outliveInterrupt() {
+    CompletableFuture<Void> sent;
+    synchronized (owner) { // Closing sends the interrupts while it holds this.
+      sent = interruption;
+    }
+    sent.join();
+    Thread.interrupted();
   }
 
   final void join() {

@@ -3,6 +3,7 @@ package dev.reprise.runtime;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.capture.recorder.LogDisk;
 import dev.reprise.capture.recorder.Recorder;
+import dev.reprise.data.host.Threads;
 import dev.reprise.runtime.exchange.Peer;
 import dev.reprise.runtime.sink.NodeOutputs;
 import dev.reprise.runtime.sink.OutputMemory;
@@ -13,6 +14,8 @@ import dev.reprise.store.Stores;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -23,6 +26,9 @@ public final class Worker implements AutoCloseable {
   /** What a node may use, besides its heap. */
   public record Limits(long stateBytes, long recorderBytes, long outputBytes, long diskBytes) {}
 
+  private static final Executor INTERRUPTERS =
+      Executors.newCachedThreadPool(Threads.shared("reprise-interrupt"));
+
   final Store store;
   final StateEngine state;
   final Recorder recorder;
@@ -30,6 +36,9 @@ public final class Worker implements AutoCloseable {
 
   final OutputMemory output;
   private final NodeOutputs outputs;
+
+  /** Where tasks are interrupted. A test may delay that. */
+  volatile Executor interrupters = INTERRUPTERS;
 
   final Set<RunningTasks> running = ConcurrentHashMap.newKeySet();
 

@@ -39,7 +39,7 @@ final class LocalPipeline implements AutoCloseable {
   Interlude oncePlanned = () -> {};
   Interlude onceInjected = () -> {};
 
-  private final Worker worker;
+  final Worker worker;
   private final PipelineDefinition definition;
   private BlockingQueue<Report> reports;
   private Deployment deployment;

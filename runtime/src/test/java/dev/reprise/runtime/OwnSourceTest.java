@@ -13,6 +13,7 @@ import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +26,7 @@ class OwnSourceTest {
       pipeline -> pipeline.read("in", Long.class).untimed().writeTo("out");
   private static final BlockingQueue<Long> TOLD = new LinkedBlockingQueue<>();
   private static final Semaphore ANSWERS = new Semaphore(0);
+  private static volatile Runnable whileClosing = () -> {};
 
   /** {@code counting://STATUS} gives one record, and then always that status. */
   public static final class Counting implements Connector {
@@ -62,6 +64,11 @@ class OwnSourceTest {
         }
 
         @Override
+        public void close() {
+          whileClosing.run();
+        }
+
+        @Override
         public Reader open(Partition partition, Cursor from) {
           return new Reader() {
             private long next = from.offset();
@@ -88,6 +95,7 @@ class OwnSourceTest {
   void forget() {
     TOLD.clear();
     ANSWERS.drainPermits();
+    whileClosing = () -> {};
   }
 
   @Test
@@ -105,6 +113,33 @@ class OwnSourceTest {
       assertThat(TOLD.poll(60, TimeUnit.SECONDS)).isEqualTo(1);
       run.start(1);
       assertThat(TOLD.poll(60, TimeUnit.SECONDS)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void theInterruptThatStopsItsTaskDoesNotCutItsClosingShort() throws Exception {
+    var closing = new CompletableFuture<Void>();
+    var sent = new CompletableFuture<Void>();
+    var interrupted = new CompletableFuture<Boolean>();
+    try (var run = new LocalPipeline(COPY, "counting://ENDED")) {
+      run.start(1).finish();
+      // The interrupt comes as the source closes, unless the task has waited for it instead.
+      run.worker.interrupters =
+          interrupt -> {
+            var _ =
+                closing
+                    .completeOnTimeout(null, 2, TimeUnit.SECONDS)
+                    .thenRunAsync(interrupt)
+                    .thenRun(() -> sent.complete(null));
+          };
+      whileClosing =
+          () -> {
+            closing.complete(null);
+            sent.join();
+            interrupted.complete(Thread.interrupted());
+          };
+      run.stopAtTheCommit();
+      assertThat(interrupted.get(60, TimeUnit.SECONDS)).isFalse();
     }
   }
 
