@@ -5,11 +5,11 @@ import dev.reprise.state.StateEngine;
 import dev.reprise.state.StateSpec;
 import dev.reprise.state.upload.UploadQueue;
 import dev.reprise.store.Checked;
-import dev.reprise.store.FileTrees;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.Stores;
+import dev.reprise.store.Temporary;
 import dev.reprise.store.manifest.Run;
 import java.io.Closeable;
 import java.io.IOException;
@@ -26,7 +26,8 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class Scratch implements Closeable {
   private static final String SPILLED = "spilled/";
 
-  private final Path folder = Files.createTempDirectory("reprise-replay-");
+  private final Temporary temporary = Temporary.folder("reprise-replay-");
+  private final Path folder = temporary.path();
   private final AtomicLong names = new AtomicLong();
   private final Store production;
   private final Store both;
@@ -103,7 +104,7 @@ public final class Scratch implements Closeable {
     uploads.close();
     engine.close();
     queue.close();
-    FileTrees.delete(folder);
+    temporary.close();
   }
 
   /** Reads production's objects and its own, and does all else in its own. */

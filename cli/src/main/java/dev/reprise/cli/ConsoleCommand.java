@@ -30,6 +30,9 @@ import picocli.CommandLine.Option;
       "  reprise console --metrics-token > /etc/prometheus/reprise.token"
     })
 final class ConsoleCommand implements Callable<Integer> {
+  /** Not "localhost", which a browser tries first on IPv6, where another process may listen. */
+  private static final String LOOPBACK = "127.0.0.1";
+
   @Mixin StoreOption storeOption;
 
   @Option(names = "--port", paramLabel = "N", description = "The loopback port. Default: any.")
@@ -61,9 +64,9 @@ final class ConsoleCommand implements Callable<Integer> {
     client.overview();
     // Other users of this machine can reach the port too.
     String pass = UUID.randomUUID().toString();
-    var loopback = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+    var loopback = new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK), port);
     try (var server = new WebServer(loopback, pass, Tunnel.to(client))) {
-      Terminal.print("http://localhost:" + server.port() + "/?token=" + pass);
+      Terminal.print("http://" + LOOPBACK + ":" + server.port() + "/?token=" + pass);
       Terminal.note("Open that link in a browser. It works until you press Ctrl-C.");
       Thread.currentThread().join();
     }

@@ -2,6 +2,7 @@ package dev.reprise.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.reprise.store.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -43,7 +44,7 @@ public record LocalNode(Path dir) {
 
   /** Starts it in a session of its own, so that it outlives the terminal. */
   Process start(List<String> options) throws IOException {
-    Files.createDirectories(dir);
+    FileTrees.createPrivate(dir); // Its log can quote records.
     Files.deleteIfExists(addressFile());
     var command =
         new ArrayList<>(

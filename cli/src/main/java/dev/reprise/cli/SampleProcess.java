@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.Terminal;
+import dev.reprise.cluster.node.NodeFolder;
 import dev.reprise.replay.audit.Sampler;
 import dev.reprise.replay.audit.Sampler.Sampled;
 import dev.reprise.store.FileTrees;
@@ -29,9 +30,9 @@ record SampleProcess(String store, Path dir) implements BackgroundAudit.Runner {
   @Override
   public @Nullable List<Sampled> sample(String pipeline, long epoch, BooleanSupplier busy)
       throws IOException, InterruptedException {
-    Path folder = dir.resolve("audit");
+    Path folder = new NodeFolder(dir).audit();
     FileTrees.delete(folder);
-    Path results = Files.createDirectories(folder).resolve("results");
+    Path results = FileTrees.createPrivate(folder).resolve("results");
     Process process =
         SideProcess.of(
                 SampleProcess.class, List.of(pipeline, Long.toString(epoch)), JVM, store, folder)

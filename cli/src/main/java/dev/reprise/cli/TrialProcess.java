@@ -2,6 +2,7 @@ package dev.reprise.cli;
 
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cluster.node.Node;
+import dev.reprise.cluster.node.NodeFolder;
 import dev.reprise.history.remote.Remote;
 import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.store.FileTrees;
@@ -26,7 +27,7 @@ final class TrialProcess implements Node.Service {
   private final Semaphore turn = new Semaphore(1);
 
   TrialProcess(Path dir) {
-    this.folder = dir.resolve("try");
+    this.folder = new NodeFolder(dir).trial();
   }
 
   @Override
@@ -47,7 +48,7 @@ final class TrialProcess implements Node.Service {
   private void run(Store store, byte[] request, OutputStream reply)
       throws IOException, InterruptedException {
     FileTrees.delete(folder);
-    Path file = Files.write(Files.createDirectories(folder).resolve("request"), request);
+    Path file = Files.write(FileTrees.createPrivate(folder).resolve("request"), request);
     long heap = Math.clamp(Runtime.getRuntime().maxMemory() / 2, 256 << 20, MOST_HEAP_BYTES);
     List<String> options = List.of("-Xmx" + (heap >> 20) + "m", "-XX:+UseParallelGC");
     Process process =

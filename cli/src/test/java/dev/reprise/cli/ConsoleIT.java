@@ -8,6 +8,8 @@ import dev.reprise.fixtures.Programs;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
+import java.net.CookieManager;
+import java.net.InetAddress;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -105,7 +107,7 @@ class ConsoleIT {
       assertThat(browser.getPageSource())
           .contains("held by a.jsonl", "held by track", "back-pressured", "epoch listed");
 
-      browser.get(link.resolve("/key?name=eta").toString());
+      browser.findElement(By.linkText("A key's history")).click();
       browser.findElement(By.name("key")).sendKeys(PARCEL + "\n");
       assertThat(browser.findElement(By.xpath("//table[.//dl]")).getText())
           .containsSubsequence(
@@ -178,6 +180,23 @@ class ConsoleIT {
   }
 
   @Test
+  void noOtherServerOfThisMachineIsSentTheToken() throws Exception {
+    var cookies = new CookieManager();
+    try (var browser =
+        HttpClient.newBuilder()
+            .cookieHandler(cookies)
+            .followRedirects(HttpClient.Redirect.NORMAL)
+            .build()) {
+      var page = browser.send(HttpRequest.newBuilder(link).build(), BodyHandlers.ofString());
+      assertThat(page.body()).contains("1 pipeline on 1 node");
+    }
+    assertThat(cookies.get(URI.create("http://" + link.getHost() + ":1/"), Map.of()).get("Cookie"))
+        .isNullOrEmpty();
+    // A name could lead to the same port of another address.
+    assertThat(InetAddress.ofLiteral(link.getHost()).isLoopbackAddress()).isTrue();
+  }
+
+  @Test
   void aNodeServesMetricsAloneAndWithTlsBeyondLoopback() throws Exception {
     String token = shell.ok("console", "--metrics-token").out().strip();
     URI port = URI.create("https://localhost:" + metricsPort().orElseThrow());
@@ -230,7 +249,7 @@ class ConsoleIT {
                 "--disable-background-networking",
                 "--disable-component-update",
                 "--disable-sync",
-                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE localhost")
+                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
             .setExperimentalOption("prefs", Map.of("download.default_directory", dir.toString()));
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox");

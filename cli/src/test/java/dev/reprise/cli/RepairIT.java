@@ -74,6 +74,19 @@ class RepairIT {
                 .exitedWith(Exit.USAGE)
                 .err())
         .contains("--keep-state bill");
+    String password = "db.password=hunter2";
+    assertThat(
+            shell
+                .run("repair", "tolls", "--set", password, "--from-epoch", 1, "-o", "no")
+                .exitedWith(Exit.USAGE)
+                .err())
+        .contains("holds a credential");
+    assertThat(
+            shell
+                .run("keep", "any.bundle", "--set", password, "--project", ".")
+                .exitedWith(Exit.USAGE)
+                .err())
+        .contains("holds a credential");
     assertThat(history().stopped()).isFalse();
     shell.ok("repair", "tolls", "--set", "lorry=5", "--from-epoch", first, "--stop", "-o", "early");
     shell

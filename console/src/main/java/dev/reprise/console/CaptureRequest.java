@@ -12,11 +12,11 @@ import dev.reprise.replay.search.KeyHistory;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.verify.NarratedEvent;
 import dev.reprise.store.Store;
+import dev.reprise.store.Temporary;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
@@ -96,10 +96,10 @@ record CaptureRequest(Store store, PageAddress address, Site.Reply reply) {
     }
     return new Hit(
         found,
-        PageAddress.link("/bundle", "name", pipeline(), "output", found.id()),
+        PageAddress.link("bundle", "name", pipeline(), "output", found.id()),
         plan.isSource(found.operator())
             ? ""
-            : PageAddress.link("/key", "name", pipeline(), "output", found.id()) + "#focus");
+            : PageAddress.link("key", "name", pipeline(), "output", found.id()) + "#focus");
   }
 
   void key() throws IOException {
@@ -165,7 +165,7 @@ record CaptureRequest(Store store, PageAddress address, Site.Reply reply) {
     BiFunction<String, NarratedEvent, String> link =
         (side, of) ->
             PageAddress.link(
-                "/key", "name", pipeline(), "operator", operator, "key", key, side, of.id());
+                "key", "name", pipeline(), "operator", operator, "key", key, side, of.id());
     return new KeyPage(
         operators(archive, operator),
         key,
@@ -184,7 +184,7 @@ record CaptureRequest(Store store, PageAddress address, Site.Reply reply) {
         moment,
         moment.time() == null ? "" : QuantityText.time(moment.time()),
         PageAddress.link(
-            "/bundle",
+            "bundle",
             "name",
             pipeline(),
             "operator",
@@ -202,13 +202,10 @@ record CaptureRequest(Store store, PageAddress address, Site.Reply reply) {
   }
 
   void bundle() throws IOException, CannotVerify {
-    Path file = Files.createTempFile("reprise-", ".bundle");
-    try {
-      BundleFetcher.fetch(store, pipeline(), selection(), file, Progress.NONE);
+    try (var file = Temporary.file(".bundle")) {
+      BundleFetcher.fetch(store, pipeline(), selection(), file.path(), Progress.NONE);
       var head = new Site.Head(200, "application/octet-stream", pipeline() + ".bundle");
-      Files.copy(file, reply.begin(head));
-    } finally {
-      Files.deleteIfExists(file);
+      Files.copy(file.path(), reply.begin(head));
     }
   }
 

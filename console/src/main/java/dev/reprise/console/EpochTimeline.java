@@ -55,7 +55,7 @@ record EpochTimeline(List<Cell> cells, List<Cell> incidents, String span, String
                 + QuantityText.time(all.getLast().commitMillis()),
         first == 0
             ? ""
-            : PageAddress.link("/pipeline", "name", pipeline, "to", all.get(first - 1).number()));
+            : PageAddress.link("pipeline", "name", pipeline, "to", all.get(first - 1).number()));
   }
 
   private static Cell cell(String pipeline, History history, Epoch epoch, boolean restarted) {
@@ -91,7 +91,7 @@ record EpochTimeline(List<Cell> cells, List<Cell> incidents, String span, String
             + ", "
             + Plurals.ofBytes(epoch.sizes().logBytes()),
         PageAddress.link(
-            "/find", "name", pipeline, "at", Instant.ofEpochMilli(epoch.commitMillis())),
+            "find", "name", pipeline, "at", Instant.ofEpochMilli(epoch.commitMillis())),
         notes);
   }
 

@@ -13,7 +13,7 @@ record PageAddress(QueryStringDecoder parts) {
     return new PageAddress(new QueryStringDecoder(target, UTF_8));
   }
 
-  /** A link to {@code path}, with parameters given as names and values in turn. */
+  /** A relative link to {@code path}, with parameters given as names and values in turn. */
   static String link(String path, Object... namesAndValues) {
     var link = new QueryStringEncoder(path, UTF_8);
     for (int i = 0; i < namesAndValues.length; i += 2) {

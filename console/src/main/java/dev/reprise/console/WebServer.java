@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.security.MessageDigest;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
@@ -26,11 +27,18 @@ public final class WebServer implements AutoCloseable {
   private static final String POLICY =
       "default-src 'none'; style-src 'self'; form-action 'self'; frame-ancestors 'none'";
 
+  private static final String COOKIE = "reprise";
   private static final int THREADS = 8;
 
   private final HttpServer server;
   private final Site site;
   private final String token;
+
+  /**
+   * Where a browser sees the pages. A host's ports share their cookies, so only a path that no
+   * other server knows keeps the cookie from them.
+   */
+  private final String scope = "/" + UUID.randomUUID();
 
   /** Platform threads, so that busy tasks can't keep a scrape waiting. */
   private final ExecutorService threads =
@@ -65,7 +73,7 @@ public final class WebServer implements AutoCloseable {
 
   /** An exception that leaves here drops the connection, so a short body never looks whole. */
   private void handle(HttpExchange exchange) throws IOException {
-    URI target = exchange.getRequestURI();
+    URI target = withoutScope(exchange.getRequestURI());
     PageAddress address = PageAddress.of(target);
     if (!exchange.getRequestMethod().equals("GET")) {
       exchange.getResponseHeaders().set("Allow", "GET");
@@ -83,6 +91,11 @@ public final class WebServer implements AutoCloseable {
     exchange.close();
   }
 
+  private URI withoutScope(URI target) {
+    String asked = target.toString();
+    return asked.startsWith(scope + "/") ? URI.create(asked.substring(scope.length())) : target;
+  }
+
   private void serve(HttpExchange exchange, URI target) throws IOException {
     try {
       site.get(target, head -> begin(exchange, head));
@@ -98,21 +111,17 @@ public final class WebServer implements AutoCloseable {
   /** Moves the token from the address, where it would be seen and shared, into a cookie. */
   private void signIn(HttpExchange exchange) throws IOException {
     var headers = exchange.getResponseHeaders();
-    headers.set("Set-Cookie", cookie() + "=" + token + "; Path=/; HttpOnly; SameSite=Lax");
-    headers.set("Location", "/");
+    headers.set(
+        "Set-Cookie", COOKIE + "=" + token + "; Path=" + scope + "/; HttpOnly; SameSite=Lax");
+    headers.set("Location", scope + "/");
     say(exchange, 303, "Signed in.");
-  }
-
-  /** A host's ports share their cookies. */
-  private String cookie() {
-    return "reprise-" + port();
   }
 
   private boolean holdsToken(HttpExchange exchange) {
     return values(exchange, "Authorization").anyMatch(value -> same(value, "Bearer " + token))
         || values(exchange, "Cookie")
             .flatMap(value -> ServerCookieDecoder.LAX.decodeAll(value).stream())
-            .anyMatch(it -> it.name().equals(cookie()) && same(it.value(), token));
+            .anyMatch(it -> it.name().equals(COOKIE) && same(it.value(), token));
   }
 
   private static Stream<String> values(HttpExchange exchange, String header) {

@@ -3,6 +3,7 @@ package dev.reprise.replay.bundle;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
+import dev.reprise.store.Temporary;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -18,7 +19,7 @@ public final class BundleFileWriter implements AutoCloseable {
   private static final int COMPRESSION_LEVEL = 1;
 
   private final Path path;
-  private final Path partial;
+  private final Temporary partial;
   private final OutputStream file;
   private final CRC32C crc = new CRC32C();
   private final ByteBuffer table = ByteBuffer.allocate(BundleFile.TABLE_BYTES);
@@ -33,8 +34,8 @@ public final class BundleFileWriter implements AutoCloseable {
     if (folder == null || !Files.isDirectory(folder) || special) {
       throw new IllegalArgumentException(path + " must name a plain file in a folder that exists");
     }
-    partial = Files.createTempFile(folder, ".bundle-", ".partial");
-    file = Files.newOutputStream(partial);
+    partial = Temporary.file(folder, ".bundle-", ".partial");
+    file = Files.newOutputStream(partial.path());
     byte[] head =
         ByteBuffer.allocate(BundleFile.HEAD_BYTES)
             .put(BundleFile.MAGIC)
@@ -53,14 +54,14 @@ public final class BundleFileWriter implements AutoCloseable {
     append(table.array(), 0, table.capacity());
     file.write(ByteBuffer.allocate(Integer.BYTES).putInt((int) crc.getValue()).array());
     file.close();
-    Files.move(partial, path, StandardCopyOption.ATOMIC_MOVE);
+    Files.move(partial.path(), path, StandardCopyOption.ATOMIC_MOVE);
     return size + Integer.BYTES;
   }
 
   @Override
   public void close() throws IOException {
     file.close();
-    Files.deleteIfExists(partial);
+    partial.close();
   }
 
   private void append(byte[] bytes, int offset, int length) throws IOException {

@@ -5,10 +5,12 @@ import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.Pairs;
 import dev.reprise.cli.terminal.ProgressNotes;
 import dev.reprise.cli.terminal.Terminal;
+import dev.reprise.cluster.client.Urls;
 import dev.reprise.replay.keep.Keeper;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -68,13 +70,14 @@ public final class KeepCommand implements Callable<Integer> {
     if (code == null && answers.parameters.isEmpty()) {
       throw new IllegalArgumentException("give the fix, with --code FIXED.jar or --set KEY=VALUE");
     }
+    Map<String, String> parameters = Pairs.of("--set", answers.parameters);
+    Urls.refuseCredentials(parameters);
     Terminal.print(
         Keeper.keep(
             bundle,
             code,
             project,
-            new Keeper.Options(
-                name, pseudonyms, answers.file, Pairs.of("--set", answers.parameters)),
+            new Keeper.Options(name, pseudonyms, answers.file, parameters),
             new ProgressNotes()));
     return Exit.OK;
   }

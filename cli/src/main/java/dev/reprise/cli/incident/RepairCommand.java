@@ -10,6 +10,7 @@ import dev.reprise.cli.terminal.ProgressNotes;
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.cluster.client.CapturedMeanings;
 import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.cluster.client.Urls;
 import dev.reprise.history.EpochRange;
 import dev.reprise.history.Repair;
 import dev.reprise.replay.CannotVerify;
@@ -64,6 +65,7 @@ public final class RepairCommand extends PipelineCommand {
       throw new IllegalArgumentException(
           "say where the bug first took effect, or any time before, with --from or --from-epoch");
     }
+    Urls.refuseCredentials(options.answers.read().parameters());
     var range = new EpochRange(options.from, null, options.fromEpoch, null, null);
     History history = Archive.open(store, name).history();
     if (!history.ended() && range.in(history).first() > 1) {

@@ -96,6 +96,9 @@ final class Upgrader {
     Map<String, String> parameters = new TreeMap<>(current.submission().parameters());
     parameters.putAll(repair == null ? Map.of() : repair.state().parameters());
     parameters.putAll(change.parameters());
+    Map<String, String> changed = new TreeMap<>(parameters);
+    changed.entrySet().removeAll(current.submission().parameters().entrySet());
+    Urls.refuseCredentials(changed);
     Dataflow dataflow;
     Job job;
     try (PipelineCode loaded = PipelineCode.load(jar)) {

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 /**
  * Makes the URLs that a user typed fit for the manifest, which nodes and readers of captures see.
  */
-final class Urls {
+public final class Urls {
   private static final Pattern REMOTE = Pattern.compile("[a-zA-Z][a-zA-Z0-9+.-]*://");
 
   /** A user name before any host, an endpoint's too. */
@@ -23,8 +23,8 @@ final class Urls {
   private static final Pattern CREDENTIAL =
       Pattern.compile(
           "(secret|password|token|credential|signature|key|user.info)[\\w.-]*"
-              + "(?<!\\.(location|type|url|class|algorithm|file|ms|seconds|name|source|keys))"
-              + "(\\s|%20)*(=|%3D)(?!(\\s|[\"']|%2[027])*\\$\\{)",
+              + "(?<!\\.(location|type|url|class|algorithm|file|ms|seconds|name|source|keys|chain|client\\.id))"
+              + "(?<!keytab|storekey|tokenauth)(\\s|%20)*(=|%3D)(?!(\\s|[\"']|%2[027])*\\$\\{)",
           Pattern.CASE_INSENSITIVE);
 
   private static final Pattern PASSWORD_BEFORE_HOST =
@@ -38,7 +38,7 @@ final class Urls {
   private Urls() {}
 
   /** Parameters are in every log, and so in bundles and in the tests that are kept from them. */
-  static void refuseCredentials(Map<String, String> parameters) {
+  public static void refuseCredentials(Map<String, String> parameters) {
     parameters.forEach((name, value) -> {
       boolean inUrl =
           value.contains("://")

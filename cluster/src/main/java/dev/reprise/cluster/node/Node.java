@@ -11,7 +11,6 @@ import dev.reprise.cluster.protocol.Sampling;
 import dev.reprise.runtime.Worker;
 import dev.reprise.store.Anchors;
 import dev.reprise.store.DirectoryStore;
-import dev.reprise.store.FileTrees;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
 import java.io.IOException;
@@ -123,17 +122,18 @@ public final class Node implements AutoCloseable {
     Path dir = Files.createDirectories(options.dir());
     Worker.Limits limits = NodeBudget.of(options);
     lock(dir);
+    var folder = new NodeFolder(dir);
+    folder.prepare();
     Store opened = own(Stores.open(options.store()));
     EarlierRelease.awaitEnd(opened);
     OriginalStore.refuseIfRunning(opened);
     Store store = Padding.spendOn(opened, () -> probe(opened));
     Secret secret = Secret.readOrCreate(store);
-    JarCache jars = new JarCache(store, dir.resolve("code"));
-    Path logs = dir.resolve("waiting-logs");
-    FileTrees.delete(logs);
+    JarCache jars = new JarCache(store, folder.code());
     var logDisk =
-        new LogDisk(own(new DirectoryStore(logs)), NodeBudget.logDiskBytes(options, store));
-    Worker worker = new Worker(store, dir.resolve("state"), limits, logDisk);
+        new LogDisk(
+            own(new DirectoryStore(folder.waitingLogs())), NodeBudget.logDiskBytes(options, store));
+    Worker worker = new Worker(store, folder.state(), limits, logDisk);
     parts.push(() -> stop(worker));
     environment =
         own(new LiveEnvironment(store, secret, worker, jars, service, sampling, this::crash));

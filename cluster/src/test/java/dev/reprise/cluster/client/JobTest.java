@@ -30,6 +30,8 @@ class JobTest {
         "s3://bucket/in?X-Amz-Signature=hunter2",
         "kafka://host:9092/t?sasl.username=me&sasl.password=hunter2",
         "kafka://host:9092/t?ssl.keystore.key=hunter2",
+        "kafka://host:9092/t?sasl.password=true-hunter2",
+        "kafka://host:9092/t?sasl.oauthbearer.client.credentials.client.secret=hunter2",
         "kafka://host:9092/t?sasl.jaas.config=M required username=\"${secret:u}\""
             + " password=\"hunter2\";",
         "kafka://host:9092/t?sasl.jaas.config=M%20required%20password%3D%22hunter2%22;"
@@ -46,6 +48,9 @@ class JobTest {
       strings = {
         "/in?rate=5",
         "file:/in",
+        "kafka://a:1/t?sasl.oauthbearer.client.credentials.client.id=eta",
+        "kafka://a:1/t?sasl.jaas.config=K required useKeyTab=true storeKey=true keyTab=\"/k\";",
+        "kafka://a:1/t?sasl.jaas.config=S required tokenauth=\"true\";",
         "s3://bucket/me@home/keys?endpoint=http://host:9000",
         "kafka://a:1,b:2/keys?ssl.keystore.location=/etc/k.p12&ssl.keystore.password=${secret:key}",
         "kafka://a:1/t?sasl.jaas.config=M required username=\"me\" password=\"${secret:password}\";"

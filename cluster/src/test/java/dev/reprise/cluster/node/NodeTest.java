@@ -21,6 +21,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,6 +35,27 @@ class NodeTest {
       assertThat(InetAddress.getByName(node.member().host()).isLoopbackAddress()).isTrue();
       assertThat(Files.getPosixFilePermissions(dir.resolve("store").resolve(Secret.OBJECT)))
           .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+  }
+
+  @Test
+  void whatItKeepsIsClosedToOtherUsersAndAnEarlierNodesTrialsAreGone() throws Exception {
+    Path folder = dir.resolve("node");
+    for (String left : List.of("try", "audit")) {
+      Files.writeString(Files.createDirectories(folder.resolve(left)).resolve("lines"), "4111");
+    }
+    Files.setPosixFilePermissions(
+        Files.createDirectory(folder.resolve("state")),
+        PosixFilePermissions.fromString("rwxr-xr-x"));
+    try (Node _ = Node.start(options("node"));
+        Stream<Path> kept = Files.list(folder).filter(Files::isDirectory)) {
+      assertThat(folder.resolve("try/lines")).doesNotExist();
+      assertThat(folder.resolve("audit/lines")).doesNotExist();
+      assertThat(kept)
+          .isNotEmpty()
+          .allSatisfy(each ->
+              assertThat(Files.getPosixFilePermissions(each))
+                  .isEqualTo(PosixFilePermissions.fromString("rwx------")));
     }
   }
 

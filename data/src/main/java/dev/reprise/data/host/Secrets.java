@@ -3,10 +3,13 @@ package dev.reprise.data.host;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
+import java.util.BitSet;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -21,10 +24,12 @@ public final class Secrets {
   private static final Pattern REFERENCE = Pattern.compile("\\$\\{secret:([^}]*)}");
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]*");
 
-  /** Longest first, since one may hold another. */
-  private static final Set<String> RESOLVED =
-      new ConcurrentSkipListSet<>(
-          Comparator.comparingInt(String::length).reversed().thenComparing(value -> value));
+  private static final int SPELT_VALUES = 8;
+
+  private static final Set<String> RESOLVED = ConcurrentHashMap.newKeySet();
+
+  /** Of each secret's newest values, since looking for their pieces takes time. */
+  private static final Map<String, Queue<SecretSpellings>> SPELT = new ConcurrentHashMap<>();
 
   private Secrets() {}
 
@@ -34,12 +39,29 @@ public final class Secrets {
 
   /** The text, with each reference replaced by its secret. */
   public static String resolve(String text) throws IOException {
+    return resolve(text, false);
+  }
+
+  /** As {@link #resolve}, but a secret that follows a quote is escaped, as in a Java string. */
+  public static String resolveInQuotes(String text) throws IOException {
+    return resolve(text, true);
+  }
+
+  private static String resolve(String text, boolean escapes) throws IOException {
     var resolved = new StringBuilder();
     Matcher reference = REFERENCE.matcher(text);
     while (reference.find()) {
-      reference.appendReplacement(resolved, Matcher.quoteReplacement(get(reference.group(1))));
+      String value = get(reference.group(1));
+      int before = reference.start() - 1;
+      boolean quoted = escapes && (text.startsWith("\"", before) || text.startsWith("'", before));
+      reference.appendReplacement(
+          resolved, Matcher.quoteReplacement(quoted ? escaped(value) : value));
     }
     return reference.appendTail(resolved).toString();
+  }
+
+  static String escaped(String value) {
+    return value.replaceAll("[\\\\\"']", "\\\\$0").replace("\n", "\\n").replace("\r", "\\r");
   }
 
   /** A secret's present value, less any line ending at the end of its file. */
@@ -60,16 +82,38 @@ public final class Secrets {
               .formatted(name, variable));
     }
     if (!value.isBlank()) {
-      RESOLVED.add(value);
+      remember(name, value);
     }
     return value;
   }
 
+  private static synchronized void remember(String name, String value) {
+    if (RESOLVED.add(value)) {
+      Queue<SecretSpellings> newest =
+          SPELT.computeIfAbsent(name, _ -> new ConcurrentLinkedQueue<>());
+      newest.add(new SecretSpellings(value));
+      if (newest.size() > SPELT_VALUES) {
+        newest.remove();
+      }
+    }
+  }
+
   /** Hides every secret that this process has resolved, as a library's message may quote one. */
   public static String redact(String text) {
-    for (String value : RESOLVED) {
-      text = text.replace(value, "[secret]");
+    var hidden = new BitSet();
+    RESOLVED.forEach(value -> mark(text, value, hidden));
+    SPELT.values().forEach(newest -> newest.forEach(value -> value.mark(text, hidden)));
+    var shown = new StringBuilder();
+    int from = 0;
+    for (int at; (at = hidden.nextSetBit(from)) >= 0; from = hidden.nextClearBit(at)) {
+      shown.append(text, from, at).append("[secret]");
     }
-    return text;
+    return shown.append(text, from, text.length()).toString();
+  }
+
+  static void mark(String text, String piece, BitSet hidden) {
+    for (int at = text.indexOf(piece); at >= 0; at = text.indexOf(piece, at + 1)) {
+      hidden.set(at, at + piece.length());
+    }
   }
 }

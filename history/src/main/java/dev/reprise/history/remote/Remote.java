@@ -15,7 +15,7 @@ import dev.reprise.replay.search.KeyHistory;
 import dev.reprise.replay.trace.Lineage;
 import dev.reprise.store.Json;
 import dev.reprise.store.Store;
-import java.io.Closeable;
+import dev.reprise.store.Temporary;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -141,9 +141,9 @@ public record Remote(Store store, String pipeline, Node node) {
 
   /** Fetches a chain, and explains it here. */
   public Lineage trace(Selection.Chain chain, Progress progress) throws CannotVerify {
-    try (var file = new Temporary()) {
-      fetch(chain, file.path, progress);
-      return Lineage.of(file.path);
+    try (var file = Temporary.file(".bundle")) {
+      fetch(chain, file.path(), progress);
+      return Lineage.of(file.path());
     } catch (IOException e) {
       throw new CannotVerify(e);
     }
@@ -174,12 +174,12 @@ public record Remote(Store store, String pipeline, Node node) {
   private BundleFetcher.Fetched fetch(Request request, Path file, Progress progress)
       throws IOException, CannotVerify {
     try (var replies = ask(request);
-        var received = new Temporary()) {
+        var received = Temporary.file(".bundle")) {
       next(replies, progress);
-      try (OutputStream out = Files.newOutputStream(received.path)) {
+      try (OutputStream out = Files.newOutputStream(received.path())) {
         replies.transferTo(out);
       }
-      try (Bundle bundle = Bundle.open(received.path)) {
+      try (Bundle bundle = Bundle.open(received.path())) {
         bundle.copyWith(file, bundle.jars());
         return BundleFetcher.Fetched.of(file, bundle.contents());
       }
@@ -191,13 +191,13 @@ public record Remote(Store store, String pipeline, Node node) {
       throws IOException, CannotVerify {
     Trial.checkNew(corrections);
     try (var replies = ask(new Try(order));
-        var received = new Temporary()) {
+        var received = Temporary.file(".bundle")) {
       var tried = (Tried) next(replies, progress);
       if (corrections != null && tried.correctionsFollow) {
-        try (OutputStream out = Files.newOutputStream(received.path)) {
+        try (OutputStream out = Files.newOutputStream(received.path())) {
           replies.transferTo(out);
         }
-        Files.move(received.path, corrections);
+        Files.move(received.path(), corrections);
       }
       return tried.trial;
     }
@@ -255,10 +255,10 @@ public record Remote(Store store, String pipeline, Node node) {
 
   private static void serve(Store store, String pipeline, Selection selection, Replies replies)
       throws IOException, CannotVerify {
-    try (var file = new Temporary()) {
-      BundleFetcher.fetch(store, pipeline, selection, file.path, replies);
+    try (var file = Temporary.file(".bundle")) {
+      BundleFetcher.fetch(store, pipeline, selection, file.path(), replies);
       replies.send(new BundleFollows());
-      Files.copy(file.path, replies.out);
+      Files.copy(file.path(), replies.out);
     }
   }
 
@@ -314,17 +314,6 @@ public record Remote(Store store, String pipeline, Node node) {
         lastProgress = System.nanoTime();
         send(progress);
       }
-    }
-  }
-
-  private static final class Temporary implements Closeable {
-    final Path path = Files.createTempFile("reprise-", ".bundle");
-
-    Temporary() throws IOException {}
-
-    @Override
-    public void close() throws IOException {
-      Files.deleteIfExists(path);
     }
   }
 }

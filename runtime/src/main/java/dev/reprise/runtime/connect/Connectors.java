@@ -96,7 +96,9 @@ public final class Connectors {
       if (pair.length < 2) {
         throw new IllegalArgumentException("the option '" + option + "' needs a value");
       }
-      options.put(pair[0], Secrets.resolve(URLDecoder.decode(pair[1].replace("+", "%2B"), UTF_8)));
+      String value = URLDecoder.decode(pair[1].replace("+", "%2B"), UTF_8);
+      boolean jaas = pair[0].endsWith("jaas.config");
+      options.put(pair[0], jaas ? Secrets.resolveInQuotes(value) : Secrets.resolve(value));
     }
     return new Address(Secrets.resolve(parts.group(2)), options, pipeline, name);
   }

@@ -1,0 +1,39 @@
+package dev.reprise.cluster.node;
+
+import dev.reprise.store.FileTrees;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The folders in a node's {@code --dir}. All can hold production's data, so all are private. */
+public record NodeFolder(Path dir) {
+  Path code() {
+    return dir.resolve("code");
+  }
+
+  Path state() {
+    return dir.resolve("state");
+  }
+
+  Path waitingLogs() {
+    return dir.resolve("waiting-logs");
+  }
+
+  public Path trial() {
+    return dir.resolve("try");
+  }
+
+  public Path audit() {
+    return dir.resolve("audit");
+  }
+
+  /** Deletes what an earlier node was in the middle of, which a purge would never reach. */
+  void prepare() throws IOException {
+    for (Path left : List.of(waitingLogs(), trial(), audit())) {
+      FileTrees.delete(left);
+    }
+    for (Path folder : List.of(code(), state(), waitingLogs())) {
+      FileTrees.createPrivate(folder);
+    }
+  }
+}

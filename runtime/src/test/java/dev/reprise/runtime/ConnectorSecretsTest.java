@@ -1,0 +1,57 @@
+package dev.reprise.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.reprise.api.connect.Address;
+import dev.reprise.api.connect.Connector;
+import dev.reprise.api.connect.Sink;
+import dev.reprise.api.connect.Source;
+import dev.reprise.runtime.connect.Connectors;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ConnectorSecretsTest {
+  private static volatile Map<String, String> given = Map.of();
+
+  /** Notes its options, and refuses them. */
+  public static final class Noting implements Connector {
+    @Override
+    public String scheme() {
+      return "noting";
+    }
+
+    @Override
+    public Source source(Address address) {
+      given = address.options();
+      throw new IllegalArgumentException("refused " + given.get("sasl.jaas.config"));
+    }
+
+    @Override
+    public Sink sink(Address address) {
+      throw new IllegalArgumentException("it is only an input");
+    }
+  }
+
+  @Test
+  void aSecretBetweenTheQuotesOfAJaasLineStaysBetweenThem(@TempDir Path folder) throws IOException {
+    Files.writeString(folder.resolve("pw"), "x\"y\\z");
+    System.setProperty("reprise.secrets", folder.toString());
+    try {
+      String url =
+          "noting://a?plain=\"${secret:pw}\"&sasl.jaas.config=M required p=\"${secret:pw}\";";
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> new Connectors("p", getClass().getClassLoader()).source("in", url))
+          .withMessage("refused M required p=\"[secret]\";");
+    } finally {
+      System.clearProperty("reprise.secrets");
+    }
+    assertThat(given)
+        .containsEntry("plain", "\"x\"y\\z\"")
+        .containsEntry("sasl.jaas.config", "M required p=\"x\\\"y\\\\z\";");
+  }
+}
