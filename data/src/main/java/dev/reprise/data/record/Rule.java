@@ -32,6 +32,8 @@ public enum Rule {
   STORED_VALUES(4),
   /** Each event's random numbers have a seed of their own, which tells nothing of another's. */
   RANDOM_BY_EVENT(4),
+  /** A default zone or locale that a pipeline sets is its own, and is not in the log. */
+  OWN_DEFAULTS(4),
 
   /** How input is decoded. */
   DECODING(4),
