@@ -2,6 +2,8 @@ package dev.reprise.engine.code;
 
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassHierarchyResolver;
+import java.lang.classfile.ClassHierarchyResolver.ClassHierarchyInfo;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeModel;
@@ -16,7 +18,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
-/** What every change to methods' code has in common. None computes stack maps. */
+/** What every change to methods' code has in common. They keep the compiler's stack maps. */
 final class MethodBodies {
   static final ClassFile CLASS_FILES = ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS);
 
@@ -27,8 +29,16 @@ final class MethodBodies {
 
   static byte[] replace(
       byte[] bytes, Predicate<CodeAttribute> chosen, BiConsumer<CodeModel, CodeBuilder> copy) {
-    return CLASS_FILES.transformClass(
-        CLASS_FILES.parse(bytes),
+    return replace(CLASS_FILES, bytes, chosen, copy);
+  }
+
+  private static byte[] replace(
+      ClassFile files,
+      byte[] bytes,
+      Predicate<CodeAttribute> chosen,
+      BiConsumer<CodeModel, CodeBuilder> copy) {
+    return files.transformClass(
+        files.parse(bytes),
         ClassTransform.transformingMethods((method, element) -> {
           if (element instanceof CodeAttribute body && chosen.test(body)) {
             method.withCode(code -> copy.accept(body, code));
@@ -36,6 +46,29 @@ final class MethodBodies {
             method.with(element);
           }
         }));
+  }
+
+  /**
+   * Computes the maps of each method that is too long for short jumps, since one that was widened
+   * has a target that the compiler's maps lack. The loader's classes are read, and not loaded.
+   */
+  static byte[] mendStackMaps(byte[] bytes, ClassLoader loader) {
+    if (bytes.length <= Short.MAX_VALUE) {
+      return bytes;
+    }
+    var hierarchy =
+        ClassHierarchyResolver.ofResourceParsing(loader)
+            .orElse(_ -> ClassHierarchyInfo.ofClass(ConstantDescs.CD_Object))
+            .cached();
+    var files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(hierarchy));
+    return replace(
+        files,
+        bytes,
+        body -> body.codeLength() > Short.MAX_VALUE,
+        (body, code) ->
+            body.elementStream()
+                .filter(element -> !(element instanceof StackMapTableAttribute))
+                .forEach(code));
   }
 
   static void keepStackMaps(CodeModel body, CodeBuilder code, StackMapFrameInfo... added) {

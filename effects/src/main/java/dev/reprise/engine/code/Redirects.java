@@ -1,29 +1,39 @@
 package dev.reprise.engine.code;
 
 import dev.reprise.engine.effects.Isolated;
+import dev.reprise.engine.effects.OwnDefaults;
 import dev.reprise.engine.effects.PortableMath;
 import dev.reprise.engine.effects.Redirected;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.constantpool.FieldRefEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The calls into the JDK that are made faithful, and the instructions that replace each. */
 public final class Redirects {
   /**
-   * A call in a pipeline's class.
+   * A call in a pipeline's class, or its read of a static field.
    *
    * @param leavesResult false if it is a constructor's call of its superclass's
    */
   record Call(Opcode opcode, MemberRefEntry method, MethodTypeDesc type, boolean leavesResult) {
     boolean constructs() {
-      return opcode == Opcode.INVOKESPECIAL;
+      return method.name().equalsString(ConstantDescs.INIT_NAME);
+    }
+
+    /** The type of a static method that takes and leaves the same. */
+    MethodTypeDesc asStatic() {
+      ClassDesc owner = method.owner().asSymbol();
+      return switch (opcode) {
+        case INVOKESTATIC, GETSTATIC -> type;
+        default ->
+            constructs() ? type.changeReturnType(owner) : type.insertParameterTypes(0, owner);
+      };
     }
   }
 
@@ -32,18 +42,24 @@ public final class Redirects {
   }
 
   private static final ClassDesc REDIRECTED = ClassDesc.of(Redirected.class.getName());
-  private static final String STRING = "Ljava/lang/String;";
+  static final String STRING = "Ljava/lang/String;";
   private static final String LOCALE = "Ljava/util/Locale;";
   private static final String ZONE = "Ljava/time/ZoneId;";
   private static final String TIME_ZONE = "Ljava/util/TimeZone;";
   private static final String CLOCK = "Ljava/time/Clock;";
   private static final String DRIVERS = "sql/DriverManager";
   private static final String FORMAT = STRING + "[Ljava/lang/Object;";
-  private static final Redirect AS_IS = (call, code) -> code.invoke(call.opcode, call.method);
+  static final Redirect AS_IS =
+      (call, code) -> {
+        if (call.method instanceof FieldRefEntry field) {
+          code.getstatic(field);
+        } else {
+          code.invoke(call.opcode, call.method);
+        }
+      };
   private static final Redirect FORMAT_LOCALE = adding("formatLocale", "()" + LOCALE);
 
-  /** By the method's class, name and parameters. */
-  private static final Map<String, Redirect> ALL = new HashMap<>();
+  private static final RedirectTable ALL = new RedirectTable();
 
   static {
     clocks();
@@ -96,6 +112,7 @@ public final class Redirects {
     add("util/TimeZone", "getDefault", "", to("timeZone"));
     add("util/Locale", "getDefault", "", to("locale"));
     add("util/Locale", "getDefault", "Ljava/util/Locale$Category;", to("locale"));
+    add("util/TimeZone util/SimpleTimeZone util/Locale", "setDefault", "*", own(OwnDefaults.class));
     add("lang/String", "toUpperCase toLowerCase", "", locale);
     Redirect charset = adding("defaultCharset", "()Ljava/nio/charset/Charset;");
     add("nio/charset/Charset", "defaultCharset", "", to(null));
@@ -135,10 +152,7 @@ public final class Redirects {
   }
 
   private static void compartment() {
-    Redirect own =
-        (call, code) ->
-            MethodBodies.callAsCaller(
-                code, Isolated.class, call.method.name().stringValue(), call.type);
+    Redirect own = own(Isolated.class);
     add("lang/System", "getProperties", "", own);
     add("lang/System", "getProperty clearProperty", STRING, own);
     add("lang/System", "getProperty setProperty", STRING + STRING, own);
@@ -164,20 +178,28 @@ public final class Redirects {
   }
 
   private static void add(String classes, String names, String parameters, Redirect redirect) {
-    for (String owner : classes.split(" ", -1)) {
-      for (String name : names.split(" ", -1)) {
-        ALL.put("java/" + owner + "." + name + "(" + parameters, redirect);
-      }
-    }
+    ALL.add(classes, names, parameters, redirect);
   }
 
-  static @Nullable Redirect of(MemberRefEntry method) {
-    String owner = method.owner().asInternalName();
-    if (!owner.startsWith("java/")) {
-      return null;
-    }
-    String type = method.type().stringValue();
-    return ALL.get(owner + "." + method.name() + type.substring(0, Math.max(0, type.indexOf(')'))));
+  /** Whether the call's result would differ from the JDK's even with nobody else in the JVM. */
+  static boolean matters(MemberRefEntry member) {
+    return ALL.of(member) != null;
+  }
+
+  static @Nullable Redirect of(MemberRefEntry member) {
+    Redirect redirect = ALL.of(member);
+    return redirect == null ? Isolations.ALL.of(member) : redirect;
+  }
+
+  static Redirect own(Class<?> target) {
+    return own(target, null);
+  }
+
+  /** Calls a static method instead, by default of the same name, and tells it who is calling. */
+  static Redirect own(Class<?> target, @Nullable String name) {
+    return (call, code) ->
+        MethodBodies.callAsCaller(
+            code, target, name == null ? call.method.name().stringValue() : name, call.asStatic());
   }
 
   private static Redirect to(@Nullable String name) {
@@ -185,14 +207,10 @@ public final class Redirects {
   }
 
   /** Calls a static method instead, by default one of the same name. */
-  private static Redirect in(ClassDesc target, @Nullable String name) {
+  static Redirect in(ClassDesc target, @Nullable String name) {
     return (call, code) ->
         code.invokestatic(
-            target,
-            name == null ? call.method.name().stringValue() : name,
-            call.opcode == Opcode.INVOKESTATIC
-                ? call.type
-                : call.type.insertParameterTypes(0, call.method.owner().asSymbol()));
+            target, name == null ? call.method.name().stringValue() : name, call.asStatic());
   }
 
   /** Calls the overload whose last argument is what a helper makes of the last ones, if any. */
@@ -214,7 +232,7 @@ public final class Redirects {
   }
 
   /** Passes what the call made through a helper. */
-  private static Redirect then(Redirect first, String helper) {
+  static Redirect then(Redirect first, String helper) {
     return (call, code) -> {
       first.emit(call, code);
       if (call.leavesResult) {

@@ -8,18 +8,20 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.reprise.engine.effects.EventRandom;
 import java.lang.classfile.ClassBuilder;
+import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
-import java.lang.classfile.CodeModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
+import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.attribute.StackMapTableAttribute;
 import java.lang.classfile.constantpool.LoadableConstantEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.MethodHandleEntry;
 import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
@@ -44,8 +46,10 @@ final class Rewriter {
 
   private final ClassModel model;
 
-  /** The redirected methods of method references, each of which gets a method that calls it. */
-  private final List<MethodHandleEntry> bridged = new ArrayList<>();
+  /** A static method that makes a redirected call, for a method reference or a long method. */
+  private record Bridge(Redirects.Call call, MethodTypeDesc type) {}
+
+  private final List<Bridge> bridges = new ArrayList<>();
 
   private Rewriter(ClassModel model) {
     this.model = model;
@@ -61,23 +65,24 @@ final class Rewriter {
             : original;
     ClassModel model = CLASS_FILES.parse(bytes);
     for (PoolEntry entry : model.constantPool()) {
-      if (redirects(entry)) {
+      if (redirects(entry)
+          || (entry instanceof MemberRefEntry member && Redirects.of(member) != null)) {
         return new Rewriter(model).transform();
       }
     }
     return bytes;
   }
 
+  /** Whether a pipeline needs rewriting for this entry even if it is alone in its JVM. */
   static boolean redirects(PoolEntry entry) {
     return entry instanceof MemberRefEntry method
-        && (Redirects.of(method) != null
-            || method.owner().name().equalsString(THREAD_LOCAL_RANDOM));
+        && (Redirects.matters(method) || method.owner().name().equalsString(THREAD_LOCAL_RANDOM));
   }
 
   private byte[] transform() {
     ClassTransform methods =
         ClassTransform.transformingMethods((method, element) -> {
-          if (element instanceof CodeModel body) {
+          if (element instanceof CodeAttribute body) {
             method.withCode(code -> copy(body, code));
           } else {
             method.with(element);
@@ -87,7 +92,11 @@ final class Rewriter {
         model, methods.andThen(ClassTransform.endHandler(this::addBridges)));
   }
 
-  private void copy(CodeModel body, CodeBuilder code) {
+  private void copy(CodeAttribute body, CodeBuilder code) {
+    // An interface could have no static methods before Java 8.
+    boolean tight =
+        body.codeLength() > MethodBodies.LONGEST
+            && (!isInterface() || model.majorVersion() >= ClassFile.JAVA_8_VERSION);
     int unconstructed = 0;
     for (CodeElement element : body) {
       switch (element) {
@@ -95,15 +104,22 @@ final class Rewriter {
           boolean constructor = call.name().equalsString("<init>");
           boolean leavesResult = !constructor || unconstructed > 0;
           unconstructed -= constructor && leavesResult ? 1 : 0;
-          Redirects.Redirect redirect = Redirects.of(call.method());
-          if (redirect == null) {
+          if (Redirects.of(call.method()) == null) {
             code.with(call);
           } else {
-            redirect.emit(
+            redirect(
                 new Redirects.Call(call.opcode(), call.method(), call.typeSymbol(), leavesResult),
+                tight && call.opcode() != Opcode.INVOKESPECIAL,
                 code);
           }
         }
+        case FieldInstruction read
+            when read.opcode() == Opcode.GETSTATIC && Redirects.of(read.field()) != null ->
+            redirect(
+                new Redirects.Call(
+                    read.opcode(), read.field(), MethodTypeDesc.of(read.typeSymbol()), true),
+                tight,
+                code);
         case InvokeDynamicInstruction site -> copy(site, code);
         case StackMapTableAttribute _ -> {}
         default -> {
@@ -115,6 +131,20 @@ final class Rewriter {
     MethodBodies.keepStackMaps(body, code);
   }
 
+  /** A call of a bridge is no longer than the call that it replaces. */
+  private void redirect(Redirects.Call call, boolean bridged, CodeBuilder code) {
+    if (bridged) {
+      String name = nameOf(new Bridge(call, call.asStatic()));
+      code.invokestatic(model.thisClass().asSymbol(), name, call.asStatic(), isInterface());
+    } else {
+      Objects.requireNonNull(Redirects.of(call.method())).emit(call, code);
+    }
+  }
+
+  private boolean isInterface() {
+    return model.flags().has(AccessFlag.INTERFACE);
+  }
+
   private void copy(InvokeDynamicInstruction site, CodeBuilder code) {
     List<LoadableConstantEntry> arguments = site.invokedynamic().bootstrap().arguments();
     // A serializable reference is made by another method, and must keep its target's name.
@@ -122,13 +152,17 @@ final class Rewriter {
         && arguments.get(1) instanceof MethodHandleEntry target
         && Redirects.of(target.reference()) != null) {
       ConstantDesc[] changed = site.bootstrapArgs().toArray(ConstantDesc[]::new);
+      Redirects.Call call = callOf(target);
+      MethodTypeDesc type = call.asStatic();
+      if (site.typeSymbol().parameterCount() > 0) { // What is captured must be of the very type.
+        type = type.changeParameterType(0, site.typeSymbol().parameterType(0));
+      }
       changed[1] =
           MethodHandleDesc.ofMethod(
-              model.flags().has(AccessFlag.INTERFACE) ? Kind.INTERFACE_STATIC : Kind.STATIC,
+              isInterface() ? Kind.INTERFACE_STATIC : Kind.STATIC,
               model.thisClass().asSymbol(),
-              bridgeName(bridged.size()),
-              target.asSymbol().invocationType());
-      bridged.add(target);
+              nameOf(new Bridge(call, type)),
+              type);
       code.invokedynamic(
           DynamicCallSiteDesc.of(
               site.bootstrapMethod(), site.name().stringValue(), site.typeSymbol(), changed));
@@ -137,39 +171,44 @@ final class Rewriter {
     }
   }
 
-  private static String bridgeName(int number) {
-    return "redirected$" + number;
-  }
-
-  private void addBridges(ClassBuilder type) {
-    for (int i = 0; i < bridged.size(); i++) {
-      MethodHandleEntry target = bridged.get(i);
-      type.withMethodBody(
-          bridgeName(i),
-          target.asSymbol().invocationType(),
-          ACC_PRIVATE | ACC_STATIC | ACC_SYNTHETIC,
-          code -> bridge(target, code));
-    }
-  }
-
-  private static void bridge(MethodHandleEntry target, CodeBuilder code) {
+  private static Redirects.Call callOf(MethodHandleEntry target) {
     DirectMethodHandleDesc handle = target.asSymbol();
-    MethodTypeDesc type = handle.invocationType();
     Opcode opcode =
         switch (handle.kind()) {
           case CONSTRUCTOR -> Opcode.INVOKESPECIAL;
           case VIRTUAL -> Opcode.INVOKEVIRTUAL;
+          case INTERFACE_VIRTUAL -> Opcode.INVOKEINTERFACE;
           default -> Opcode.INVOKESTATIC;
         };
-    if (opcode == Opcode.INVOKESPECIAL) {
-      code.new_(handle.owner()).dup();
-    }
-    for (int i = 0; i < type.parameterCount(); i++) {
-      code.loadLocal(TypeKind.from(type.parameterType(i)), code.parameterSlot(i));
-    }
     var declared = MethodTypeDesc.ofDescriptor(handle.lookupDescriptor());
-    Objects.requireNonNull(Redirects.of(target.reference()))
-        .emit(new Redirects.Call(opcode, target.reference(), declared, true), code);
-    code.return_(TypeKind.from(type.returnType()));
+    return new Redirects.Call(opcode, target.reference(), declared, true);
+  }
+
+  private String nameOf(Bridge bridge) {
+    if (!bridges.contains(bridge)) {
+      bridges.add(bridge);
+    }
+    return "redirected$" + bridges.indexOf(bridge);
+  }
+
+  private void addBridges(ClassBuilder type) {
+    for (Bridge bridge : bridges) {
+      type.withMethodBody(
+          nameOf(bridge),
+          bridge.type,
+          ACC_PRIVATE | ACC_STATIC | ACC_SYNTHETIC,
+          code -> write(bridge, code));
+    }
+  }
+
+  private void write(Bridge bridge, CodeBuilder code) {
+    if (bridge.call.constructs()) {
+      code.new_(bridge.call.method().owner()).dup();
+    }
+    for (int i = 0; i < bridge.type.parameterCount(); i++) {
+      code.loadLocal(TypeKind.from(bridge.type.parameterType(i)), code.parameterSlot(i));
+    }
+    redirect(bridge.call, false, code);
+    code.return_(TypeKind.from(bridge.type.returnType()));
   }
 }

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Driver;
 import java.sql.DriverManager;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
@@ -23,8 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What the JDK keeps once for a process, kept once for each loaded copy of a pipeline: system
- * properties, a temporary folder and JDBC drivers. So its code finds the same wherever it runs, and
- * whatever ran there before.
+ * properties, a temporary folder, JDBC drivers, defaults, security providers and MBeans. So its
+ * code finds the same wherever it runs, and whatever ran there before.
  */
 public final class Compartment implements Closeable {
   /** The loader of a pipeline's classes. */
@@ -41,7 +42,17 @@ public final class Compartment implements Closeable {
           "(javax?|jdk|(com\\.)?sun|os|user|file|line|path|native|std(in|out|err)|https?|ftp)\\..*"
               + "|socks.*");
 
-  private final Properties properties = new Properties();
+  private static final StackWalker STACK =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+
+  final OwnDefaults defaults = new OwnDefaults();
+  final OwnSettings settings = new OwnSettings();
+  final OwnProviders providers = new OwnProviders();
+  final OwnNetwork network = new OwnNetwork(this);
+  private @Nullable OwnBeans beans;
+
+  private volatile Properties properties = jdksProperties();
+  private final Set<String> hidden = ConcurrentHashMap.newKeySet();
   private final Set<String> missed = ConcurrentHashMap.newKeySet();
   private @Nullable Path folder;
   private boolean closed;
@@ -52,12 +63,31 @@ public final class Compartment implements Closeable {
 
   private volatile @Nullable String refused;
 
-  public Compartment() {
+  private static Properties jdksProperties() {
+    var properties = new Properties();
     for (String name : System.getProperties().stringPropertyNames()) {
       if (isJdks(name)) {
         properties.setProperty(name, System.getProperty(name, ""));
       }
     }
+    return properties;
+  }
+
+  /**
+   * That of the code which this thread is running. A pool of the JDK's has no pipeline's loader.
+   */
+  static @Nullable Compartment calling() {
+    if (Thread.currentThread().getContextClassLoader() instanceof Owner owner) {
+      return owner.compartment();
+    }
+    return STACK
+        .walk(frames ->
+            frames
+                .map(frame -> frame.getDeclaringClass().getClassLoader())
+                .filter(Owner.class::isInstance)
+                .findFirst())
+        .map(loader -> ((Owner) loader).compartment())
+        .orElse(null);
   }
 
   static Compartment of(Lookup caller) {
@@ -85,17 +115,39 @@ public final class Compartment implements Closeable {
     return value;
   }
 
-  /** A null value clears it. The JDK reads its own properties, so those are set for it too. */
+  /** A null value clears it. */
   @Nullable String set(String name, @Nullable String value) {
     String before = get(name);
-    boolean shared = isJdks(name) && !name.equals(TEMPORARY);
-    for (Properties each :
-        shared
-            ? new Properties[] {properties, System.getProperties()}
-            : new Properties[] {properties}) {
-      each.compute(name, (_, _) -> value);
+    properties.compute(name, (_, _) -> value);
+    if (!Objects.equals(before, value) && !network.follows(name) && isJdks(name)) {
+      warnOfHidden("property " + name);
     }
     return before;
+  }
+
+  synchronized void replaceProperties(@Nullable Properties all) {
+    properties = all == null ? jdksProperties() : all;
+    if (all == null && folder != null) {
+      properties.setProperty(TEMPORARY, folder.toString());
+    }
+  }
+
+  /** Says once that a setting is the pipeline's own, so that the JDK's classes won't find it. */
+  void warnOfHidden(String setting) {
+    if (hidden.add(setting)) {
+      LOG.warn(
+          "A pipeline set its {}, which holds for its own classes but not inside the JDK", setting);
+    }
+  }
+
+  synchronized OwnBeans beans() {
+    if (beans == null) {
+      beans = new OwnBeans();
+      if (closed) {
+        beans.close();
+      }
+    }
+    return beans;
   }
 
   /** A replay draws production's random names, so in a shared folder it would find its files. */
@@ -143,6 +195,10 @@ public final class Compartment implements Closeable {
   @Override
   public synchronized void close() throws IOException {
     closed = true;
+    settings.removeHandlers();
+    if (beans != null) {
+      beans.close();
+    }
     Lookup owner = driverOwner;
     if (owner != null) {
       deregisterDrivers(owner);

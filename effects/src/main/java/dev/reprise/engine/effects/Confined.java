@@ -53,7 +53,7 @@ public final class Confined {
               + "|java/lang/ClassLoader\\.<init>.*"
               + "|java/lang/invoke/MethodHandles\\$Lookup\\.(define\\w+|bind)\\(.*"
               + "|java/(io/Print(Stream|Writer)|util/Formatter)\\.<init>\\(Ljava/lang/String;.*"
-              + "|java/net/URL\\.(open\\w+|getContent)\\(.*");
+              + "|.*\\(.*Ljava/io/File;.*\\).*|java/net/URL\\.(open\\w+|getContent)\\(.*");
 
   /** Calls whose target is known only when they are made. */
   private static final Pattern REFLECTS =

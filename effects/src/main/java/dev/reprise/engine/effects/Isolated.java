@@ -35,6 +35,10 @@ public final class Isolated {
     return Compartment.of(caller).set(name, null);
   }
 
+  public static void setProperties(@Nullable Properties properties, Lookup caller) {
+    Compartment.of(caller).replaceProperties(properties);
+  }
+
   public static boolean getBoolean(@Nullable String name, Lookup caller) {
     return Boolean.TRUE.equals(decoded(name, Boolean::valueOf, false, caller));
   }

@@ -30,6 +30,7 @@ public abstract class Outside {
   private @Nullable Locale locale;
   private boolean oldRules;
 
+  private boolean ownDefaults = true;
   private boolean randomByEvent;
   private @Nullable RandomDraws draws;
   private @Nullable BiConsumer<Origin, Origin.Drawn> drawListener;
@@ -50,12 +51,18 @@ public abstract class Outside {
     return oldRules;
   }
 
+  /** If not, the log's zone and locale are the ones that the pipeline had set, or a neighbour. */
+  final boolean allowsOwnDefaults() {
+    return ownDefaults;
+  }
+
   /** Takes an epoch's seed, zone and locale. */
   public final void begin(LogHeader header) {
     origin = Objects.requireNonNullElse(header.origin(), UNRECORDED);
     environment = header.environment();
     oldRules = header.hasOldRules();
     randomByEvent = header.follows(Rule.RANDOM_BY_EVENT);
+    ownDefaults = header.follows(Rule.OWN_DEFAULTS);
     zone = null;
     locale = null;
     draws = null;

@@ -110,22 +110,47 @@ public final class Redirected {
 
   public static ZoneId systemDefault() {
     Outside outside = Outside.current();
+    TimeZone own = OwnDefaults.ofCaller(outside).zone;
+    if (own != null) {
+      return own.toZoneId();
+    }
     return outside == null ? ZoneId.systemDefault() : outside.zone();
   }
 
   public static TimeZone timeZone() {
     Outside outside = Outside.current();
+    TimeZone own = OwnDefaults.ofCaller(outside).zone;
+    if (own != null) {
+      return (TimeZone) own.clone();
+    }
     return outside == null ? TimeZone.getDefault() : TimeZone.getTimeZone(outside.zone());
   }
 
   public static Locale locale() {
     Outside outside = Outside.current();
+    Locale own = OwnDefaults.ofCaller(outside).locale;
+    if (own != null) {
+      return own;
+    }
     return outside == null ? Locale.getDefault() : outside.locale();
   }
 
   public static Locale locale(Locale.Category category) {
     Outside outside = Outside.current();
+    Locale own = OwnDefaults.ofCaller(outside).locale(category);
+    if (own != null) {
+      return own;
+    }
     return outside == null ? Locale.getDefault(category) : outside.locale();
+  }
+
+  /** For a calendar that was made from a date's fields, and has not yet worked out its time. */
+  public static GregorianCalendar inOwnZone(GregorianCalendar calendar) {
+    TimeZone own = OwnDefaults.ofCaller(Outside.current()).zone;
+    if (own != null) {
+      calendar.setTimeZone((TimeZone) own.clone());
+    }
+    return calendar;
   }
 
   public static Charset defaultCharset() {

@@ -1,6 +1,6 @@
 package dev.reprise.engine.code;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static dev.reprise.engine.code.HabitsJar.call;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -21,9 +21,6 @@ import java.sql.Driver;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,30 +33,13 @@ class CompartmentTest {
 
   @BeforeEach
   void pack() throws IOException {
-    jar = dir.resolve("libraries.jar");
-    String folder = LibraryHabits.class.getPackageName().replace('.', '/');
-    try (var out = new JarOutputStream(Files.newOutputStream(jar));
-        var classes =
-            Files.newDirectoryStream(Path.of("target/test-classes", folder), "LibraryHabits*")) {
-      for (Path file : classes) {
-        out.putNextEntry(new JarEntry(folder + "/" + file.getFileName()));
-        Files.copy(file, out);
-      }
-      var services =
-          Map.of(
-              PipelineDefinition.class, LibraryHabits.class,
-              LibraryHabits.Greeter.class, LibraryHabits.Hello.class,
-              Driver.class, LibraryHabits.Database.class);
-      for (var service : services.entrySet()) {
-        out.putNextEntry(new JarEntry("META-INF/services/" + service.getKey().getName()));
-        out.write(service.getValue().getName().getBytes(UTF_8));
-      }
-    }
-  }
-
-  @SuppressWarnings("unchecked")
-  private static Object call(PipelineDefinition libraries, String what, String with) {
-    return ((BiFunction<String, String, Object>) libraries).apply(what, with);
+    jar =
+        HabitsJar.pack(
+            dir,
+            LibraryHabits.class,
+            Map.of(
+                LibraryHabits.Greeter.class, LibraryHabits.Hello.class,
+                Driver.class, LibraryHabits.Database.class));
   }
 
   @Test
@@ -151,7 +131,8 @@ class CompartmentTest {
     }
     Path file = dir.resolve("changed");
     for (String way :
-        "writer printer files log process socket driver reference constructor method handle"
+        ("writer printer files log process socket driver reference constructor method handle"
+                + " filePrinter fileStream formatter made zip crypto url")
             .split(" ", -1)) {
       try (var code = PipelineCode.confined(jar)) {
         call(code.get(), way, file.toString());

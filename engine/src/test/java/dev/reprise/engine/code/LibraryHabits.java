@@ -6,20 +6,26 @@ import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
 import java.io.File;
 import java.io.FileWriter;
+import java.io.IOException;
+import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.net.InetAddress;
+import java.net.Proxy;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
 import java.sql.Connection;
 import java.sql.Driver;
 import java.sql.DriverManager;
 import java.sql.DriverPropertyInfo;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.Formatter;
 import java.util.List;
+import java.util.Locale;
 import java.util.Properties;
 import java.util.ServiceLoader;
 import java.util.UUID;
@@ -27,6 +33,7 @@ import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.logging.FileHandler;
 import java.util.logging.Logger;
+import java.util.zip.ZipFile;
 
 /** Does what libraries do, by name, so that a test can call it across class loaders. */
 public final class LibraryHabits implements PipelineDefinition, BiFunction<String, String, Object> {
@@ -93,6 +100,12 @@ public final class LibraryHabits implements PipelineDefinition, BiFunction<Strin
     }
   }
 
+  private static final class Ticket extends PrintWriter {
+    Ticket(Path file) throws IOException {
+      super(file.toFile(), UTF_8);
+    }
+  }
+
   private static long greeters() {
     return ServiceLoader.load(Greeter.class).stream().count();
   }
@@ -136,6 +149,13 @@ public final class LibraryHabits implements PipelineDefinition, BiFunction<Strin
               + "%d".formatted(StringBuilder.class.getConstructor().newInstance().length());
       case "writer" -> new FileWriter(with, UTF_8);
       case "printer" -> new PrintWriter(with, UTF_8);
+      case "filePrinter" -> new PrintWriter(Path.of(with).toFile(), UTF_8);
+      case "fileStream" -> new PrintStream(Path.of(with).toFile(), UTF_8);
+      case "formatter" -> new Formatter(Path.of(with).toFile(), UTF_8, Locale.ROOT);
+      case "made" -> new Ticket(Path.of(with));
+      case "zip" -> new ZipFile(Path.of(with).toFile(), ZipFile.OPEN_READ | ZipFile.OPEN_DELETE);
+      case "crypto" -> KeyStore.getInstance(Path.of(with).toFile(), new char[0]);
+      case "url" -> Path.of(with).toUri().toURL().openConnection(Proxy.NO_PROXY);
       case "files" -> Files.createFile(Path.of(with));
       case "log" -> new FileHandler(with);
       case "process" -> new ProcessBuilder("touch", with).start().waitFor();

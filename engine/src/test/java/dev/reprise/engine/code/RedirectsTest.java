@@ -38,6 +38,10 @@ class RedirectsTest {
   private static final Origin ORIGIN = new Origin(NOW, 1, 2, true);
 
   static <T> T during(Origin origin, long event, Supplier<T> code) {
+    return during(origin, event, LogHeader.RULES, code);
+  }
+
+  static <T> T during(Origin origin, long event, int rules, Supplier<T> code) {
     var header =
         new LogHeader(
             "p",
@@ -53,7 +57,7 @@ class RedirectsTest {
             Set.of(),
             Map.of("zone", "Asia/Tokyo", "locale", "tr-TR"),
             origin,
-            LogHeader.RULES);
+            rules);
     var outside = new RecordedOutside(header);
     outside.play(Bytes.EMPTY, () -> event);
     outside.enter();
@@ -177,7 +181,7 @@ class RedirectsTest {
         for (var entry : jar.stream().filter(it -> it.getName().endsWith(".class")).toList()) {
           byte[] original = jar.getInputStream(entry).readAllBytes();
           byte[] rewritten =
-              Confinement.addTo(Initializers.enclose(Polls.addTo(Rewriter.rewrite(original))));
+              Initializers.enclose(Polls.addTo(Rewriter.rewrite(Confinement.addTo(original))));
           if (!Arrays.equals(original, rewritten)) {
             changed++;
             assertArrayEquals(errors(original), errors(rewritten), entry.getName());
