@@ -188,7 +188,10 @@ public final class UpgradeCheck {
 
   private static Object input(String url) {
     if (!Connectors.isFolder(url)) {
-      return List.of(place(url), url.matches(".*[?&]follow=false(&.*)?"));
+      // Any broker leads to a topic, whose id is in each position.
+      return List.of(
+          place(url).replaceFirst("^kafka://[^/]*", "kafka://"),
+          url.matches(".*[?&]follow=false(&.*)?"));
     }
     // A bounded folder's files were chosen when it was submitted.
     FolderUrl folder = FolderUrl.parse(url);

@@ -356,6 +356,7 @@ class PublishingTest {
             epoch,
             Instant.ofEpochMilli(epoch),
             files,
+            Map.of(),
             (_, _, _) -> {},
             helper(folder, epoch, files),
             Runnable::run);

@@ -1,5 +1,6 @@
 package dev.reprise.cli.operate;
 
+import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.protocol.PipelineStatus;
 import java.io.IOException;
@@ -14,6 +15,12 @@ import picocli.CommandLine.Command;
 public final class CancelCommand extends ControlCommand {
   @Override
   PipelineStatus ask(ClusterClient client) throws IOException {
-    return client.cancel(name);
+    PipelineStatus status = client.cancel(name);
+    if (status.published() < status.epoch()) {
+      Terminal.note(
+          "%s is cancelled, but has yet to publish its last output; `reprise wait %s` waits for that"
+              .formatted(name, name));
+    }
+    return status;
   }
 }

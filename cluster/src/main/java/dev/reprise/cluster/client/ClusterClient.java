@@ -37,9 +37,11 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -117,14 +119,14 @@ public final class ClusterClient implements AutoCloseable {
     }
     FolderCheck.checkPlaces(job, store);
     int parallelism = job.parallelism() > 0 ? job.parallelism() : defaultParallelism();
-    Plan plan = plan(job, parallelism, () -> storeJar(job, ""), Map.of(), true);
+    Plan plan = plan(job, parallelism, () -> storeJar(job, ""), Map.of(), true, Set.of());
     List<String> captured = captured(job, plan);
     // A name that is taken is the leader's to refuse.
     if (!isTaken(job.name())) {
       FolderCheck.claim(job, store, _ -> true);
     }
     Submission submission =
-        submission(job, storeJar(job, ""), captured, Map.of(), StoreIdentity.fresh());
+        submission(job, storeJar(job, ""), captured, Map.of(), StoreIdentity.fresh(), job.name());
     return new Request.Submit(UUID.randomUUID().toString(), submission, plan);
   }
 
@@ -146,7 +148,8 @@ public final class ClusterClient implements AutoCloseable {
       StoredObject code,
       List<String> captured,
       Map<String, Long> redirected,
-      @Nullable String id) {
+      @Nullable String id,
+      @Nullable String family) {
     return new Submission(
         job.name(),
         code,
@@ -157,7 +160,8 @@ public final class ClusterClient implements AutoCloseable {
         captured,
         job.retention(),
         redirected.isEmpty() ? null : redirected,
-        id);
+        id,
+        family);
   }
 
   /** Returns once the new version has started, or at once if the pipeline is stopped. */
@@ -222,9 +226,17 @@ public final class ClusterClient implements AutoCloseable {
     return status;
   }
 
-  /** Returns once no task runs, and all that was committed is published. */
+  /**
+   * Returns once no task runs and all that was committed is published, or throws if it can't be.
+   */
   public PipelineStatus stop(String name) throws IOException {
-    return ask(new Request.Switch(name, true, history(name).switches()));
+    PipelineStatus status = ask(new Request.Switch(name, true, history(name).switches()));
+    if (status.state() == PipelineStatus.State.ENDING && status.published() < status.epoch()) {
+      throw new IOException(
+          "%s has stopped, but its output from epoch %d on is not published, and its leader keeps trying: %s"
+              .formatted(name, status.published() + 1, status.problem()));
+    }
+    return status;
   }
 
   public PipelineStatus resume(String name) throws IOException {
@@ -267,7 +279,7 @@ public final class ClusterClient implements AutoCloseable {
     return ask(new Request.Status(name));
   }
 
-  /** Stops the pipeline, and returns once its committed output is published. */
+  /** Stops the pipeline, and returns once its committed output is published or can't be. */
   public PipelineStatus cancel(String name) throws IOException {
     return ask(new Request.Cancel(name));
   }
@@ -350,7 +362,29 @@ public final class ClusterClient implements AutoCloseable {
 
   PipelineStatus ask(Request.OfPipeline request) throws IOException {
     Job.checkName(request.pipeline());
-    return statusIn(router.ask(request), request.pipeline());
+    var sent = new AtomicBoolean();
+    try {
+      return statusIn(router.ask(request, () -> sent.set(true)), request.pipeline());
+    } catch (NoCluster e) {
+      throw sent.get() && !request.onlyReads()
+          ? new NoCluster(fate(request) + ", but " + e.getMessage())
+          : e;
+    }
+  }
+
+  /** What became of a request whose cluster went before it answered. */
+  private String fate(Request.OfPipeline request) throws IOException {
+    String id =
+        switch (request) {
+          case Request.Submit submit -> submit.id();
+          case Request.Upgrade upgrade -> upgrade.id();
+          default -> "";
+        };
+    return new Manifest(store, request.pipeline())
+            .read().versions().stream().anyMatch(version -> version.request().equals(id))
+        ? "the request had been taken, and %s goes on with it once a node is back"
+            .formatted(request.pipeline())
+        : "the request may have been taken, as `reprise status` will show";
   }
 
   private static PipelineStatus statusIn(Reply reply, String name) {
@@ -365,14 +399,20 @@ public final class ClusterClient implements AutoCloseable {
     };
   }
 
-  /** {@code jar} is asked for only if a node must look at an input or an output. */
+  /**
+   * {@code jar} is asked for only if a node must look at an input or an output. The code must not
+   * have the outputs that are {@code unwritten}.
+   */
   Plan plan(
       Job job,
       int parallelism,
       StoredJar jar,
       Map<String, List<Plan.Partition>> known,
-      boolean isNew)
+      boolean isNew,
+      Set<String> unwritten)
       throws IOException {
+    Map<String, String> written = new TreeMap<>(job.outputs());
+    written.keySet().removeAll(unwritten);
     try (PipelineCode code = PipelineCode.load(job.jar())) {
       if (isNew) {
         Dataflow.of(code.get(), job.parameters()).checkAsNew();
@@ -383,7 +423,7 @@ public final class ClusterClient implements AutoCloseable {
               code,
               job.parameters(),
               job.inputs(),
-              job.outputs(),
+              written,
               parallelism,
               (name, url) ->
                   known.containsKey(name)

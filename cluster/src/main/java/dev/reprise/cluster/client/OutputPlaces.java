@@ -4,26 +4,32 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.runtime.UpgradeCheck;
 import dev.reprise.runtime.connect.Connectors;
+import dev.reprise.runtime.connect.FolderUrl;
+import dev.reprise.runtime.source.ReadInFolder;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.Version;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Where one pipeline writes or has written, however each URL is spelt. */
 record OutputPlaces(History history, Set<String> urls) {
@@ -47,18 +53,17 @@ record OutputPlaces(History history, Set<String> urls) {
   }
 
   /**
-   * Those of the other pipelines that read one of this job's inputs, as every fork of its origin
-   * does. One that ended before it ran an epoch of its own has written nothing.
+   * Those of the other pipelines that may write what a job from this origin will. One that ended
+   * before it ran an epoch of its own has written nothing.
    */
-  static List<OutputPlaces> ofRelatives(Store store, Job job, String origin) throws IOException {
+  static List<OutputPlaces> ofRelatives(Store store, Job job, History origin) throws IOException {
     List<String> names = new ArrayList<>(Manifest.pipelines(store));
-    names.remove(origin);
+    names.remove(origin.version().submission().name());
     List<OutputPlaces> found = new ArrayList<>();
     for (History other : Parallel.map(Thread::startVirtualThread, names, it -> read(store, it))) {
       if (other.state() != History.State.ABSENT
           && (!other.ended() || other.published() > 1 || hasOutput(other))
-          && other.versions().stream()
-              .anyMatch(it -> shareAny(it.submission(), job.inputs().values()))) {
+          && isRelative(other, origin, job)) {
         found.add(of(store, other));
       }
     }
@@ -77,9 +82,50 @@ record OutputPlaces(History history, Set<String> urls) {
     return history.epochs().stream().anyMatch(epoch -> epoch.sizes().outputBytes() > 0);
   }
 
-  private static boolean shareAny(Submission other, Collection<String> inputs) {
-    return other.inputs().values().stream()
-        .anyMatch(url -> inputs.stream().anyMatch(own -> areSame(url, own)));
+  /**
+   * One of its family is, if it shares an input. Any that may be, since their families are not
+   * known, must read the same records to count, and so must a second submission of the same code.
+   */
+  private static boolean isRelative(History other, History origin, Job job) {
+    Submission its = other.version().submission();
+    Submission own = origin.version().submission();
+    boolean mayBeFamily = Objects.equals(its.family(), own.family());
+    boolean sameCode =
+        its.code().length() == own.code().length()
+            && its.code().crc32c() == own.code().crc32c()
+            && its.parameters().equals(own.parameters());
+    for (Version version : mayBeFamily || sameCode ? other.versions() : List.<Version>of()) {
+      for (String url : version.submission().inputs().values()) {
+        for (String read : job.inputs().values()) {
+          if (areSame(url, read)
+              && ((mayBeFamily && own.family() != null) || shareFiles(url, read, other, origin))) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Whether two URLs of one place choose the same files, or any that these pipelines know. */
+  private static boolean shareFiles(String one, String other, History... readers) {
+    return !Connectors.isFolder(one)
+        || FolderUrl.pattern(one).isEmpty()
+        || FolderUrl.pattern(other).isEmpty()
+        || FolderUrl.pattern(one).equals(FolderUrl.pattern(other))
+        || Stream.of(readers)
+            .flatMap(OutputPlaces::filesKnownTo)
+            .anyMatch(FolderUrl.files(one).and(FolderUrl.files(other)));
+  }
+
+  private static Stream<String> filesKnownTo(History reader) {
+    return Stream.concat(
+        reader.version().plan().operators().stream()
+            .flatMap(operator -> operator.partitions().stream())
+            .map(Plan.Partition::name),
+        reader.snapshots().stream()
+            .flatMap(task -> Stream.concat(ReadInFolder.partitions(task), task.deleted().stream()))
+            .map(FileRead::name));
   }
 
   String pipeline() {
@@ -100,7 +146,7 @@ record OutputPlaces(History history, Set<String> urls) {
     return option.find() ? option.group(1) : "";
   }
 
-  private static boolean areSame(String one, String other) {
+  static boolean areSame(String one, String other) {
     Matcher first = REMOTE.matcher(place(one));
     Matcher second = REMOTE.matcher(place(other));
     if (!first.matches() || !second.matches()) {

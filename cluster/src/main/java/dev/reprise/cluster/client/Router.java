@@ -48,14 +48,24 @@ final class Router {
    * Tries {@code first} before the controller, which spares it and the store if that node knows.
    */
   Reply ask(Request request, Member first) throws IOException {
+    return ask(request, first, () -> {});
+  }
+
+  /** {@code sending} runs whenever the request may reach a node. */
+  Reply ask(Request request, Runnable sending) throws IOException {
+    return ask(request, term().controller(), sending);
+  }
+
+  private Reply ask(Request request, Member first, Runnable sending) throws IOException {
     long giveUpNanos = System.nanoTime() + PATIENCE.toNanos();
     for (Member node = first; ; node = term().controller()) {
       String obstacle;
       try {
-        Reply reply =
-            mayAsk(node, request)
-                ? calls.call(node, request)
-                : new Reply.Retry(node + " has not shown that it can write to this store");
+        Reply reply = new Reply.Retry(node + " has not shown that it can write to this store");
+        if (mayAsk(node, request)) {
+          sending.run();
+          reply = calls.call(node, request);
+        }
         everAnswered = true;
         while (reply instanceof Reply.Redirect(Member next)) {
           if (next.equals(node)) { // It is working on the request.

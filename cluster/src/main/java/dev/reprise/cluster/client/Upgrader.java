@@ -11,6 +11,7 @@ import dev.reprise.store.DirectoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoreIdentity;
 import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Parent;
 import dev.reprise.store.manifest.Plan;
@@ -42,6 +43,11 @@ final class Upgrader {
   private final Version current;
   private final boolean forks;
   private @Nullable RepairFolder repair;
+  private @Nullable ForkClaim claim;
+
+  /** The outputs that the new code lacks, and that have a URL only for their waiting epochs. */
+  private Set<String> removed = Set.of();
+
   private final String id = UUID.randomUUID().toString();
 
   /** The new version is called {@code name}, and so is a fork unless that is the history's own. */
@@ -112,6 +118,11 @@ final class Upgrader {
     OutputPlaces own = OutputPlaces.of(store, history);
     checkRepublishing(job, start, own);
     FolderCheck.checkPlaces(job, store);
+    if (forks
+        || !change.redirected().isEmpty()
+        || !job.outputs().equals(current.submission().outputs())) {
+      LostHistory.check(store, history, job);
+    }
     boolean sameJar = change.jar() == null && !forks && repair == null;
     StoredObject code = sameJar ? current.submission().code() : client.storeJar(job, "-" + id);
     // What an earlier release allowed must not bar the ways out of trouble that keep its code.
@@ -124,14 +135,21 @@ final class Upgrader {
     Request.Origin origin;
     try {
       Plan plan =
-          client.plan(job, job.parallelism(), () -> code, knownPartitions(job, start), isNew);
+          client.plan(
+              job,
+              job.parallelism(),
+              () -> code,
+              knownPartitions(job, start, code),
+              isNew,
+              removed);
       Submission submission =
           ClusterClient.submission(
               job,
               code,
               ClusterClient.captured(job, plan),
               redirected(job),
-              forks ? StoreIdentity.fresh() : current.submission().id());
+              forks ? StoreIdentity.fresh() : current.submission().id(),
+              current.submission().family());
       // A repair from the first epoch has none of the old code's state, so that may be of any kind.
       boolean keepsOldState = repair == null || !repair.isFromTheStart();
       checkState(keepsOldState ? start : null, submission, plan);
@@ -141,7 +159,7 @@ final class Upgrader {
       if (keepsOldState) {
         checkMeanings(start, jar, submission, plan);
       }
-      checkRepublishing(job, start, own); // Another fork may have started during the trial.
+
       FolderCheck.claim(job, store, url -> forks || !own.surelyInclude(url));
       origin =
           other == null
@@ -161,7 +179,7 @@ final class Upgrader {
                   Request.Seen.in(history, change.kept()),
                   submission,
                   plan,
-                  change.dropped(),
+                  dropped(start),
                   origin);
     } catch (IOException | IllegalArgumentException e) {
       if (!sameJar) {
@@ -170,13 +188,27 @@ final class Upgrader {
       throw e;
     }
     try {
+      if (forks) {
+        claim =
+            ForkClaim.take(
+                store,
+                current.submission(),
+                job,
+                id,
+                change.republish(),
+                () -> checkRepublishing(job, start, own));
+      }
       return client.ask(request);
     } catch (IllegalArgumentException refused) {
       if (!sameJar) {
         store.delete(code.name());
       }
+      if (claim != null) {
+        claim.release();
+      }
       // Any other refusal may be that of a late repeat, whose copies the pipeline now runs on.
-      if (origin != null && refused instanceof ClusterClient.Outdated) {
+      if (origin != null
+          && (refused instanceof ClusterClient.Outdated || (forks && claim == null))) {
         for (StoredObject copy : TaskSnapshot.runs(origin.snapshots())) {
           store.delete(copy.name());
         }
@@ -190,16 +222,32 @@ final class Upgrader {
         start == null || start.snapshots().isEmpty()
             ? null
             : UpgradeCheck.refusal(
-                start.version(), start.snapshots(), submission, plan, change.dropped());
+                start.version(), start.snapshots(), submission, plan, dropped(start));
     if (refusal != null) {
       throw new IllegalArgumentException(refusal);
     }
   }
 
+  /** Whether an upgrade that has yet to commit was allowed to start from this same state. */
+  private boolean isGranted(StartingPoint start) {
+    return repair == null && start.epoch() > history.lastEpoch();
+  }
+
+  private List<String> dropped(StartingPoint start) {
+    Set<String> names = new TreeSet<>();
+    if (isGranted(start)) {
+      start.version().plan().operators().forEach(operator -> names.add(operator.name()));
+      current.plan().operators().forEach(operator -> names.remove(operator.name()));
+    }
+    names.addAll(change.dropped());
+    return List.copyOf(names);
+  }
+
   private void checkMeanings(StartingPoint start, Path jar, Submission submission, Plan plan)
       throws IOException {
     if (start.snapshots().isEmpty()
-        || UpgradeCheck.isSameCode(start.version().submission(), submission)) {
+        || UpgradeCheck.isSameCode(start.version().submission(), submission)
+        || (isGranted(start) && UpgradeCheck.isSameCode(current.submission(), submission))) {
       return;
     }
     CapturedMeanings.check(
@@ -213,6 +261,8 @@ final class Upgrader {
     for (Plan.Operator operator : shape.operators()) {
       operator.ports().stream().filter(Plan.Port::sink).forEach(port -> outputs.add(port.target()));
     }
+    removed = redirectedThoughNotIn(outputs);
+    outputs.addAll(removed);
     Map<String, String> inputs = new TreeMap<>(start.submission().inputs());
     inputs.putAll(was.inputs());
     inputs.replaceAll((_, url) -> InputUrl.inherited(url, forks));
@@ -232,6 +282,25 @@ final class Upgrader {
         was.retention());
   }
 
+  private Set<String> redirectedThoughNotIn(Set<String> written) {
+    Set<String> names = new TreeSet<>();
+    Map<String, Long> earlier =
+        Objects.requireNonNullElse(current.submission().redirected(), Map.of());
+    for (Epoch epoch : forks ? List.<Epoch>of() : history.epochs()) {
+      if (epoch.number() > history.published()) {
+        Version own = history.version(epoch.attempt());
+        for (String output : own.submission().outputs().keySet()) {
+          if (!written.contains(output)
+              && (change.redirected().contains(output)
+                  || own.firstAttempt() <= earlier.getOrDefault(output, 0L))) {
+            names.add(output);
+          }
+        }
+      }
+    }
+    return names;
+  }
+
   private static Map<String, String> bind(
       Map<String, String> old, List<String> stillUsed, Map<String, String> given) {
     Map<String, String> urls = new TreeMap<>(old);
@@ -241,7 +310,8 @@ final class Upgrader {
   }
 
   /** An input keeps the partitions, starts and ends that were fixed when it was first submitted. */
-  private Map<String, List<Plan.Partition>> knownPartitions(Job job, StartingPoint start) {
+  private Map<String, List<Plan.Partition>> knownPartitions(
+      Job job, StartingPoint start, StoredObject code) throws IOException {
     Map<String, List<Plan.Partition>> known = new HashMap<>();
     for (Version version : List.of(current, start.version())) {
       version
@@ -256,6 +326,17 @@ final class Upgrader {
             }
           });
     }
+    for (var input : known.entrySet()) {
+      String of = input.getKey();
+      String is = Objects.requireNonNull(job.inputs().get(of));
+      String was = current.submission().inputs().get(of);
+      if (was == null || !UpgradeCheck.isSameInput(was, is)) {
+        was = Objects.requireNonNull(start.version().submission().inputs().get(of));
+      }
+      new KafkaInputChange(of, was, is)
+          .check(
+              input.getValue(), url -> new EndpointSurvey(name, code, true, of, url).ask(client));
+    }
     return known;
   }
 
@@ -269,7 +350,8 @@ final class Upgrader {
     for (String output : change.redirected()) {
       if (!job.outputs().containsKey(output)) {
         throw new IllegalArgumentException(
-            "can't redirect '%s': the outputs are %s".formatted(output, job.outputs().keySet()));
+            "can't redirect '%s': the outputs are %s. If it was removed while its epochs wait, add --out %s=URL"
+                .formatted(output, job.outputs().keySet(), output));
       }
       attempts.put(output, history.attempt());
     }
@@ -306,7 +388,7 @@ final class Upgrader {
       return;
     }
     List<OutputPlaces> writers = new ArrayList<>(carriesOn ? List.of() : List.of(own));
-    writers.addAll(OutputPlaces.ofRelatives(store, job, own.pipeline()));
+    writers.addAll(OutputPlaces.ofRelatives(store, job, history));
     for (OutputPlaces writer : writers) {
       // The pipelines that the origin itself carried on from had ended before it began.
       boolean earlier =

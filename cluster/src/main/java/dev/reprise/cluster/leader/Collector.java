@@ -98,6 +98,7 @@ final class Collector {
         || (epoch.number() == history.lastEpoch()
             && (!history.ended()
                 || now - history.endMillis() < retention
+                || history.holds().stream().anyMatch(hold -> now < hold.untilMillis())
                 // A fork from a held epoch learns from the last what was read since.
                 || history.epochs().stream().anyMatch(it -> captured(it, now))));
   }

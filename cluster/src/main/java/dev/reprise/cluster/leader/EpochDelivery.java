@@ -8,9 +8,11 @@ import dev.reprise.cluster.protocol.Seating;
 import dev.reprise.runtime.UpgradeCheck;
 import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.runtime.connect.OutputUrl;
+import dev.reprise.runtime.connect.ReadSince;
 import dev.reprise.runtime.sink.CommittedParts;
 import dev.reprise.runtime.sink.Destination;
 import dev.reprise.runtime.sink.ForeignEpoch;
+import dev.reprise.runtime.sink.GivenNote;
 import dev.reprise.runtime.sink.OutgoingPart;
 import dev.reprise.runtime.sink.PartSink;
 import dev.reprise.runtime.sink.PublishingNodes;
@@ -22,6 +24,7 @@ import dev.reprise.store.manifest.Deliveries;
 import dev.reprise.store.manifest.Deliveries.Delivery;
 import dev.reprise.store.manifest.Deliveries.Habit;
 import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Parent;
@@ -155,12 +158,13 @@ final class EpochDelivery {
     sinks.closeAllBut(targets);
     PublishingNodes publishers =
         context.errands.publishers(history.nodes(), places(history, version, snapshots));
+    var read = ReadSince.followedFiles(submission.inputs(), snapshots);
     Parallel.forEach(
         context.env.threads(),
         targets.stream().filter(target -> parts.containsKey(target.output())).toList(),
         target -> {
           var given = partsFor(history, target, requireNonNull(parts.get(target.output())));
-          give(history, sinks, target, given, publishers);
+          give(history, sinks, target, given, read, publishers);
         });
     return after(targets, parts.keySet(), reached);
   }
@@ -192,6 +196,7 @@ final class EpochDelivery {
       OutputSinks sinks,
       Target target,
       CommittedParts parts,
+      Map<String, List<FileRead>> read,
       PublishingNodes nodes)
       throws IOException {
     String output = target.output();
@@ -202,8 +207,11 @@ final class EpochDelivery {
           history,
           target,
           sink -> {
+            sink.noteRead(read);
             sink.publish(parts, nodes, receipt);
-            if (mustTake && receipt.skipped() && (receipt.claimed() || !discards(target, sink))) {
+            if (receipt.skipped()
+                && (mustTake || wasNeverGiven(history, parts, receipt))
+                && (receipt.claimed() || !discards(target, sink))) {
               owed.add(output);
               throw ForeignEpoch.skipped(target.to(), epoch());
             }
@@ -220,6 +228,19 @@ final class EpochDelivery {
     }
     fresh.remove(output);
     owed.remove(output);
+  }
+
+  /** For an epoch that another leader or an earlier try may have given to a sink that skips it. */
+  private boolean wasNeverGiven(History history, CommittedParts parts, Receipt receipt)
+      throws IOException {
+    // An earlier release left no notes, and may have given any epoch that it committed.
+    boolean noted =
+        !OutputSinks.isFromAnEarlierRelease(history.version(epoch.attempt()))
+            || epoch() > before.floor() + 2 * Publisher.BACKLOG_EPOCHS;
+    return noted
+        && !Connectors.isFolder(parts.to().url())
+        && !receipt.keepsTimes()
+        && !new GivenNote(context.env.store(), parts).exists();
   }
 
   /**

@@ -10,6 +10,7 @@ import dev.reprise.runtime.sink.PartSink;
 import dev.reprise.store.Parallel;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.Version;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.Collection;
@@ -130,7 +131,11 @@ final class OutputSinks {
   private static boolean inherited(History history, Target target) {
     return history.versions().stream()
         .anyMatch(version ->
-            version.plan().operators().stream().allMatch(operator -> operator.rules() == 0)
+            isFromAnEarlierRelease(version)
                 && version.submission().outputs().containsValue(target.url()));
+  }
+
+  static boolean isFromAnEarlierRelease(Version version) {
+    return version.plan().operators().stream().allMatch(operator -> operator.rules() == 0);
   }
 }

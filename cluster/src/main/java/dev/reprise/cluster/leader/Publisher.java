@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Publisher {
   /** With this many epochs unpublished, no further one ends. */
-  private static final int BACKLOG_EPOCHS = 8;
+  static final int BACKLOG_EPOCHS = 8;
 
   /** A full backlog that does not move for this long stops the tasks, which go on staging. */
   private static final long STALL_MILLIS = 30_000;
@@ -39,6 +39,9 @@ final class Publisher {
   private static final long LONGEST_PAUSE_MILLIS = 30_000;
 
   private static final long PREPARE_AGAIN_MILLIS = 30_000;
+
+  /** A request waits no longer than this for one epoch to be published. */
+  private static final long HUNG_MILLIS = 120_000;
 
   private final Context context;
   private final Manifest manifest;
@@ -69,6 +72,7 @@ final class Publisher {
     this.fence = fence;
     job = new BlockingJob(context, "publish its output", LONGEST_PAUSE_MILLIS, wake);
     sinks = new OutputSinks(context.env);
+    movedAt = context.now();
   }
 
   /** The last epoch whose output is out. */
@@ -121,6 +125,11 @@ final class Publisher {
 
   boolean stalled(History history) {
     return backlogFull(history) && context.now() - movedAt > STALL_MILLIS;
+  }
+
+  /** Whether it fails, or has been on one epoch for too long for anyone to wait. */
+  boolean stuck() {
+    return problem() != null || (delay() != null && context.now() - movedAt > HUNG_MILLIS);
   }
 
   @Nullable String problem() {

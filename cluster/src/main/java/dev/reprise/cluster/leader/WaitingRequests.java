@@ -278,7 +278,7 @@ final class WaitingRequests {
     }
     return switch (question.request()) {
       case Request.Await _ -> closed(history);
-      case Request.Cancel _ -> closed(history) || publisher.problem() != null;
+      case Request.Cancel _ -> closed(history) || cannotPublish(question);
       case Request.Rescale rescale ->
           (history.version().firstAttempt() <= history.attempt()
                   || history.stopped()
@@ -295,7 +295,7 @@ final class WaitingRequests {
               || history.drained()
               || cannotStart(question, history);
       case Request.Switch _ ->
-          !history.stopped() || (!tasksRun && (atRest(history) || publisher.problem() != null));
+          !history.stopped() || (!tasksRun && (atRest(history) || cannotPublish(question)));
       case Request.Purge purge ->
           isCommitted(purge, question, history) && housekeeper.evictionsSwept(history);
       default -> true;
@@ -307,6 +307,10 @@ final class WaitingRequests {
     return question.overdue()
         && publisher.holdsAttemptsBack(history)
         && (publisher.problem() != null || publisher.delay() != null);
+  }
+
+  private boolean cannotPublish(OpenRequest question) {
+    return question.overdue() && publisher.stuck();
   }
 
   private boolean closed(History history) {

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.reprise.cluster.client.ClusterClient;
+import dev.reprise.cluster.client.Job;
 import dev.reprise.cluster.client.Upgrade;
 import dev.reprise.cluster.pipelines.Counting;
+import dev.reprise.cluster.pipelines.Tallying;
+import dev.reprise.store.Parallel;
 import dev.reprise.store.manifest.Layout;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -117,6 +120,35 @@ class ForkTest {
     client.fork("words", "second", quiet);
 
     assertThat(client.upgrade("second", to(dir + "/third")).epoch()).isOne();
+  }
+
+  @Test
+  void ofForksThatAreAskedForTogetherOneCarriesOn() throws Exception {
+    client.cancel("words");
+    List<Boolean> taken =
+        Parallel.map(
+            Thread::startVirtualThread,
+            List.of("a", "b", "c"),
+            name -> {
+              try {
+                return client.fork("words", name, to(null)).name().equals(name);
+              } catch (IllegalArgumentException e) {
+                assertThat(e).hasMessageContaining("--republish");
+                return false;
+              }
+            });
+
+    assertThat(taken).containsOnlyOnce(true);
+  }
+
+  @Test
+  void aPipelineThatOnlySharesItsFoldersIsNoRelative() throws Exception {
+    Job job = cluster.job("words", cluster.jar(Tallying.class), 1, 100_000, 500);
+    client.submit(
+        new Job("other", job.jar(), Map.of(), job.inputs(), job.outputs(), 1, job.epoch(), null));
+    client.cancel("words");
+
+    assertThat(client.fork("words", "next", to(null)).name()).isEqualTo("next");
   }
 
   private void refusesRepeating(String origin, String place) {

@@ -2,6 +2,7 @@ package dev.reprise.cluster.node;
 
 import static dev.reprise.cluster.node.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.Upgrade;
@@ -15,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -182,6 +184,112 @@ class RestoredStoreTest {
       table.send();
       table.awaitPublished(cluster.client, "p");
       assertThat(cluster.client.status("p").problem()).isNull();
+    }
+  }
+
+  /** The leader that committed the epochs could not reach the sink, and another takes over. */
+  @Test
+  void aSinkThatSkipsWhatNoLeaderGaveItIsRefusedByAnyLeader() throws Exception {
+    var table = new Table(dir);
+    Path fails = table.folder.resolve("fails");
+    try (var cluster = new TestCluster(dir, 1)) {
+      table.submit(cluster.client, table.url());
+      table.awaitPublished(cluster.client, "p");
+      Files.createFile(fails);
+      table.send();
+      Table.awaitProblem(cluster.client, "locked");
+    }
+    Files.move(fails, table.folder.resolve("ahead"));
+
+    try (var cluster = new TestCluster(dir, 1)) {
+      eventually(() -> {
+        PipelineStatus status = cluster.client.status("p");
+        return status.published() == status.epoch()
+            || String.valueOf(status.problem()).contains("never been given");
+      });
+      assertThat(cluster.client.status("p").problem()).contains("never been given");
+    }
+  }
+
+  @Test
+  void aSinkMaySkipWhatAnEarlierLeaderGaveIt() throws Exception {
+    var table = new Table(dir);
+    Path mute = table.folder.resolve("mute");
+    try (var cluster = new TestCluster(dir, 1)) {
+      table.submit(cluster.client, table.url());
+      table.awaitPublished(cluster.client, "p");
+      Files.createFile(mute);
+      table.send();
+      Table.awaitProblem(cluster.client, "no answer");
+    }
+    Files.delete(mute);
+
+    try (var cluster = new TestCluster(dir, 1)) {
+      table.send();
+      table.awaitPublished(cluster.client, "p");
+      assertThat(Files.readAllLines(table.folder.resolve("rows"))).isEqualTo(table.sent());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"put back", "given up"})
+  void aFileThatOnlyTheLostHistoryReadIsNotSkippedInSilence(String how) throws Exception {
+    var backup = new MemoryStore();
+    var table = new Table(dir);
+    Path in = dir.resolve("in");
+    Path old = Files.writeString(in.resolve("old.jsonl"), "{\"n\":-1}\n");
+    Path late = in.resolve("late.jsonl");
+    try (var cluster = new TestCluster(dir, 1)) {
+      table.submit(cluster.client, table.folder.toString());
+      eventually(() -> Table.rows(table.folder).size() == 2);
+      cluster.client.stop("p");
+      copy(cluster.store, backup);
+      cluster.client.resume("p");
+      Files.writeString(late, "{\"n\":-2}\n");
+      table.send();
+      eventually(() -> Table.rows(table.folder).size() == 4);
+    }
+    Files.delete(old);
+    Files.delete(late);
+    restore(backup);
+
+    try (var cluster = new TestCluster(dir, 1)) {
+      ClusterClient client = cluster.client;
+      Path again = dir.resolve("again");
+      Upgrade elsewhere = Upgrade.of(null, Map.of(), Map.of("out", "" + again));
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> client.upgrade("p", elsewhere.redirecting(List.of("out"))))
+          .withMessageEndingWith(" lost=late.jsonl");
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> client.fork("p", "next", elsewhere))
+          .withMessageContaining("late.jsonl");
+
+      List<String> due = new ArrayList<>(List.of(table.sent().getLast()));
+      if (how.equals("put back")) {
+        Files.writeString(late, "{\"n\":-2}\n");
+        due.add("{\"n\":-2}");
+        client.upgrade("p", elsewhere);
+      } else {
+        var inputs = Map.of("rows", in + "?follow=true&lost=late.jsonl");
+        client.upgrade(
+            "p",
+            new Upgrade(
+                null,
+                Map.of(),
+                inputs,
+                elsewhere.outputs(),
+                0,
+                null,
+                it -> it,
+                List.of(),
+                0,
+                false,
+                List.of(),
+                List.of()));
+      }
+      client.resume("p");
+      eventually(() -> Table.rows(again).size() >= due.size());
+      assertThat(Table.rows(again)).containsExactlyInAnyOrderElementsOf(due);
     }
   }
 

@@ -204,4 +204,32 @@ class UpgradeTest {
       assertThat(cluster.output("words")).isEqualTo(TestCluster.counts(records));
     }
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--drop", "--keep-state"})
+  void whatAnUpgradeWasAllowedStandsUntilItCommits(String option) throws Exception {
+    Job job = cluster.job("words", cluster.jar(Tallying.class), 1, 100_000, 500);
+    client.submit(job);
+    eventually(() -> client.status("words").epoch() >= 3);
+    client.stop("words");
+    boolean drops = option.equals("--drop");
+    client.upgrade(
+        "words",
+        new Upgrade(
+            drops ? cluster.jar(Counting.class) : null,
+            drops ? Map.of() : Map.of("prefix", "x"),
+            Map.of(),
+            Map.of(),
+            0,
+            null,
+            it -> it,
+            drops ? List.of("tally") : List.of(),
+            0,
+            false,
+            List.of(),
+            drops ? List.of() : List.of("tally")));
+
+    var elsewhere = Upgrade.of(null, Map.of(), Map.of("counts", dir + "/elsewhere"));
+    assertThat(client.upgrade("words", elsewhere).state()).isEqualTo(PipelineStatus.State.STOPPED);
+  }
 }

@@ -2,14 +2,19 @@ package dev.reprise.cluster.node;
 
 import static dev.reprise.cluster.node.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.Upgrade;
+import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.store.manifest.Manifest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -126,5 +131,67 @@ class WaitingOutputTest {
     table.awaitPublished(client, "p");
     assertThat(Table.rows(rescued)).isEqualTo(table.sent());
     eventually(() -> !Files.exists(table.folder.resolve("hanging")));
+  }
+
+  @Test
+  void aRedirectFromOneHungSinkToAnotherReturnsWithTheProblem() throws Exception {
+    Path other = Files.createDirectory(dir.resolve("other"));
+    Files.createFile(other.resolve("hangs"));
+    Files.createFile(table.folder.resolve("hangs"));
+    table.submit(client, table.url());
+    eventually(() -> client.status("p").epoch() >= client.status("p").published() + 8);
+
+    var moved = Upgrade.of(null, Map.of(), Map.of("out", "table://" + other));
+    assertThat(client.upgrade("p", moved.redirecting(List.of("out"))).problem())
+        .contains("has been trying to publish");
+  }
+
+  @Test
+  void aStopFailsIfItsOutputCannotBePublished() throws Exception {
+    Path fails = submitToATableThatFails();
+
+    assertThatIOException()
+        .isThrownBy(() -> client.stop("p"))
+        .withMessageContainingAll("not published", "locked");
+    Files.delete(fails);
+    table.awaitPublished(client, "p");
+    assertThat(client.stop("p").state()).isEqualTo(PipelineStatus.State.STOPPED);
+  }
+
+  @Test
+  void theEpochsOfAnOutputThatWasRemovedCanBeRedirected() throws Exception {
+    submitToATableThatFails();
+    Path other = dir.resolve("other");
+    client.upgrade("p", Upgrade.of(null, Map.of("output", "other"), Map.of("other", "" + other)));
+    Path second = Files.createDirectory(dir.resolve("second"));
+    Path fails = Files.createFile(second.resolve("fails"));
+
+    var moved = Upgrade.of(null, Map.of(), Map.of("out", "table://" + second));
+    client.upgrade("p", moved.redirecting(List.of("out")));
+    client.upgrade("p", Upgrade.of(null, Map.of(), Map.of()));
+    Files.delete(fails);
+    table.send();
+
+    table.awaitPublished(client, "p");
+    assertThat(Table.rows(second)).containsExactly(table.sent().getFirst());
+    assertThat(Table.rows(other)).containsExactly(table.sent().getLast());
+    client.stop("p");
+    client.upgrade("p", Upgrade.of(null, Map.of(), Map.of()));
+    assertThat(new Manifest(cluster.store, "p").read().version().submission().outputs())
+        .containsOnlyKeys("other");
+  }
+
+  @Test
+  void aCommandWhoseClusterGoesSaysThatItsRequestWasTaken() throws Exception {
+    Files.createFile(table.folder.resolve("hangs"));
+    table.submit(client, table.url());
+    eventually(() -> Files.exists(table.folder.resolve("hanging")));
+    var upgrade = new FutureTask<>(() -> client.upgrade("p", atLeastOnce()));
+    Thread.startVirtualThread(upgrade);
+    eventually(() -> new Manifest(cluster.store, "p").read().versions().size() == 2);
+
+    cluster.stop(cluster.nodes.getFirst().member().address());
+
+    assertThatThrownBy(upgrade::get).hasMessageContainingAll("had been taken", "no cluster is up");
   }
 }

@@ -21,7 +21,7 @@ import java.util.concurrent.CountDownLatch;
 /**
  * Copies numbers to the output that the parameter "output" names. As a connector, it appends them
  * to the file "rows" of a folder, skips the epochs that it has, and checks nothing. Other files in
- * that folder make {@code publish} misbehave: "fails", "hangs", "ahead" and "discards".
+ * that folder make {@code publish} misbehave: "fails", "hangs", "mute", "ahead" and "discards".
  */
 public final class Tabling implements PipelineDefinition, Connector {
   public record Row(long n) {}
@@ -62,12 +62,20 @@ public final class Tabling implements PipelineDefinition, Connector {
       if (Files.exists(folder.resolve("discards"))
           || (Files.exists(folder.resolve("ahead")) && output.epoch() < 1_000_000)
           || (Files.exists(newest) && Long.parseLong(Files.readString(newest)) >= output.epoch())) {
+        answer();
         return;
       }
       for (Part part : output.parts()) {
         part.readInto(this);
       }
       Files.writeString(newest, "" + output.epoch());
+      answer();
+    }
+
+    private void answer() throws IOException {
+      if (Files.exists(folder.resolve("mute"))) {
+        throw new IOException("the table gave no answer");
+      }
     }
 
     private void hang() throws IOException {

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * What a pipeline has read since some snapshots, and so must find again if it goes back to them.
@@ -98,6 +99,24 @@ public final class ReadSince {
       }
     });
     return marked;
+  }
+
+  /** For each followed folder, the files that these snapshots have read from and remember. */
+  public static Map<String, List<FileRead>> followedFiles(
+      Map<String, String> inputs, List<TaskSnapshot> snapshots) {
+    Map<String, List<FileRead>> files = new TreeMap<>();
+    inputs.forEach((input, url) -> {
+      if (isFollowed(url)) {
+        files.put(
+            input,
+            tasks(snapshots, input).stream()
+                .flatMap(
+                    task -> Stream.concat(task.deleted().stream(), ReadInFolder.partitions(task)))
+                .filter(file -> file.offset() > 0 || file.standsForForgotten())
+                .toList());
+      }
+    });
+    return files;
   }
 
   private static boolean isFollowed(String url) {

@@ -75,7 +75,7 @@ public record CommittedParts(
         publisher,
         epoch,
         committed(),
-        StagedOutput.of(bytes, parts, receipt, progress),
+        StagedOutput.of(bytes, this, receipt, progress),
         (found, time) -> receipt.check(this::checkOwn, found, time));
   }
 

@@ -35,7 +35,7 @@ final class FetchedParts implements Closeable {
   /** The JDK passes a heap buffer through a native one of its size, and keeps that. */
   private static final int PIECE_BYTES = 256 << 10;
 
-  private final Store store;
+  final Store store;
   private final KeptParts kept;
   private final Map<StoredObject, Long> offsets = new HashMap<>();
   private @Nullable FileChannel file;

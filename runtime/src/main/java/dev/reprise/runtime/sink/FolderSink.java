@@ -2,6 +2,7 @@ package dev.reprise.runtime.sink;
 
 import dev.reprise.store.Content;
 import dev.reprise.store.Store;
+import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.OutputFolder;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ public final class FolderSink implements PartSink {
   private final Executor threads;
   private @Nullable OutputFolder claimed;
   private boolean upToDate;
+  private Map<String, List<FileRead>> read = Map.of();
 
   /**
    * The sink closes the folder.
@@ -46,6 +48,11 @@ public final class FolderSink implements PartSink {
   @Override
   public void prepare() throws IOException {
     claimed();
+  }
+
+  @Override
+  public void noteRead(Map<String, List<FileRead>> files) {
+    read = files;
   }
 
   private OutputFolder claimed() throws IOException {
@@ -79,7 +86,7 @@ public final class FolderSink implements PartSink {
       claimed().checkHas(output.earlier().of(to.output()).epochAt(to.url()));
       upToDate = true;
     }
-    claimed().publish(output.epoch(), output.committed(), files, commits, makers, threads);
+    claimed().publish(output.epoch(), output.committed(), files, read, commits, makers, threads);
     if (!receipt.handedOut()) {
       receipt.leaveUnread();
     }

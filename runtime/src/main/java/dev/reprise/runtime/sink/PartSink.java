@@ -1,13 +1,19 @@
 package dev.reprise.runtime.sink;
 
 import dev.reprise.api.connect.Sink;
+import dev.reprise.store.manifest.FileRead;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 
 /** What a leader gives one output's committed parts to, an epoch at a time. */
 public interface PartSink extends Closeable {
   /** Does ahead of time whatever the first epoch would otherwise wait for. */
   default void prepare() throws IOException {}
+
+  /** Says how far each followed folder had been read by the end of the epoch that comes next. */
+  default void noteRead(Map<String, List<FileRead>> files) {}
 
   /** As {@link Sink#publish}. */
   void publish(CommittedParts output, PublishingNodes publishers, Receipt receipt)

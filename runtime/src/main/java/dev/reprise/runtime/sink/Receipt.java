@@ -17,6 +17,7 @@ public final class Receipt {
   private volatile boolean handedOut;
   private volatile boolean leftUnread;
   private volatile boolean vouched;
+  private volatile boolean keepsTimes;
   private volatile boolean claimed;
   private volatile boolean refused;
 
@@ -39,6 +40,11 @@ public final class Receipt {
     return claimed;
   }
 
+  /** Whether it has checked an epoch with its time, and so notices another history by itself. */
+  public boolean keepsTimes() {
+    return keepsTimes;
+  }
+
   /** Whether a check found an epoch that is not the pipeline's. */
   public boolean refused() {
     return refused;
@@ -52,7 +58,10 @@ public final class Receipt {
     leftUnread = true;
   }
 
-  void touch(OutgoingPart part) {
+  void touch(OutgoingPart part, GivenNote given) throws IOException {
+    if (!keepsTimes) {
+      given.write();
+    }
     touched.add(part.name());
     handOut();
   }
@@ -72,6 +81,7 @@ public final class Receipt {
       refused = true;
       throw e;
     }
+    keepsTimes = keepsTimes || committed != null;
     if (found >= epoch && committed != null) {
       vouched = true;
     } else if (found >= epoch) {

@@ -10,6 +10,7 @@ import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -33,6 +34,7 @@ public final class StagedOutput implements Sink.Part {
   private final BlockingQueue<ByteWriter> buffers;
 
   private final Receipt receipt;
+  private final GivenNote given;
   private final Runnable progress;
 
   private StagedOutput(
@@ -40,7 +42,9 @@ public final class StagedOutput implements Sink.Part {
       OutgoingPart part,
       BlockingQueue<ByteWriter> buffers,
       Receipt receipt,
+      GivenNote given,
       Runnable progress) {
+    this.given = given;
     this.bytes = bytes;
     this.part = part;
     this.buffers = buffers;
@@ -50,11 +54,12 @@ public final class StagedOutput implements Sink.Part {
 
   /** {@code progress} is called each time that one has been read. */
   static List<Sink.Part> of(
-      FetchedParts bytes, List<OutgoingPart> parts, Receipt receipt, Runnable progress) {
+      FetchedParts bytes, CommittedParts parts, Receipt receipt, Runnable progress) {
+    var given = new GivenNote(bytes.store, parts);
     BlockingQueue<ByteWriter> buffers =
         new LinkedBlockingQueue<>(Stream.generate(ByteWriter::new).limit(READ_AT_ONCE).toList());
-    return parts.stream()
-        .<Sink.Part>map(part -> new StagedOutput(bytes, part, buffers, receipt, progress))
+    return parts.parts().stream()
+        .<Sink.Part>map(part -> new StagedOutput(bytes, part, buffers, receipt, given, progress))
         .toList();
   }
 
@@ -75,13 +80,17 @@ public final class StagedOutput implements Sink.Part {
 
   @Override
   public long records() {
-    receipt.touch(part);
+    try {
+      receipt.touch(part, given);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     return part.records();
   }
 
   @Override
   public void readInto(Sink.Receiver receiver) throws IOException {
-    receipt.touch(part);
+    receipt.touch(part, given);
     ByteWriter buffer;
     try {
       buffer = buffers.poll(BUFFER_PATIENCE_MILLIS, TimeUnit.MILLISECONDS);

@@ -78,7 +78,7 @@ public final class ReadInFolder {
     return file.lines() - (before != null && continues(before, file) ? before.lines() : 0);
   }
 
-  private static boolean continues(FileRead file, FileRead later) {
+  static boolean continues(FileRead file, FileRead later) {
     List<FileTraits.Start> starts = ReadSoFar.of(file).traits().starts();
     List<FileTraits.Start> laterStarts = ReadSoFar.of(later).traits().starts();
     return later.offset() >= file.offset()

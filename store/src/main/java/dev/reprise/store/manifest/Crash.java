@@ -1,6 +1,7 @@
 package dev.reprise.store.manifest;
 
 import dev.reprise.store.StoredObject;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,4 +18,11 @@ public record Crash(
     int task,
     String exception,
     @Nullable String event,
-    @Nullable StoredObject evidence) {}
+    @Nullable StoredObject evidence) {
+  boolean repeats(Crash other) {
+    return epoch == other.epoch
+        && operator.equals(other.operator)
+        && exception.equals(other.exception)
+        && Objects.equals(event, other.event);
+  }
+}

@@ -2,10 +2,12 @@ package dev.reprise.store.manifest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.Json;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -22,9 +24,20 @@ import org.jspecify.annotations.Nullable;
  * @param tickets by each file's name, what brings its copy into view
  * @param sample one of the epoch's files, which tells whether a reader moves them away. Release
  *     0.3.0 left it out
+ * @param read for each followed folder, how far its files had been read by then. It outlasts a
+ *     store that is restored
  */
 record EpochMark(
-    long committedMillis, long madeMillis, Map<String, String> tickets, @Nullable String sample) {
+    long committedMillis,
+    long madeMillis,
+    Map<String, String> tickets,
+    @Nullable String sample,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, List<FileRead>> read) {
+  EpochMark(
+      long committedMillis, long madeMillis, Map<String, String> tickets, @Nullable String sample) {
+    this(committedMillis, madeMillis, tickets, sample, null);
+  }
+
   /** {@code files} are the epoch's, if its tickets are wanted. */
   static EpochMark parse(String name, byte[] bytes, Collection<String> files) throws Damaged {
     String text = new String(bytes, UTF_8).strip();
@@ -44,6 +57,6 @@ record EpochMark(
 
   /** The same, once every file has been shown. */
   EpochMark spent() {
-    return new EpochMark(committedMillis, madeMillis, Map.of(), sample);
+    return new EpochMark(committedMillis, madeMillis, Map.of(), sample, read);
   }
 }

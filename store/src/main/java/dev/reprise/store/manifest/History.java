@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param lateRecords those that missed a window, in all committed epochs
  * @param published the last epoch whose output is known to be published; later ones may be too
  * @param epochs in order. One that is missing has expired and been collected
- * @param crashes the most recent few, oldest first
+ * @param crashes the most recent few and those that are held, oldest first
  * @param lastEviction the last change that gave up captures to be deleted at once, or 0
  * @param endMillis when the pipeline finished or was cancelled, or 0
  * @param replacedAttempt the last attempt that an upgrade or a purge ended, or 0
@@ -174,9 +174,7 @@ public record History(
     long time = crash.timeMillis();
     return nowMillis - time < version().submission().retention().millis()
         || (state == State.ACTIVE && crash.epoch() > lastEpoch)
-        || holds.stream()
-            .anyMatch(
-                h -> nowMillis < h.untilMillis() && h.fromMillis() <= time && time <= h.toMillis());
+        || holds.stream().anyMatch(hold -> hold.covers(crash, nowMillis));
   }
 
   static int indexOf(List<Epoch> epochs, long number) {

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class HistoryFold {
   private static final int CRASHES_KEPT = 8;
 
+  /** With more than this, a crash loop under a hold loses its later repeats. */
+  private static final int CRASHES_WITH_REPEATS = 32;
+
   private final List<Version> versions;
   private final List<Epoch> epochs;
   private final List<Hold> holds;
@@ -160,9 +163,7 @@ final class HistoryFold {
       }
       case Entry.Crashed crashed -> {
         crashes.add(crashed.crash());
-        if (crashes.size() > CRASHES_KEPT) {
-          crashes.removeFirst();
-        }
+        dropOldCrashes(now);
       }
       case Entry.Finished _ -> {
         require(
@@ -226,6 +227,19 @@ final class HistoryFold {
             change + 1,
             0,
             0));
+  }
+
+  private void dropOldCrashes(long now) {
+    List<Crash> old = crashes.subList(0, Math.max(0, crashes.size() - CRASHES_KEPT));
+    old.removeIf(crash -> holds.stream().noneMatch(hold -> hold.covers(crash, now)));
+    if (crashes.size() > CRASHES_WITH_REPEATS) {
+      for (int i = old.size() - 1; i > 0; i--) {
+        if (old.subList(0, i).stream().anyMatch(old.get(i)::repeats)) {
+          old.remove(i);
+          return;
+        }
+      }
+    }
   }
 
   private void collect(List<Long> numbers) {

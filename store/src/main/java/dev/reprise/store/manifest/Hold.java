@@ -9,4 +9,10 @@ public record Hold(long fromMillis, long toMillis, long untilMillis) {
   public boolean covers(Epoch epoch, long nowMillis) {
     return nowMillis < untilMillis && epoch.overlaps(fromMillis, toMillis);
   }
+
+  public boolean covers(Crash crash, long nowMillis) {
+    return nowMillis < untilMillis
+        && fromMillis <= crash.timeMillis()
+        && crash.timeMillis() <= toMillis;
+  }
 }

@@ -39,6 +39,11 @@ public final class Layout {
     return pipeline(pipeline) + "folders/";
   }
 
+  /** Holds a numbered note for each fork of the family that this pipeline began. */
+  public static String forks(String pipeline) {
+    return pipeline(pipeline) + "forks/";
+  }
+
   /** Padding, which a leader deletes to get a change into a full store. */
   public static String reserve(String pipeline) {
     return pipeline(pipeline) + "manifest/reserve";

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -223,11 +224,13 @@ public final class OutputFolder {
    * Shows an epoch's files, unless that has been done. Every earlier epoch must be out.
    *
    * @param files by name
+   * @param read as in {@link Progress}
    */
   public void publish(
       long epoch,
       Instant committed,
       Map<String, Content> files,
+      Map<String, List<FileRead>> read,
       Commits commits,
       Helpers helpers,
       Executor threads)
@@ -269,7 +272,8 @@ public final class OutputFolder {
               committed.toEpochMilli(),
               System.currentTimeMillis(),
               tickets,
-              tickets.isEmpty() ? null : tickets.firstKey());
+              tickets.isEmpty() ? null : tickets.firstKey(),
+              read);
       memory.unused().addAll(made.tickets().values());
       own = folder.create(mark, Json.bytes(made)) ? made : null;
     }
@@ -313,16 +317,43 @@ public final class OutputFolder {
     }
   }
 
+  /** How far some history had read each followed folder when it published an epoch to an output. */
+  public record Progress(
+      String output, long epoch, long committedMillis, Map<String, List<FileRead>> read) {}
+
+  /** What the marks say of that, if the folder is the pipeline's. It writes nothing. */
+  public static List<Progress> progress(Store store, String pipeline, Store folder)
+      throws IOException {
+    var claim = new FolderClaim(store, pipeline, folder);
+    List<Progress> found = new ArrayList<>();
+    if (claim.isOwn()) {
+      new OutputFolder(claim, pipeline, FORK, new MarksUnderWay())
+          .forEachMark(
+              _ -> true,
+              (output, epoch, mark) -> {
+                if (mark.read() != null) {
+                  found.add(new Progress(output, epoch, mark.committedMillis(), mark.read()));
+                }
+              });
+    }
+    return found;
+  }
+
+  private interface MarkReader {
+    void take(String output, long epoch, EpochMark mark) throws IOException;
+  }
+
   /** Another history may have published here under another output's name, or by way of a fork. */
   private void checkMarks(Predicate<String> outputs, Commits commits) throws IOException {
+    forEachMark(outputs, (name, epoch, mark) -> commits.check(name, epoch, mark.committed()));
+  }
+
+  private void forEachMark(Predicate<String> outputs, MarkReader reader) throws IOException {
     for (Store.Listed object : folder.list(hidden, "")) {
       Matcher mark = ANY_MARK.matcher(object.name().substring(hidden.length()));
       if (mark.matches() && outputs.test(mark.group(1))) {
         try {
-          commits.check(
-              mark.group(1),
-              Long.parseLong(mark.group(2)),
-              read(object.name(), Set.of()).committed());
+          reader.take(mark.group(1), Long.parseLong(mark.group(2)), read(object.name(), Set.of()));
         } catch (NoSuchFileException _) {
           // Its output shares the folder, and has moved on.
         }

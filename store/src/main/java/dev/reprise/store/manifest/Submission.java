@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param id tells the pipeline from any other that had its name, and is the same in all its
  *     versions. One that release 0.2.0 or earlier first submitted has none
  * @param parent in the first version of a fork that carries on from its parent's end
+ * @param family the name of the submitted pipeline that it is, or descends from by forks. There is
+ *     none if release 0.3.0 or earlier submitted that one
  */
 public record Submission(
     String name,
@@ -32,7 +34,8 @@ public record Submission(
     Retention retention,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, Long> redirected,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String id,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Parent parent) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Parent parent,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String family) {
 
   /** An epoch ends once it holds enough work, or else after 30 s. */
   public static final long BY_WORK = 0;
@@ -56,7 +59,8 @@ public record Submission(
         retention,
         redirected,
         id,
-        ended);
+        ended,
+        family);
   }
 
   /** Why a pipeline can't have this name, or null if it can. */
@@ -78,7 +82,8 @@ public record Submission(
       List<String> capture,
       Retention retention,
       @Nullable Map<String, Long> redirected,
-      @Nullable String id) {
+      @Nullable String id,
+      @Nullable String family) {
     this(
         name,
         code,
@@ -90,7 +95,8 @@ public record Submission(
         retention,
         redirected,
         id,
-        null);
+        null,
+        family);
   }
 
   /** A submission that redirects no output. */
@@ -104,7 +110,18 @@ public record Submission(
       List<String> capture,
       Retention retention) {
     this(
-        name, code, parameters, inputs, outputs, epochMillis, capture, retention, null, null, null);
+        name,
+        code,
+        parameters,
+        inputs,
+        outputs,
+        epochMillis,
+        capture,
+        retention,
+        null,
+        null,
+        null,
+        null);
   }
 
   /** The same, with the default retention. */

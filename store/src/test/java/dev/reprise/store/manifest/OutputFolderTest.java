@@ -118,7 +118,14 @@ class OutputFolderTest {
     Map<String, Content> files =
         Map.of("p-0", to -> to.put(ByteBuffer.wrap("p-0".getBytes(UTF_8))));
     OutputFolder.claim(store, "p", "out", folder)
-        .publish(1, Instant.EPOCH, files, commits, helper(local, "out", 1, files), Runnable::run);
+        .publish(
+            1,
+            Instant.EPOCH,
+            files,
+            Map.of(),
+            commits,
+            helper(local, "out", 1, files),
+            Runnable::run);
     takeFiles(folder);
     assertThat(taken).containsExactly("p-0");
   }
@@ -353,7 +360,13 @@ class OutputFolderTest {
     Interruption publish =
         () ->
             led.publish(
-                1, Instant.EPOCH, files, commits, helper(folder, "out", 1, files), Runnable::run);
+                1,
+                Instant.EPOCH,
+                files,
+                Map.of(),
+                commits,
+                helper(folder, "out", 1, files),
+                Runnable::run);
     while (refusals.get() > 0) {
       assertThatIOException().isThrownBy(publish::run);
       assertThat(folder.list(".reprise/p/out/", "")).hasSize(2);
@@ -481,6 +494,7 @@ class OutputFolderTest {
             epoch,
             Instant.ofEpochMilli(epoch),
             files,
+            Map.of(),
             commits,
             helper(folder, output, epoch, files),
             Runnable::run);

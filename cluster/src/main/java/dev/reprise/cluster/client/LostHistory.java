@@ -1,0 +1,135 @@
+package dev.reprise.cluster.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.runtime.connect.Connectors;
+import dev.reprise.runtime.connect.FolderUrl;
+import dev.reprise.runtime.connect.OutputUrl;
+import dev.reprise.runtime.connect.ReadSince;
+import dev.reprise.runtime.source.ReadByAnother;
+import dev.reprise.store.Parallel;
+import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.FileRead;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.OutputFolder;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URLEncoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A store that was restored has forgotten the followed files that were read since its backup, and
+ * would not miss those that have been deleted. Its output folders remember them, and they stop it
+ * from publishing. So they are asked whenever a command would leave them behind.
+ */
+final class LostHistory {
+  private static final Logger LOG = LoggerFactory.getLogger(LostHistory.class);
+
+  /** A folder may be left just because it hangs. */
+  private static final long PATIENCE_SECONDS = 10;
+
+  private LostHistory() {}
+
+  /** Throws if the job could not read all that a lost history of the pipeline had. */
+  static void check(Store store, History seen, Job job) throws IOException {
+    String pipeline = seen.version().submission().name();
+    if (ReadSince.followedFiles(job.inputs(), List.of()).isEmpty()) {
+      return;
+    }
+    List<OutputFolder.Progress> marks = new ArrayList<>();
+    Parallel.map(Thread::startVirtualThread, folders(seen), url -> ask(store, pipeline, url))
+        .forEach(marks::addAll);
+    // Only a history that is read after the marks has all of its own among its epochs.
+    History history = new Manifest(store, pipeline).read();
+    marks.removeIf(mark -> isOwn(mark, history));
+    if (marks.isEmpty()
+        && history.deliveries().outputs().values().stream().anyMatch(it -> it.owedEpoch() > 0)) {
+      LOG.warn(
+          "No output folder says which files {} read before its store was restored. Any that have"
+              + " been deleted since the backup will be skipped, unless you put them back",
+          pipeline);
+    }
+    var own = ReadSince.followedFiles(job.inputs(), history.snapshots());
+    for (var input : own.entrySet()) {
+      List<FileRead> others = new ArrayList<>();
+      marks.forEach(mark -> others.addAll(mark.read().getOrDefault(input.getKey(), List.of())));
+      if (!others.isEmpty()) {
+        checkAllThere(job, input.getKey(), others, input.getValue());
+      }
+    }
+  }
+
+  private static void checkAllThere(
+      Job job, String input, List<FileRead> others, List<FileRead> own) throws IOException {
+    String url = Objects.requireNonNull(job.inputs().get(input));
+    try (Store folder = Stores.open(FolderUrl.parse(url).folder())) {
+      Set<String> missing = ReadByAnother.missing(others, own, folder, FolderUrl.files(url));
+      if (!FolderUrl.lost(url).containsAll(missing)) {
+        throw new IllegalArgumentException(
+            "the store was restored from a backup. Since that backup, input '%s' had read records from files that are now deleted or replaced%s, and those records would be lost. Put the files back, or give them up by adding this option to the input's URL in --in: lost=%s"
+                .formatted(
+                    input,
+                    others.stream().anyMatch(it -> it.standsForForgotten() && !own.contains(it))
+                        ? " (and perhaps from earlier ones, whose names are forgotten)"
+                        : "",
+                    missing.stream()
+                        .map(name -> URLEncoder.encode(name, UTF_8))
+                        .collect(Collectors.joining(","))));
+      }
+    }
+  }
+
+  /** Those that the pipeline has yet to publish to. */
+  private static List<String> folders(History history) {
+    Set<String> urls = new TreeSet<>(history.version().submission().outputs().values());
+    for (Epoch epoch : history.epochs()) {
+      if (epoch.number() > history.published()) {
+        for (String output : history.version(epoch.attempt()).submission().outputs().keySet()) {
+          urls.add(history.destination(epoch, output).submission().outputs().get(output));
+        }
+      }
+    }
+    return urls.stream().filter(Connectors::isFolder).toList();
+  }
+
+  private static List<OutputFolder.Progress> ask(Store store, String pipeline, String url)
+      throws InterruptedIOException {
+    var reading =
+        new FutureTask<>(() -> {
+          try (Store folder = Stores.open(OutputUrl.parse(url).url())) {
+            return OutputFolder.progress(store, pipeline, folder);
+          }
+        });
+    Thread.ofPlatform().daemon().start(reading);
+    try {
+      return reading.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      LOG.debug("{} can't be read: {}", url, e.toString());
+      return List.of();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while reading " + url);
+    }
+  }
+
+  private static boolean isOwn(OutputFolder.Progress mark, History history) {
+    return history
+        .epoch(mark.epoch())
+        .map(epoch -> epoch.commitMillis() == mark.committedMillis())
+        .orElse(mark.epoch() <= history.deliveries().of(mark.output()).epoch());
+  }
+}
