@@ -31,6 +31,9 @@ final class AvroDecoder<T> implements Decoder<T> {
   /** A registry's message starts with a zero, and a schema's id as a big-endian int. */
   static final int PREFIX_BYTES = 5;
 
+  /** In a context, this and the reason take the place of a schema that can't be parsed. */
+  static final String NOT_VALID = "!";
+
   private final Codec<T> codec;
   private final Schema own;
   private final Shape shape;
@@ -97,6 +100,9 @@ final class AvroDecoder<T> implements Decoder<T> {
   private AvroCopier step(int id) {
     String text = new String(context.array(), UTF_8);
     String schema = registry ? schemaIn(text, id, "Avro") : text;
+    if (schema.startsWith(NOT_VALID)) {
+      throw new BadLine("its schema is not valid Avro: " + schema.substring(NOT_VALID.length()));
+    }
     try {
       return bySchema.computeIfAbsent(schema, this::step);
     } catch (AvroRuntimeException e) {

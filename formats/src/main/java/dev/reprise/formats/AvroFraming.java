@@ -88,6 +88,7 @@ final class AvroFraming implements Framing {
       if (end < 0) {
         break;
       }
+      end = firstOf(new Bytes(bytes.array(), from, end));
       long blockOffset = offset + from - bytes.from();
       writeBlock(schema, new Bytes(bytes.array(), from, end), blockOffset, lines);
       from = end;
@@ -101,17 +102,37 @@ final class AvroFraming implements Framing {
 
   @Override
   public long lengthOfFirst(Bytes start) throws IOException {
-    var in = new ByteReader().reset(start.array(), start.from(), start.to());
+    long length = statedLength(start.array(), start.from(), start.to());
+    return length > start.length() ? length : Framing.super.lengthOfFirst(start);
+  }
+
+  /** The length of the block that starts here, marker included, or -1 if it states none. */
+  private static long statedLength(byte[] array, int from, int to) {
+    var in = new ByteReader().reset(array, from, to);
     try {
       long count = in.readZigzag();
-      long length = in.readZigzag() + SYNC_SIZE + in.position() - start.from();
-      if (count >= 0 && length > start.length()) {
-        return length;
-      }
+      long size = in.readZigzag();
+      return count < 0 || size < 0 ? -1 : size + SYNC_SIZE + in.position() - from;
     } catch (Malformed _) {
-      // It states no length.
+      return -1;
     }
-    return Framing.super.lengthOfFirst(start);
+  }
+
+  /**
+   * Where the first block ends, of bytes that have a marker only at their end. If stated lengths
+   * lead just there, they are blocks whose markers are damaged, and a last one that may be sound.
+   */
+  private static int firstOf(Bytes blocks) {
+    int first = blocks.to();
+    for (int at = blocks.from(); at < blocks.to(); ) {
+      long length = statedLength(blocks.array(), at, blocks.to());
+      if (length < 0 || length > blocks.to() - at) {
+        return blocks.to();
+      }
+      at += (int) length;
+      first = Math.min(first, at);
+    }
+    return first;
   }
 
   private void writeBlock(Schema type, Bytes block, long offset, ByteWriter lines) {

@@ -9,6 +9,7 @@ import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.codec.Shape;
 import dev.reprise.data.json.AsText;
 import dev.reprise.data.json.BadLine;
+import dev.reprise.data.record.Rule;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -26,21 +27,24 @@ final class CsvColumn {
   private final AsText text;
   private final Map<String, Integer> constants = new HashMap<>();
 
-  private CsvColumn(Shape.Member field, boolean oldRules) {
+  private final boolean exact;
+
+  private CsvColumn(Shape.Member field, int rules) {
+    this.exact = Rule.DECODING.isIn(rules);
     this.field = field;
     this.held = nullable() ? field.shape().element() : field.shape();
-    this.text = new AsText(held, oldRules);
+    this.text = new AsText(held, !Rule.FOREIGN_FIELDS.isIn(rules));
     for (int i = 0; held.kind() == Kind.ENUM && i < held.memberCount(); i++) {
       constants.put(held.member(i).jsonName(), i);
     }
   }
 
-  static List<CsvColumn> of(Codec<?> codec, boolean oldRules) {
+  static List<CsvColumn> of(Codec<?> codec, int rules) {
     Shape shape = Shape.of(codec.schema());
     if (shape.kind() != Kind.RECORD || shape.memberCount() == 0) {
       throw new IllegalArgumentException("CSV needs a record with fields, not " + shape);
     }
-    return shape.members().stream().map(field -> new CsvColumn(field, oldRules)).toList();
+    return shape.members().stream().map(field -> new CsvColumn(field, rules)).toList();
   }
 
   boolean nullable() {
@@ -49,6 +53,11 @@ final class CsvColumn {
 
   boolean mayBeEmpty() {
     return nullable() || held.kind() == Kind.STRING || held.kind() == Kind.BYTES;
+  }
+
+  /** Whether a cell of one space is a value. */
+  boolean isCharacter() {
+    return exact && held.kind() == Kind.CHAR;
   }
 
   /** The same for a cell without quotes, of which the commonest need no string to be made. */
@@ -73,7 +82,9 @@ final class CsvColumn {
   }
 
   void parse(@Nullable String cell, ByteWriter out) {
-    String value = cell == null ? "" : held.kind() == Kind.STRING ? cell : cell.strip();
+    boolean character = isCharacter() && cell != null && cell.length() == 1;
+    String value =
+        cell == null ? "" : held.kind() == Kind.STRING || character ? cell : cell.strip();
     boolean hasEmptyValue = held.kind() == Kind.STRING || held.kind() == Kind.BYTES;
     if (nullable() && (cell == null || (value.isEmpty() && !hasEmptyValue))) {
       Scalars.writeIndex(field.shape().nullBranch(), out);
@@ -92,6 +103,13 @@ final class CsvColumn {
       case SHORT -> out.writeZigzag(whole(value, Short.MIN_VALUE, Short.MAX_VALUE));
       case BYTE -> out.writeZigzag(whole(value, Byte.MIN_VALUE, Byte.MAX_VALUE));
       case BOOLEAN -> text.parse(value.toLowerCase(Locale.ROOT), out);
+      case CHAR -> {
+        if (character) {
+          Scalars.write(Kind.CHAR, value.charAt(0), out);
+        } else {
+          text.parse(value, out);
+        }
+      }
       case ENUM -> {
         Integer constant = constants.get(value);
         if (constant == null) {

@@ -1,5 +1,7 @@
 package dev.reprise.formats;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.reprise.api.Format;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
@@ -8,6 +10,7 @@ import dev.reprise.data.codec.Codec;
 import dev.reprise.data.codec.Shape;
 import dev.reprise.data.format.Decoder;
 import dev.reprise.data.json.BadLine;
+import dev.reprise.data.record.Rule;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,7 +26,10 @@ final class CsvDecoder<T> implements Decoder<T> {
 
   private final Codec<T> codec;
   private final List<CsvColumn> columns;
-  private final boolean emptyRowIsRecord;
+  private final boolean exact;
+  private final boolean mayAllBeEmpty;
+  private final boolean mayAllBeNull;
+  private final boolean mayBeBlank;
   private final char separator;
   private final CsvRows rows;
   private final ByteWriter encoded = new ByteWriter();
@@ -36,10 +42,13 @@ final class CsvDecoder<T> implements Decoder<T> {
   private int[] starts = {};
   private @Nullable String header;
 
-  CsvDecoder(Format.Csv format, Codec<T> codec, boolean oldRules) {
+  CsvDecoder(Format.Csv format, Codec<T> codec, int rules) {
     this.codec = codec;
-    this.columns = CsvColumn.of(codec, oldRules);
-    this.emptyRowIsRecord = columns.stream().allMatch(CsvColumn::mayBeEmpty);
+    this.columns = CsvColumn.of(codec, rules);
+    this.exact = Rule.DECODING.isIn(rules);
+    this.mayAllBeEmpty = columns.stream().allMatch(CsvColumn::mayBeEmpty);
+    this.mayAllBeNull = columns.stream().allMatch(CsvColumn::nullable);
+    this.mayBeBlank = columns.stream().allMatch(it -> it.mayBeEmpty() || it.isCharacter());
     this.separator = format.separator();
     this.rows = new CsvRows(format.separator());
   }
@@ -54,8 +63,39 @@ final class CsvDecoder<T> implements Decoder<T> {
 
   @Override
   public @Nullable T decode(Bytes bytes) {
+    boolean ended = exact && bytes.length() > 0 && bytes.array()[bytes.to() - 1] == '\n';
+    return decode(
+        ended ? new Bytes(bytes.array(), bytes.from(), bytes.to() - 1) : bytes,
+        context.length() > 0);
+  }
+
+  @Override
+  public @Nullable T decodeLine(Bytes bytes) {
+    return decode(bytes, true);
+  }
+
+  private @Nullable T decode(Bytes bytes, boolean inFile) {
+    // Which way a row is read must not depend on the rows before it, which a replay may not have.
+    if (exact && cellOf == null && !isPassedOver(byteWise(bytes))) {
+      cellOf = readHeader();
+    }
     T plain = cellOf == null ? null : decodePlain(bytes, cellOf);
-    return plain != null ? plain : decodeAny(bytes);
+    return plain != null ? plain : decodeAny(bytes, inFile);
+  }
+
+  /** A row with a character for each byte, since only the cells that are used need be UTF-8. */
+  private static String byteWise(Bytes row) {
+    int from = TextLines.afterByteOrderMark(row.array(), row.from(), row.to());
+    int to = row.to() > from && row.array()[row.to() - 1] == '\r' ? row.to() - 1 : row.to();
+    return new String(row.array(), from, to - from, ISO_8859_1);
+  }
+
+  private String text(String cell) {
+    return exact ? TextLines.text(Bytes.of(cell.getBytes(ISO_8859_1))) : cell;
+  }
+
+  private boolean isPassedOver(String row) {
+    return row.isEmpty() || (row.isBlank() && !mayBeBlank);
   }
 
   /** Reads a good row without quotes where it lies, and leaves any other to the parser. */
@@ -92,20 +132,23 @@ final class CsvDecoder<T> implements Decoder<T> {
     }
   }
 
-  private @Nullable T decodeAny(Bytes bytes) {
-    String row = TextLines.line(bytes);
-    if (row.isEmpty() || (row.isBlank() && !emptyRowIsRecord)) {
+  private @Nullable T decodeAny(Bytes bytes, boolean inFile) {
+    String row = exact ? byteWise(bytes) : TextLines.line(bytes);
+    if (isPassedOver(row)) {
       return null;
     }
     if (cellOf == null) {
       cellOf = readHeader();
-      starts = new int[width + 1];
     }
-    if (row.equals(header)) {
+    if (row.equals(exact ? byteWise(context) : header)) {
       return null;
     }
     List<@Nullable String> cells = rows.split(row);
-    if (cells.getFirst() == null && !emptyRowIsRecord && cells.stream().allMatch(Objects::isNull)) {
+    // Reprise quotes an empty string, so it writes only separators for a record of nulls alone.
+    boolean emptyIsRecord =
+        (exact && inFile) ? mayAllBeNull && cells.size() == width : mayAllBeEmpty;
+    if ((cells.getFirst() == null && !emptyIsRecord && cells.stream().allMatch(Objects::isNull))
+        || (exact && cells.size() != width && row.isBlank())) {
       return null;
     }
     if (cells.size() != width) {
@@ -116,7 +159,8 @@ final class CsvDecoder<T> implements Decoder<T> {
     encoded.clear();
     for (int i = 0; i < cellOf.length; i++) {
       try {
-        columns.get(i).parse(cellOf[i] == ABSENT ? null : cells.get(cellOf[i]), encoded);
+        String cell = cellOf[i] == ABSENT ? null : cells.get(cellOf[i]);
+        columns.get(i).parse(cell == null ? null : text(cell), encoded);
       } catch (BadLine e) {
         throw e.inField(columns.get(i).field.jsonName());
       }
@@ -128,11 +172,13 @@ final class CsvDecoder<T> implements Decoder<T> {
     header = context.length() == 0 ? null : TextLines.line(context);
     if (header == null) {
       width = columns.size();
+      starts = new int[width + 1];
       return IntStream.range(0, width).toArray();
     }
     List<String> names = new ArrayList<>();
     rows.split(header).forEach(name -> names.add(name == null ? "" : name));
     width = names.size();
+    starts = new int[width + 1];
     if (width > 1 && names.stream().skip(1).allMatch(name -> name.startsWith(" "))) {
       throw new BadLine(
           "the header has a space after each separator, which in a row would be taken for part of"

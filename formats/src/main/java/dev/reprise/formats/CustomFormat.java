@@ -35,11 +35,6 @@ final class CustomFormat<T> implements Decoder<T>, Encoder<T> {
     } catch (Exception e) {
       throw new IllegalArgumentException("a record's format can't write it: " + e, e);
     }
-    for (int i = format.isLines() ? 0 : bytes.length; i < bytes.length; i++) {
-      if (bytes[i] == '\n') {
-        throw TextLines.notOneLine();
-      }
-    }
     out.write(bytes);
   }
 }

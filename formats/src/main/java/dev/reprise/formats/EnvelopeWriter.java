@@ -21,9 +21,9 @@ final class EnvelopeWriter<T> implements LineWriter<T>, Envelope {
   private long timestamp;
   private boolean tombstone;
 
-  EnvelopeWriter(Format.Enveloped<? super T> format, Class<T> type) {
+  EnvelopeWriter(Format.Enveloped<? super T> format, Encoder<T> encoder) {
     this.address = format.address();
-    this.encoder = Formats.encoder(format.value(), type);
+    this.encoder = encoder;
   }
 
   @Override

@@ -16,6 +16,7 @@ import dev.reprise.data.record.Records;
 import dev.reprise.data.record.Rule;
 import dev.reprise.store.manifest.Encoding;
 import dev.reprise.types.AvroClasses;
+import dev.reprise.types.StandIn;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -34,23 +35,18 @@ public final class Formats {
   }
 
   public static Decoders decoders(int rules) {
-    return (format, type) -> notJson(format, type, rules);
+    return decoders(rules, InputUse.UNKNOWN);
   }
 
-  private static <T> Decoder<T> notJson(Format<?> format, Class<T> type, int rules) {
-    return switch (format) {
-      case Format.Text _ -> bytes -> type.cast(TextLines.line(bytes));
-      case Format.Csv csv ->
-          new CsvDecoder<>(csv, Codecs.of(type), !Rule.FOREIGN_FIELDS.isIn(rules));
-      case Format.Avro _ -> new AvroDecoder<>(type, false, rules);
-      case Format.RegistryAvro _ -> new AvroDecoder<>(type, true, rules);
-      case Format.Protobuf _ -> new ProtobufDecoder<>(type, false);
-      case Format.RegistryProtobuf _ -> new ProtobufDecoder<>(type, true);
-      case Format.Custom<?> custom -> new CustomFormat<>(custom, type);
-      case Format.Json _, Format.Messages<?, ?> _ -> throw new AssertionError(format);
-      case Format.Enveloped<?> _ ->
-          throw new IllegalArgumentException("an input takes Format.messages, not Format.envelope");
-    };
+  public static Decoders decoders(int rules, InputUse use) {
+    return new InputFormats(rules, use);
+  }
+
+  /** What stands in for a type in JSON and CSV, if it has Protobuf's unsigned numbers. */
+  static @Nullable StandIn unsigned(Format<?> format, Class<?> type) {
+    return format instanceof Format.Json || format instanceof Format.Csv
+        ? StandIn.unsigned(type)
+        : null;
   }
 
   /**
@@ -58,51 +54,89 @@ public final class Formats {
    * search and review, and which needs no registry; {@link OutgoingValues} finishes it.
    */
   public static <T> Encoder<T> encoder(Format<? super T> format, Class<T> type) {
-    return switch ((Format<?>) format) {
-      case Format.Json _,
-          Format.Avro _,
-          Format.RegistryAvro _,
-          Format.Protobuf _,
-          Format.RegistryProtobuf _ -> {
-        LineWriter<T> json = asJson(format, type);
-        yield (value, out) -> {
-          json.write(value, out);
-          out.size(out.size() - 1);
+    return encoder(format, type, Rule.CURRENT, false);
+  }
+
+  @SuppressWarnings("unchecked") // A format that has a stand-in suits any type.
+  static <T> Encoder<T> encoder(
+      Format<? super T> format, Class<T> type, int rules, boolean toFile) {
+    boolean exact = Rule.ENCODING.isIn(rules);
+    StandIn unsigned = exact ? unsigned(format, type) : null;
+    if (unsigned != null) {
+      var encoder =
+          encoder((Format<Object>) format, (Class<Object>) unsigned.type(), rules, toFile);
+      return (value, out) -> encoder.encode(unsigned.to(value), out);
+    }
+    Encoder<T> encoder =
+        switch ((Format<?>) format) {
+          case Format.Json _,
+              Format.Avro _,
+              Format.RegistryAvro _,
+              Format.Protobuf _,
+              Format.RegistryProtobuf _ -> {
+            LineWriter<T> json = asJson(format, type, rules);
+            yield (value, out) -> {
+              json.write(value, out);
+              out.size(out.size() - 1);
+            };
+          }
+          case Format.Text _ -> (value, out) -> out.write(((String) value).getBytes(UTF_8));
+          case Format.Csv csv -> new CsvEncoder<>(csv, Codecs.of(type), rules);
+          case Format.Custom<?> custom -> new CustomFormat<>(custom, type);
+          case Format.Messages<?, ?> _, Format.Enveloped<?> _ ->
+              throw new IllegalArgumentException(
+                  "an output takes one Format.envelope, and no Format.messages");
         };
-      }
-      case Format.Text _ ->
-          (value, out) -> out.write(TextLines.oneLine((String) value).getBytes(UTF_8));
-      case Format.Csv csv -> new CsvEncoder<>(csv, Codecs.of(type));
-      case Format.Custom<?> custom -> new CustomFormat<>(custom, type);
-      case Format.Messages<?, ?> _, Format.Enveloped<?> _ ->
-          throw new IllegalArgumentException(
-              "an output takes one Format.envelope, and no Format.messages");
-    };
+    boolean lines =
+        format instanceof Format.Text || (format instanceof Format.Custom<?> it && it.isLines());
+    return lines && (toFile || !exact) ? TextLines.oneLine(encoder) : encoder;
   }
 
   /** Writes each value as the line that a sink stages: its text if it can, and else a message. */
   public static <T> LineWriter<T> writer(Format<? super T> format, Class<T> type) {
-    if (isStagedAsJson(format)) {
-      return asJson(format, type);
+    return writer(format, type, Rule.CURRENT, false);
+  }
+
+  /**
+   * Writes by that version of the rules, so that old captures replay.
+   *
+   * @param toFile whether the output is a folder, in which a line feed ends a record of text
+   */
+  public static <T> LineWriter<T> writer(
+      Format<? super T> format, Class<T> type, int rules, boolean toFile) {
+    if (isStagedAsJson(format) && unsigned(format, type) == null) {
+      return asJson(format, type, rules);
     }
     if (format instanceof Format.Enveloped<? super T> enveloped) {
-      return new EnvelopeWriter<>(enveloped, type);
+      return new EnvelopeWriter<>(enveloped, encoder(enveloped.value(), type, rules, toFile));
     }
-    Encoder<T> encoder = encoder(format, type);
+    Encoder<T> encoder = encoder(format, type, rules, toFile);
     var bytes = new ByteWriter();
     return (value, out) -> {
       bytes.clear();
       encoder.encode(value, bytes);
-      checkSize(bytes.size());
+      if (!(format instanceof Format.Json)) {
+        checkSize(bytes.size());
+      }
       TextLines.writeLine(bytes.array(), 0, bytes.size(), out);
     };
+  }
+
+  /** Whether an output of this format publishes Protobuf. */
+  public static boolean isProtobuf(Format<?> format) {
+    return format instanceof Format.Enveloped<?> enveloped
+        ? isProtobuf(enveloped.value())
+        : format instanceof Format.Protobuf || format instanceof Format.RegistryProtobuf;
   }
 
   /**
    * A value that a generated class's schema can't hold must fail its event, not stop the output.
    */
-  private static <T> LineWriter<T> asJson(Format<?> format, Class<T> type) {
+  private static <T> LineWriter<T> asJson(Format<?> format, Class<T> type, int rules) {
     LineWriter<T> json = JsonLines.writer(type);
+    if (isProtobuf(format) && Rule.ENCODING.isIn(rules)) {
+      return WholeMessages.added(json, type);
+    }
     String published = AvroClasses.schemaOf(type);
     if (published == null || format instanceof Format.Json) {
       return json;
@@ -144,7 +178,7 @@ public final class Formats {
       case Format.Csv csv ->
           new Encoding.Csv(
               csv.separator(),
-              csv.header() ? new CsvEncoder<>(csv, Codecs.of(type)).header() : null);
+              csv.header() ? new CsvEncoder<>(csv, Codecs.of(type), Rule.CURRENT).header() : null);
       case Format.Avro _ ->
           new Encoding.Avro(Codecs.of(type).schema().toString(), AvroClasses.schemaOf(type));
       case Format.Protobuf _ -> ProtobufLayout.of(type);

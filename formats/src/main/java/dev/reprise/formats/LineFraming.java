@@ -1,8 +1,11 @@
 package dev.reprise.formats;
 
+import static dev.reprise.formats.TextLines.afterByteOrderMark;
+
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.format.UnreadableLine;
+import dev.reprise.data.record.MessageLines;
 import dev.reprise.data.record.Records;
 import java.util.Arrays;
 
@@ -15,7 +18,6 @@ final class LineFraming implements Framing {
   static final char NO_SEPARATOR = '\n';
 
   private static final int INCOMPLETE = -1;
-  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
   private final char separator;
   private final boolean hasHeader;
@@ -77,6 +79,9 @@ final class LineFraming implements Framing {
             "it repeats the header; give each table a file of its own",
             new Bytes(array, from, textEnd),
             lines);
+      } else if (separator == NO_SEPARATOR) {
+        boolean first = offset == 0 && from == bytes.from();
+        writeText(array, first ? afterByteOrderMark(array, from, textEnd) : from, textEnd, lines);
       } else {
         TextLines.writeLine(array, from, textEnd, lines);
       }
@@ -86,6 +91,15 @@ final class LineFraming implements Framing {
       from = Math.min(end + 1, bytes.to());
     }
     return from - bytes.from();
+  }
+
+  /** Only a file starts with a byte order mark. In a message, that character is safe. */
+  private static void writeText(byte[] array, int from, int to, ByteWriter lines) {
+    if (afterByteOrderMark(array, from, to) > from) {
+      MessageLines.writeValue(array, from, to, lines);
+    } else {
+      TextLines.writeLine(array, from, to, lines);
+    }
   }
 
   /** A quote that is never closed spoils only its own line. */
@@ -120,13 +134,6 @@ final class LineFraming implements Framing {
 
   private static int withoutReturn(byte[] array, int from, int end) {
     return end > from && array[end - 1] == '\r' ? end - 1 : end;
-  }
-
-  private static int afterByteOrderMark(byte[] array, int from, int to) {
-    int end = from + BYTE_ORDER_MARK.length;
-    return end <= to && Arrays.equals(array, from, end, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)
-        ? end
-        : from;
   }
 
   private static int lineFeed(byte[] array, int from, int to) {

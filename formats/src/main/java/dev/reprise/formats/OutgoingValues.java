@@ -30,7 +30,10 @@ public final class OutgoingValues {
           finishing(avro.schema(), new byte[0], writer(avro.schema(), avro.published()), receiver);
       case Encoding.RegistryAvro avro -> {
         String published = Objects.requireNonNullElse(avro.published(), avro.schema());
-        int id = new SchemaRegistry(avro.url()).register(avro.subject(), published);
+        int id =
+            new SchemaRegistry(avro.url())
+                .register(
+                    avro.subject(), PublishedSchema.of(avro.schema(), avro.published()), published);
         AvroCopier writer =
             AvroDecoder.isBare(AvroDecoder.lenientParser().parse(published))
                 ? (in, out, _) -> out.write((byte[]) Scalars.read(Kind.BYTES, in))
@@ -76,9 +79,14 @@ public final class OutgoingValues {
     var out = new ByteWriter();
     return (id, staged) -> {
       byte[] value = staged.value();
-      if (value != null) {
-        out.clear();
-        out.write(prefix);
+      byte[] whole =
+          value != null && writer instanceof ProtobufWriter ? WholeMessages.in(value) : null;
+      out.clear();
+      out.write(prefix);
+      if (whole != null) {
+        out.write(whole);
+        value = out.toArray();
+      } else if (value != null) {
         canonical.clear();
         text.parseJson(Bytes.of(value), writer == null ? out : canonical);
         if (writer != null) {

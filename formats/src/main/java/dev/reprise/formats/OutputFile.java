@@ -10,7 +10,6 @@ import dev.reprise.store.manifest.Encoding;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.util.Objects;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +29,7 @@ public final class OutputFile implements Sink.Receiver {
     }
     container =
         encoding instanceof Encoding.Avro avro
-            ? container(Objects.requireNonNullElse(avro.published(), avro.schema()), name)
+            ? container(PublishedSchema.of(avro.schema(), avro.published()), name)
             : null;
   }
 

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a message with its own class's parser. With a registry, its context has a line for each
@@ -29,13 +30,15 @@ final class ProtobufDecoder<T> implements Decoder<T> {
   private final Class<T> type;
   private final MethodHandle parser;
   private final boolean registry;
+  private final @Nullable ProtobufScreen screen;
   private final String outermost;
   private final String fullName;
   private final ByteReader in = new ByteReader();
   private final Map<Integer, Names> namesById = new HashMap<>();
   private Bytes context = Bytes.EMPTY;
 
-  ProtobufDecoder(Class<T> type, boolean registry) {
+  ProtobufDecoder(Class<T> type, boolean registry, @Nullable ProtobufScreen screen) {
+    this.screen = screen;
     this.type = type;
     this.registry = registry;
     this.outermost = ProtobufLayout.path(type).getFirst().text("getName");
@@ -65,6 +68,9 @@ final class ProtobufDecoder<T> implements Decoder<T> {
   @Override
   public T decode(Bytes bytes) {
     int from = registry ? afterPrefix(bytes) : bytes.from();
+    if (screen != null) {
+      screen.check(new Bytes(bytes.array(), from, bytes.to()));
+    }
     try {
       return type.cast((Object) parser.invokeExact(bytes.array(), from, bytes.to() - from));
     } catch (IOException e) {

@@ -1,10 +1,8 @@
 package dev.reprise.formats;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
-import dev.reprise.data.bytes.Utf8;
+import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.codec.AvroCopier;
 import dev.reprise.data.codec.CollectionWriter;
 import dev.reprise.store.manifest.Encoding;
@@ -16,12 +14,12 @@ import java.util.List;
 
 /** Rewrites a message's canonical bytes as Protobuf, without its class. */
 final class ProtobufWriter implements AvroCopier {
-  private static final int VARINT = 0;
-  private static final int EIGHT_BYTES = 1;
-  private static final int WITH_LENGTH = 2;
-  private static final int START_GROUP = 3;
-  private static final int END_GROUP = 4;
-  private static final int FOUR_BYTES = 5;
+  static final int VARINT = 0;
+  static final int EIGHT_BYTES = 1;
+  static final int WITH_LENGTH = 2;
+  static final int START_GROUP = 3;
+  static final int END_GROUP = 4;
+  static final int FOUR_BYTES = 5;
 
   private final List<AvroCopier[]> messages = new ArrayList<>();
 
@@ -100,7 +98,7 @@ final class ProtobufWriter implements AvroCopier {
     };
   }
 
-  private static int wireType(String type) {
+  static int wireType(String type) {
     return switch (type) {
       case "DOUBLE", "FIXED64", "SFIXED64" -> EIGHT_BYTES;
       case "FLOAT", "FIXED32", "SFIXED32" -> FOUR_BYTES;
@@ -136,14 +134,9 @@ final class ProtobufWriter implements AvroCopier {
   private static void copyBytes(ByteReader in, ByteWriter out, boolean text) {
     int length = (int) in.readZigzag();
     int from = in.skip(length);
-    // Parsers refuse half of a surrogate pair, for which Protobuf's own writer puts a '?'.
-    if (text && TextLines.find(in.array(), from, from + length, 0xED, 0xED) < from + length) {
-      byte[] valid = Utf8.decode(in.array(), from, length).getBytes(UTF_8);
-      out.writeVarint(valid.length);
-      out.write(valid);
-    } else {
-      out.writeVarint(length);
-      out.write(in.array(), from, length);
-    }
+    var stored = new Bytes(in.array(), from, from + length);
+    Bytes value = text ? TextLines.wellFormed(stored) : stored;
+    out.writeVarint(value.length());
+    out.write(value.array(), value.from(), value.length());
   }
 }

@@ -132,20 +132,49 @@ public final class SchemaRegistry {
     try {
       return parse(reply, AvroDecoder.lenientParser(), new HashSet<>()).toString();
     } catch (AvroRuntimeException e) {
-      throw new IOException("schema %d in %s is not valid: %s".formatted(id, address, e), e);
+      return AvroDecoder.NOT_VALID + String.valueOf(e.getMessage()).replaceAll("\\R", " ");
     }
   }
 
-  /** Parses the schemas that one refers to first, so that its text can stand alone. */
+  /**
+   * Parses the schemas that one refers to first, so that its text can stand alone. As for the
+   * registry's own serializers, only the first reference of each name counts.
+   */
   private Schema parse(JsonNode reply, Schema.Parser parser, Set<String> seen) throws IOException {
     for (JsonNode reference : reply.path("references")) {
       String path =
           versions(reference.path("subject").asText()) + "/" + reference.path("version").asInt();
-      if (seen.add(path)) {
-        parse(call(path, null, false), parser, seen);
+      if (seen.add(reference.path("name").asText(path))) {
+        parse(referred(path), parser, seen);
       }
     }
     return parser.parse(reply.path("schema").asText());
+  }
+
+  /** A version that has been deleted is still there for the schemas that refer to it. */
+  private JsonNode referred(String path) throws IOException {
+    JsonNode reply = call(path, null, true);
+    reply = reply.has("schema") ? reply : call(path + "?deleted=true", null, false);
+    if (!reply.has("schema")) {
+      throw new IOException("the schema registry has no schema at " + address + path);
+    }
+    return reply;
+  }
+
+  /**
+   * As {@link #register(String, String)}. A subject that has the schema in its other form keeps to
+   * that, and so does one whose rules of compatibility need the defaults that it has.
+   */
+  int register(String subject, String schema, String other) throws IOException {
+    if (schema.equals(other)) {
+      return register(subject, schema);
+    }
+    JsonNode id = call(subject(subject), Json.bytes(Map.of("schema", other)), true).path("id");
+    try {
+      return id.isInt() ? id.asInt() : register(subject, schema);
+    } catch (IOException e) {
+      return register(subject, other);
+    }
   }
 
   /** Returns the schema's id. A schema that is there already keeps the one that it has. */

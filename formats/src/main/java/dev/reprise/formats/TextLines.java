@@ -1,23 +1,33 @@
 package dev.reprise.formats;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.bytes.Utf8;
+import dev.reprise.data.format.Decoder;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.data.record.MessageLines;
+import java.util.Arrays;
 
 /** Records that are lines of UTF-8. */
 final class TextLines {
+  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
   private TextLines() {}
 
   /** A record's text, without the byte order mark and the carriage return that Windows adds. */
   static String line(Bytes bytes) {
     boolean crlf = bytes.length() > 0 && bytes.array()[bytes.to() - 1] == '\r';
+    String text = text(new Bytes(bytes.array(), bytes.from(), bytes.to() - (crlf ? 1 : 0)));
+    return text.startsWith("\uFEFF") ? text.substring(1) : text;
+  }
+
+  static String text(Bytes bytes) {
     try {
-      String text = Utf8.decode(bytes.array(), bytes.from(), bytes.length() - (crlf ? 1 : 0));
-      return text.startsWith("\uFEFF") ? text.substring(1) : text;
+      return Utf8.decode(bytes.array(), bytes.from(), bytes.length());
     } catch (Malformed e) {
       throw new BadLine("it is not UTF-8; save the input in that encoding");
     }
@@ -67,15 +77,48 @@ final class TextLines {
     return (word - LittleEndian.ONES) & ~word & LittleEndian.HIGH_BITS;
   }
 
-  static String oneLine(String text) {
-    if (text.indexOf('\n') >= 0) {
-      throw notOneLine();
-    }
-    return text;
+  /** Where the text starts, after any byte order mark. */
+  static int afterByteOrderMark(byte[] array, int from, int to) {
+    int end = from + BYTE_ORDER_MARK.length;
+    return end <= to && Arrays.equals(array, from, end, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)
+        ? end
+        : from;
   }
 
-  static IllegalArgumentException notOneLine() {
-    return new IllegalArgumentException(
-        "a record has a line feed in it, but its format has a record a line");
+  /**
+   * A stored string as UTF-8. Parsers refuse half of a surrogate pair, for which the JDK and
+   * Protobuf's own writer put a '?'.
+   */
+  static Bytes wellFormed(Bytes text) {
+    return find(text.array(), text.from(), text.to(), 0xED, 0xED) == text.to()
+        ? text
+        : Bytes.of(text(text).getBytes(UTF_8));
+  }
+
+  /** Refuses what would be two records in a file. */
+  static <T> Encoder<T> oneLine(Encoder<T> encoder) {
+    return (value, out) -> {
+      int start = out.size();
+      encoder.encode(value, out);
+      if (find(out.array(), start, out.size(), '\n', '\n') < out.size()) {
+        throw new IllegalArgumentException(
+            "a record has a line feed in it, but its format has a record a line");
+      }
+    };
+  }
+
+  /** Reads a message as it is. A connector's line may still have what Windows adds. */
+  static <T> Decoder<T> decoder(Class<T> type) {
+    return new Decoder<>() {
+      @Override
+      public T decode(Bytes bytes) {
+        return type.cast(text(bytes));
+      }
+
+      @Override
+      public T decodeLine(Bytes bytes) {
+        return type.cast(line(bytes));
+      }
+    };
   }
 }

@@ -1,12 +1,24 @@
 package dev.reprise.formats;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.reprise.api.Format;
+import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.json.BadLine;
+import dev.reprise.data.record.MessageLines;
+import dev.reprise.store.Json;
+import dev.reprise.store.manifest.Encoding;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -32,5 +44,78 @@ class SchemaRegistryTest {
     } finally {
       server.stop(0);
     }
+  }
+
+  record Address(String city) {}
+
+  record Order(Address to) {}
+
+  private static Map<String, Object> schema(String name, String fields, Object... references) {
+    String text = "{'type':'record','name':'%s','fields':[%s]}".formatted(name, fields);
+    return Map.of("schema", text.replace('\'', '"'), "references", List.of(references));
+  }
+
+  private static Map<String, Object> to(String name, int version) {
+    return Map.of("name", name, "subject", name, "version", version);
+  }
+
+  private static Order read(Map<String, Object> pages) throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          Object page = pages.get(exchange.getRequestURI().toString());
+          byte[] reply = Json.bytes(page == null ? Map.of("error_code", 40402) : page);
+          exchange.sendResponseHeaders(page == null ? 404 : 200, reply.length);
+          exchange.getResponseBody().write(reply);
+          exchange.close();
+        });
+    server.start();
+    try {
+      String url = "http://127.0.0.1:" + server.getAddress().getPort();
+      byte[] message = {0, 0, 0, 0, 7, 2, 'a', 0, 2, 'b', 0};
+      var line = new ByteWriter();
+      MessageLines.writeValue(message, 0, message.length, line);
+      var encoding = (Encoding.Registered) Formats.describe(Format.avro(url), Order.class, "in");
+      var decoder = Formats.decoder(Format.avro(url), Order.class);
+      decoder.context(new SchemaRegistry(url).schemasOf(Bytes.of(line), encoding));
+      return decoder.decode(Bytes.of(message));
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void theFirstReferenceToANameCountsEvenIfItWasDeleted() throws IOException {
+    String city = "{'name':'city','type':'string'}";
+    Map<String, Object> pages = new HashMap<>();
+    pages.put("/subjects/Address/versions/1", schema("Address", city));
+    pages.put(
+        "/subjects/Customer/versions/1",
+        schema("Customer", "{'name':'home','type':'Address'}", to("Address", 1)));
+    pages.put(
+        "/schemas/ids/7",
+        schema(
+            "Order",
+            "{'name':'to','type':'Address'},{'name':'by','type':'Customer'}",
+            to("Address", 2),
+            to("Customer", 1)));
+    assertThatThrownBy(() -> read(pages)).isInstanceOf(UncheckedIOException.class);
+
+    var second = schema("Address", city + ",{'name':'zip','type':'int'}");
+    pages.put("/subjects/Address/versions/2", second);
+    assertThat(read(pages)).isEqualTo(new Order(new Address("a")));
+
+    pages.remove("/subjects/Address/versions/2");
+    pages.put("/subjects/Address/versions/2?deleted=true", second);
+    assertThat(read(pages)).isEqualTo(new Order(new Address("a")));
+  }
+
+  @Test
+  void aSchemaThatIsNotValidFailsItsRecordAlone() {
+    assertThatThrownBy(
+            () -> read(Map.of("/schemas/ids/7", schema("Order", "{'name':'to','type':'Missing'}"))))
+        .isInstanceOf(BadLine.class)
+        .hasMessageContainingAll("its schema is not valid", "Missing");
   }
 }

@@ -7,6 +7,7 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.codec.Codecs;
+import dev.reprise.data.format.RecordLines;
 import dev.reprise.data.record.MessageLines;
 import dev.reprise.data.record.SourceLines;
 import dev.reprise.engine.code.Reloaded;
@@ -80,7 +81,7 @@ final class TestInput {
     var lines = new ByteWriter();
     Bytes context = Bytes.EMPTY;
     if (encoding == null) {
-      lines.write(file);
+      lines.write(RecordLines.escaped(Bytes.of(file)).toArray());
     } else {
       Framing framing = Framing.of(encoding);
       framing.readHeader(Bytes.of(file), true);

@@ -352,7 +352,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
         emittedWatermark,
         positions,
         captured,
-        JvmSettings.current(),
+        JvmSettings.of(assignment),
         taskEffects.origin,
         LogHeader.RULES);
   }

@@ -96,6 +96,30 @@ class FramedFilesTest {
   }
 
   @Test
+  void aLineOfJsonCannotPoseAsAMessage() throws Exception {
+    String row = "{\"n\":%d,\"text\":\"\"}\n";
+    append((row.formatted(1) + "\u001E\t\t\t=" + row.formatted(2)).getBytes(UTF_8));
+    try (var run = new LocalPipeline(numbers(Format.json()), in.toString()).start(1).finish()) {
+      assertThat(run.committed.get("out")).containsExactly("1");
+      assertThat(run.committed.get("dead")).singleElement().asString().contains("\"position\":2,");
+    }
+  }
+
+  @Test
+  void aFolderTakesNoTextWithALineFeed() throws Exception {
+    append("a".getBytes(UTF_8));
+    PipelineDefinition twoLines =
+        it ->
+            it.read("in", String.class, Format.text())
+                .untimed()
+                .map(String.class, line -> line + "\n" + line)
+                .writeTo("out", Format.text());
+    try (var run = new LocalPipeline(twoLines, in.toString()).start(1)) {
+      assertThat(run.await(Report.Failed.class).toString()).contains("has a line feed in it");
+    }
+  }
+
+  @Test
   void aLinePastTheLimitIsOneDeadLetter() throws Exception {
     String row = "{\"n\":%d,\"text\":\"%s\"}\n";
     String huge = row.formatted(2, "x".repeat(2 * Records.MAX_BYTES));

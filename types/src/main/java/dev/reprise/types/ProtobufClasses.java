@@ -1,6 +1,9 @@
 package dev.reprise.types;
 
 import java.lang.reflect.Modifier;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What the classes that protoc generates say of themselves. */
@@ -26,6 +29,24 @@ public final class ProtobufClasses {
           "it was generated for Protobuf's lite runtime, which has no descriptors");
     }
     return Reflected.ofStatic(message, "getDescriptor");
+  }
+
+  /** The full names of the messages that a type is or holds. */
+  public static Set<String> messagesIn(Class<?> type) {
+    return new TypeGraph(type)
+        .namedTypes().stream()
+            .filter(it -> it.structure instanceof ProtobufStructure)
+            .map(it -> descriptor(it.type()).text("getFullName"))
+            .collect(Collectors.toSet());
+  }
+
+  /** Gives a message's bytes, as its own library writes them. */
+  public static Function<Object, Object> serializer(Class<?> message) {
+    try {
+      return Transform.by(Handles.of(message.getMethod("toByteArray")))::of;
+    } catch (ReflectiveOperationException e) {
+      throw TypeGraph.refusal(message.getSimpleName(), e.toString());
+    }
   }
 
   /** Whether a constant is the one that stands for every number which the .proto file lacks. */

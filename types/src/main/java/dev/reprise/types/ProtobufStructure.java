@@ -5,6 +5,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,7 +14,7 @@ import java.util.stream.Stream;
 
 /**
  * A message that protoc generated. Its fields go by their names in the .proto file, and those that
- * have presence are nullable. Fields that the class does not know are dropped.
+ * have presence are nullable. Fields that the class does not know are not stored.
  */
 final class ProtobufStructure implements Structure {
   private final Class<?> type;
@@ -22,7 +23,15 @@ final class ProtobufStructure implements Structure {
   /** Each field's name in its methods. */
   private final List<String> stems = new ArrayList<>();
 
+  /** By part. */
+  final Map<Integer, UnsignedField> widened = new HashMap<>();
+
   ProtobufStructure(Class<?> type) {
+    this(type, false);
+  }
+
+  /** With {@code unsigned}, such numbers have wider types, in which they are never negative. */
+  ProtobufStructure(Class<?> type, boolean unsigned) {
     this.type = type;
     for (Reflected field : ProtobufClasses.descriptor(type).list("getFields")) {
       String suffix = field.is("isMapField") ? "Map" : field.is("isRepeated") ? "List" : "";
@@ -41,6 +50,11 @@ final class ProtobufStructure implements Structure {
       TypeUse held = TypeUse.of(getter.getAnnotatedReturnType(), Map.of());
       if (suffix.equals("List") && held.raw() != List.class) {
         held = TypeUse.of(List.class, TypeUse.of(String.class));
+      }
+      UnsignedField wide = unsigned ? UnsignedField.of(field, held) : null;
+      if (wide != null) {
+        widened.put(parts.size(), wide);
+        held = wide.type();
       }
       boolean presence = field.is("hasPresence");
       stems.add(stem);
@@ -91,6 +105,10 @@ final class ProtobufStructure implements Structure {
   @Override
   public MethodHandle getter(int part) throws ReflectiveOperationException {
     MethodHandle get = Handles.of(type.getMethod("get" + stems.get(part) + suffix(part)));
+    UnsignedField wide = widened.get(part);
+    if (wide != null) {
+      get = Handles.then(get, Handles.of(wide.widen()));
+    }
     if (!parts.get(part).type().nullable()) {
       return get;
     }
@@ -120,14 +138,23 @@ final class ProtobufStructure implements Structure {
           case "List" -> builder.getMethod("addAll" + stem, Iterable.class);
           default -> builder.getMethod("set" + stem, type.getMethod("get" + stem).getReturnType());
         };
+    MethodHandle set = Handles.of(setter);
+    UnsignedField wide = widened.get(part);
+    if (wide != null) {
+      set =
+          MethodHandles.filterArguments(
+              set.asType(set.type().changeParameterType(1, Object.class)),
+              1,
+              Handles.of(wide.narrow()));
+    }
     if (!parts.get(part).type().nullable()) {
-      return Handles.of(setter);
+      return set;
     }
     MethodType takesAny = MethodType.methodType(void.class, Object.class, Object.class);
     MethodHandle present =
         MethodHandles.dropArguments(
             Handles.of(Objects.class.getMethod("nonNull", Object.class)), 0, Object.class);
     return MethodHandles.guardWithTest(
-        present, Handles.of(setter).asType(takesAny), MethodHandles.empty(takesAny));
+        present, set.asType(takesAny), MethodHandles.empty(takesAny));
   }
 }

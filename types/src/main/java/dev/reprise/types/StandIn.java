@@ -19,11 +19,21 @@ public final class StandIn {
             return Optional.empty();
           }
           var graph = new TypeGraph(type);
-          try {
-            return graph.root.isReplaced() ? Optional.of(new StandIn(graph)) : Optional.empty();
-          } catch (ReflectiveOperationException e) {
-            throw TypeGraph.refusal(type.getSimpleName(), e.toString());
-          }
+          return graph.root.isReplaced() ? Optional.of(made(type, graph)) : Optional.empty();
+        }
+      };
+
+  private static final ClassValue<Optional<StandIn>> UNSIGNED =
+      new ClassValue<>() {
+        @Override
+        protected Optional<StandIn> computeValue(Class<?> type) {
+          var graph = new TypeGraph(type, true);
+          boolean differs =
+              graph.namedTypes().stream()
+                  .anyMatch(it ->
+                      it.structure instanceof ProtobufStructure message
+                          && !message.widened.isEmpty());
+          return differs ? Optional.of(made(type, graph)) : Optional.empty();
         }
       };
 
@@ -51,6 +61,22 @@ public final class StandIn {
    */
   public static @Nullable StandIn of(Class<?> type) {
     return ALL.get(type).orElse(null);
+  }
+
+  /**
+   * One for text, in which Protobuf's unsigned numbers are never negative. They are stored as Java
+   * has them. Null for a type that has none.
+   */
+  public static @Nullable StandIn unsigned(Class<?> type) {
+    return of(type) == null ? null : UNSIGNED.get(type).orElse(null);
+  }
+
+  private static StandIn made(Class<?> type, TypeGraph graph) {
+    try {
+      return new StandIn(graph);
+    } catch (ReflectiveOperationException e) {
+      throw TypeGraph.refusal(type.getSimpleName(), e.toString());
+    }
   }
 
   /** The class that the codecs see for a type. */

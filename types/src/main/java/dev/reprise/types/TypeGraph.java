@@ -33,10 +33,17 @@ public final class TypeGraph {
 
   private final Map<TypeUse, NamedType> found = new LinkedHashMap<>();
   private final List<NamedType> all = new ArrayList<>();
+  private final boolean unsigned;
   final TypeNode root;
 
   /** Throws {@link IllegalArgumentException} for some types that can't be stored, but not all. */
   public TypeGraph(Class<?> type) {
+    this(type, false);
+  }
+
+  /** See {@link StandIn#unsigned}. */
+  TypeGraph(Class<?> type, boolean unsigned) {
+    this.unsigned = unsigned;
     root = wrappedIfBare(node(TypeUse.of(type), new Place(type.getSimpleName(), null, false)));
     boolean jackson =
         all.stream()
@@ -134,7 +141,7 @@ public final class TypeGraph {
     return named;
   }
 
-  private static @Nullable Structure structure(TypeUse use, String where) {
+  private @Nullable Structure structure(TypeUse use, String where) {
     Class<?> raw = use.raw();
     if (raw.isEnum() || Modifier.isAbstract(raw.getModifiers())) {
       return null;
@@ -143,7 +150,7 @@ public final class TypeGraph {
       return new RecordStructure(use);
     }
     return ProtobufClasses.isMessage(raw)
-        ? new ProtobufStructure(raw)
+        ? new ProtobufStructure(raw, unsigned)
         : new ClassStructure(use, where);
   }
 

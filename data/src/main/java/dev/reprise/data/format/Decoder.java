@@ -14,4 +14,9 @@ public interface Decoder<T> {
    * @throws dev.reprise.data.json.BadLine if they are not valid, or do not fit the type
    */
   @Nullable T decode(Bytes bytes);
+
+  /** Likewise, for bytes that came as a line of text rather than as a message. */
+  default @Nullable T decodeLine(Bytes bytes) {
+    return decode(bytes);
+  }
 }

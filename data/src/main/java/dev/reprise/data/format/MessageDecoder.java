@@ -30,12 +30,12 @@ final class MessageDecoder<V, T> implements Decoder<T> {
 
   @Override
   public @Nullable T decode(Bytes bytes) {
-    return decode(Message.of(bytes.toArray()), bytes);
+    return decode(Message.of(bytes.toArray()), bytes, false);
   }
 
   /** {@code bytes} is the message's value where it lies in its line, or null for a tombstone. */
-  @Nullable T decode(Message message, @Nullable Bytes bytes) {
-    V value = bytes == null ? null : values.decode(bytes);
+  @Nullable T decode(Message message, @Nullable Bytes bytes, boolean isLine) {
+    V value = bytes == null ? null : isLine ? values.decodeLine(bytes) : values.decode(bytes);
     if (value == null && bytes != null) {
       return null; // A blank line or a file's header is no tombstone.
     }

@@ -30,22 +30,22 @@ public final class SourceDecoder<T> {
       boolean oldRules,
       Function<Class<?>, SkeletonLearner> learner,
       Decoders others) {
-    any =
-        new RecordLines<>(
-            oldRules
-                ? others.withJson(format, type, it -> JsonLines.reader(it, true))
-                : others.withJson(
-                    format,
-                    type,
-                    it ->
-                        JsonLines.converting(
-                            it,
-                            known ->
-                                json =
-                                    new SkeletonReader<>(
-                                        JsonLines.reader(known), learner.apply(known), packer))));
+    Decoder<T> decoder =
+        oldRules
+            ? others.withJson(format, type, it -> JsonLines.reader(it, true))
+            : others.withJson(
+                format,
+                type,
+                it ->
+                    JsonLines.converting(
+                        it,
+                        known ->
+                            json =
+                                new SkeletonReader<>(
+                                    JsonLines.reader(known), learner.apply(known), packer)));
+    any = new RecordLines<>(decoder);
     SkeletonReader<?> made = json;
-    if (format instanceof Format.Json) {
+    if (decoder instanceof JsonDecoder) {
       plain = made == null ? JsonLines.reader(type, true) : JsonLines.converting(type, _ -> made);
     } else {
       plain = any;

@@ -26,6 +26,7 @@ public final class EmitterChain {
   public final Specialized specialized;
   public final Class<?> definition;
   public final int keyGroups;
+  private final LogHeader start;
   private final int taskIndex;
   private final List<Plan.Port> ports;
   private final boolean oneRoute;
@@ -40,6 +41,7 @@ public final class EmitterChain {
     this.specialized = new Specialized(dataflow.definedBy(), stage.name());
     this.definition = dataflow.definedBy();
     this.keyGroups = recorded.keyGroups();
+    this.start = start;
     this.taskIndex = start.task();
     this.ports = plan.operator(stage.name()).ports();
     this.oneRoute = start.follows(Rule.ONE_ROUTE);
@@ -91,7 +93,12 @@ public final class EmitterChain {
   }
 
   private <T> Emitter<Object> link(FusedStep.ToSink<T> sink) {
-    LineWriter<T> writer = Formats.writer(sink.format(), sink.type());
+    LineWriter<T> writer =
+        Formats.writer(
+            sink.format(),
+            sink.type(),
+            start.rules(),
+            start.writesFiles(ports.get(sink.port()).target()));
     return specialized.create(
         SinkWriter.class,
         oldRules ? ScalarText.withOldRules(writer) : writer,

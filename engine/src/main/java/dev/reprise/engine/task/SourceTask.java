@@ -8,7 +8,9 @@ import dev.reprise.capture.log.LogHeader;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
+import dev.reprise.data.format.RecordLines;
 import dev.reprise.data.format.SourceDecoder;
+import dev.reprise.data.record.Rule;
 import dev.reprise.data.skeleton.LinePacker;
 import dev.reprise.data.skeleton.SkeletonLearner;
 import dev.reprise.data.skeleton.SkeletonReader;
@@ -16,6 +18,7 @@ import dev.reprise.engine.effects.AnswerPending;
 import dev.reprise.engine.effects.Redirected;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.EndOfInput;
+import dev.reprise.engine.graph.InputUses;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.kernel.Kernel;
 import dev.reprise.engine.kernel.LazyKernel;
@@ -58,6 +61,7 @@ public final class SourceTask implements Task {
   private final @Nullable DeadLetters deadLetters;
   private final ByteReader in = new ByteReader();
   private final boolean timed;
+  private final boolean explainsLines;
   private final long watermarkDelay;
   private final @Nullable FutureTimes futureTimes;
   private long watermark;
@@ -76,7 +80,8 @@ public final class SourceTask implements Task {
     }
     this.operator = plan.operator(start.operator());
     this.outbox = chain.outbox;
-    this.decoder = decoder(source, dataflow, start);
+    this.decoder = decoder(source, dataflow, operator, start);
+    this.explainsLines = start.follows(Rule.DECODING) && operator.encoding() == null;
     var eventTime = source.eventTime();
     this.timed = eventTime != null;
     this.watermarkDelay =
@@ -109,13 +114,13 @@ public final class SourceTask implements Task {
   }
 
   private static <T> SourceDecoder<T> decoder(
-      Logic.Source<T> source, Dataflow dataflow, LogHeader start) {
+      Logic.Source<T> source, Dataflow dataflow, Plan.Operator operator, LogHeader start) {
     return new SourceDecoder<>(
         source.format(),
         source.inputType(),
         start.hasOldRules(),
         type -> SkeletonLearner.of(dataflow.definedBy(), start.pipeline(), start.operator(), type),
-        Formats.decoders(start.rules()));
+        Formats.decoders(start.rules(), InputUses.of(dataflow, operator)));
   }
 
   /** What packs its lines for a log, as it decodes them. */
@@ -271,7 +276,7 @@ public final class SourceTask implements Task {
     }
   }
 
-  private static EventFailed failed(
+  private EventFailed failed(
       String partition, LogEntry.Lines chunk, int start, long line, Throwable thrown) {
     var rest = new ByteReader().reset(chunk.lines().array(), start, chunk.lines().to());
     SetAside.Found found = SetAside.Found.read(line, rest);
@@ -285,7 +290,7 @@ public final class SourceTask implements Task {
                 new String(value.array(), value.from(), value.length(), UTF_8)),
         chunk.part(start, line, new Bytes(rest.array(), start, rest.position())),
         null,
-        thrown);
+        explainsLines && !found.isOffset() ? RecordLines.explained(thrown, value) : thrown);
   }
 
   /** Every partition of this task. One that has ended has the highest watermark. */

@@ -393,7 +393,7 @@ public final class Verifier implements AutoCloseable {
     List<String> differences = new ArrayList<>();
     new TreeMap<>(player().opening.header().environment())
         .forEach((name, there) -> {
-          if (!there.equals(here.get(name))) {
+          if (here.containsKey(name) && !there.equals(here.get(name))) {
             differences.add("%s %s (here %s)".formatted(name, there, here.get(name)));
           }
         });

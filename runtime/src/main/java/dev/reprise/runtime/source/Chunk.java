@@ -4,6 +4,7 @@ import dev.reprise.api.Message;
 import dev.reprise.api.connect.Source;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.format.RecordLines;
 import dev.reprise.data.record.MessageLines;
 
 /** What one read gives, as lines. */
@@ -25,10 +26,23 @@ final class Chunk implements Source.Receiver {
 
   @Override
   public void lines(byte[] array, int from, int to) {
+    take(RecordLines.escaped(new Bytes(array, from, to)));
+  }
+
+  /** Passes on lines that Reprise wrote itself, which alone may stand for messages. */
+  static void passFramed(ByteWriter lines, Source.Receiver into) {
+    if (into instanceof Chunk chunk) {
+      chunk.take(Bytes.of(lines));
+    } else {
+      into.lines(lines.array(), 0, lines.size());
+    }
+  }
+
+  private void take(Bytes read) {
     if (lines.length() > 0 || messages.size() > 0) {
       throw mixed();
     }
-    lines = new Bytes(array, from, to);
+    lines = read;
   }
 
   @Override

@@ -184,7 +184,7 @@ final class CompressedFileReader implements Source.Reader {
     int used = records.cut(waiting(), offset, last, limit, lines);
     if (used > 0) {
       into.context(records.context());
-      into.lines(lines.array(), 0, lines.size());
+      Chunk.passFramed(lines, into);
     }
     return used;
   }

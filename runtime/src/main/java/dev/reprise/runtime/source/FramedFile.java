@@ -54,6 +54,6 @@ final class FramedFile {
   /** Passes on what was last cut. */
   void passTo(Source.Receiver receiver) {
     receiver.context(framing.context());
-    receiver.lines(lines.array(), 0, lines.size());
+    Chunk.passFramed(lines, receiver);
   }
 }

@@ -48,6 +48,6 @@ final class LongRecord {
       throw new IOException(
           "a record or a block states a length that goes beyond the end of its file");
     }
-    into.lines(line.array(), 0, line.size());
+    Chunk.passFramed(line, into);
   }
 }

@@ -1,0 +1,59 @@
+package dev.reprise.formats;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.json.LineWriter;
+import dev.reprise.types.ProtobufClasses;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * JSON has no place for the fields that a Protobuf message's class does not know. So such a message
+ * is staged with one more member at its end, which has its own bytes in Base64.
+ */
+final class WholeMessages {
+  private static final byte[] START = "\"@protobuf\":\"".getBytes(US_ASCII);
+  private static final byte[] END = "\"}\n".getBytes(US_ASCII);
+
+  private WholeMessages() {}
+
+  static <T> LineWriter<T> added(LineWriter<T> json, Class<T> type) {
+    var screen = new ProtobufScreen(type, InputUse.UNKNOWN);
+    Function<Object, Object> serializer = ProtobufClasses.serializer(type);
+    return (value, out) -> {
+      json.write(value, out);
+      byte[] whole = (byte[]) serializer.apply(value);
+      int brace = out.size() - 2;
+      if (out.array()[brace] == '}' && screen.hasUnknownFields(Bytes.of(whole))) {
+        out.size(brace);
+        if (out.array()[brace - 1] != '{') {
+          out.writeByte(',');
+        }
+        out.write(START);
+        out.write(Base64.getEncoder().encode(whole));
+        out.write(END);
+      }
+    };
+  }
+
+  /** The message's own bytes, or null if its JSON says all. */
+  static byte @Nullable [] in(byte[] staged) {
+    int end = staged.length - 2;
+    if (end < START.length || staged[end] != '"') {
+      return null;
+    }
+    int from = end;
+    while (from > START.length && staged[from - 1] != '"') {
+      from--;
+    }
+    int member = from - START.length;
+    return member > 0
+            && staged[member - 1] != '\\'
+            && Arrays.equals(staged, member, from, START, 0, START.length)
+        ? Base64.getDecoder().decode(Arrays.copyOfRange(staged, from, end))
+        : null;
+  }
+}

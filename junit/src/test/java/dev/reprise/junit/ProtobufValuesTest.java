@@ -1,0 +1,145 @@
+package dev.reprise.junit;
+
+import static dev.reprise.junit.FormatsTest.copying;
+import static dev.reprise.junit.GeneratedTypesTest.published;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Timestamp;
+import com.google.protobuf.UnknownFieldSet;
+import dev.reprise.api.DeadLetter;
+import dev.reprise.api.Flow;
+import dev.reprise.api.Format;
+import dev.reprise.api.Message;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.formats.Formats;
+import dev.reprise.junit.generated.Counters;
+import dev.reprise.junit.generated.Trip;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** A Protobuf message's values are passed on as they are, or it is a bad record. */
+class ProtobufValuesTest {
+  private static final UnknownFieldSet NEWER =
+      UnknownFieldSet.newBuilder()
+          .addField(99, UnknownFieldSet.Field.newBuilder().addVarint(7).build())
+          .build();
+  private static final Trip PLAIN = Trip.newBuilder().setCardId("c").build();
+  private static final Trip OUTSIDE = PLAIN.toBuilder().setUnknownFields(NEWER).build();
+  private static final Trip INSIDE =
+      PLAIN.toBuilder()
+          .putByNumber(1, Trip.Leg.newBuilder().setUnknownFields(NEWER).build())
+          .build();
+
+  record Held(List<Counters> all) {}
+
+  private static TestPipeline reading(Consumer<Flow<Trip>> use, Trip... trips) {
+    var test =
+        TestPipeline.of(() ->
+            it ->
+                use.accept(
+                    it.read("in", Trip.class, Format.protobuf()).deadLettersTo("dead").untimed()));
+    for (Trip trip : trips) {
+      test.send("in", Message.of(trip.toByteArray()));
+    }
+    return test;
+  }
+
+  private static List<String> errors(TestPipeline test) {
+    return test.output("dead", DeadLetter.class).stream().map(DeadLetter::error).toList();
+  }
+
+  @Test
+  void unsignedNumbersAreUnsignedInJsonAndCsv() {
+    var counters =
+        Counters.newBuilder()
+            .setSmall((int) 3_000_000_000L)
+            .setLarge(-1)
+            .addMany(-2)
+            .putByKey(-3, -4)
+            .putSigned(-5, -6)
+            .build();
+    var held = new Held(List.of(counters));
+    for (Format<Object> format : List.of(Format.json(), Format.csv())) {
+      try (var test = copying(Held.class, format, format).send("in", held)) {
+        assertThat(test.lines("out").getFirst().replace("\"", ""))
+            .contains(
+                "{small:3000000000,large:18446744073709551615,absent:null,many:[4294967294],"
+                    + "by_key:{4294967293:18446744073709551612},signed:{-5:4294967290}}");
+        assertThat(test.output("out", Held.class, format)).containsExactly(held);
+      }
+    }
+    String rest = ",\"many\":[],\"by_key\":{},\"signed\":{}}\n";
+    try (var test = copying(Counters.class, Format.json(), Format.json())) {
+      test.sendLines(
+          "in", "{\"small\":-1,\"large\":-1" + rest + "{\"small\":4294967296,\"large\":0" + rest);
+
+      assertThat(test.output("out", Counters.class))
+          .containsExactly(Counters.newBuilder().setSmall(-1).setLarge(-1).build());
+      assertThat(errors(test)).singleElement().asString().contains("4294967296");
+    }
+  }
+
+  @Test
+  void fieldsThatTheClassLacksArePublishedWithTheirMessage() throws IOException {
+    for (Trip trip : List.of(OUTSIDE, INSIDE)) {
+      assertThat(published(Format.protobuf(), Trip.class, trip)).isEqualTo(trip.toByteArray());
+    }
+    try (var test = reading(it -> it.writeTo("out", Format.protobuf()), OUTSIDE)) {
+      assertThat(test.output("out", Trip.class)).extracting(Trip::getCardId).containsExactly("c");
+    }
+  }
+
+  @Test
+  void theyAreRefusedOnlyWhereAnotherOperatorWouldPublishTheMessageWithoutThem() {
+    try (var test =
+        reading(
+            it -> it.operator("next").writeTo("out", Format.protobuf()), PLAIN, OUTSIDE, INSIDE)) {
+      assertThat(test.output("out", Trip.class)).containsExactly(PLAIN);
+      assertThat(errors(test)).hasSize(2).allMatch(it -> it.contains("number 99"));
+    }
+    try (var test = reading(it -> it.operator("next").writeTo("out"), OUTSIDE)) {
+      assertThat(test.output("out", Trip.class)).containsExactly(PLAIN);
+    }
+  }
+
+  @Test
+  void aTimeThatIsNoneIsABadRecord() {
+    Trip far = PLAIN.toBuilder().setAt(Timestamp.newBuilder().setSeconds(17L << 56)).build();
+    Trip negative = PLAIN.toBuilder().setAt(Timestamp.newBuilder().setNanos(-1)).build();
+    try (var test = reading(it -> it.writeTo("out"), far, negative, PLAIN)) {
+      assertThat(test.output("out", Trip.class)).containsExactly(PLAIN);
+      assertThat(errors(test)).hasSize(2).allMatch(it -> it.startsWith("field at."));
+    }
+    assertThat(
+            Formats.decoder(Format.protobuf(), Trip.class, 3).decode(Bytes.of(far.toByteArray())))
+        .isEqualTo(far);
+  }
+
+  @Test
+  void aNumberThatAnEnumLacksIsABadRecordUnlessTheCodeSeesItFirst() {
+    Trip one = PLAIN.toBuilder().setModeValue(99).build();
+    Trip many = PLAIN.toBuilder().addModes(Trip.Mode.FERRY).addModesValue(99).build();
+    try (var test = reading(it -> it.writeTo("out"), one, many, PLAIN)) {
+      assertThat(test.output("out", Trip.class)).containsExactly(PLAIN);
+      assertThat(errors(test)).hasSize(2).allMatch(it -> it.startsWith("field mode"));
+    }
+    try (var test = reading(it -> it.map(Integer.class, Trip::getModeValue).writeTo("out"), one)) {
+      assertThat(test.lines("out")).containsExactly("99");
+    }
+  }
+
+  @Test
+  void aSmallMessageThatWouldBeHugeOnceDecodedIsABadRecord() {
+    var empty = Trip.Leg.getDefaultInstance();
+    Trip huge = Trip.newBuilder().addAllLegs(Collections.nCopies(1_500_000, empty)).build();
+    Trip large = Trip.newBuilder().addAllLegs(Collections.nCopies(200_000, empty)).build();
+    try (var test =
+        reading(it -> it.map(Integer.class, Trip::getLegsCount).writeTo("out"), huge, large)) {
+      assertThat(test.lines("out")).containsExactly("200000");
+      assertThat(errors(test)).singleElement().asString().contains("once decoded");
+    }
+  }
+}

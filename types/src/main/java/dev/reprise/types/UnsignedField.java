@@ -1,0 +1,77 @@
+package dev.reprise.types;
+
+import java.math.BigInteger;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A field of Protobuf that has unsigned numbers, in a type that is wide enough to show them. On the
+ * way back it also takes the negative numbers that Java, and release 0.3.0, show for them.
+ */
+record UnsignedField(TypeUse type, Transform widen, Transform narrow) {
+  /** Null if the field, whose getter gives {@code held}, has none. */
+  static @Nullable UnsignedField of(Reflected field, TypeUse held) {
+    if (field.is("isMapField")) {
+      List<Reflected> entry = field.get("getMessageType").list("getFields");
+      UnsignedField key = one(entry.getFirst(), held.arguments().getFirst());
+      UnsignedField value = one(entry.getLast(), held.arguments().getLast());
+      TypeUse type = TypeUse.of(Map.class, key.type, value.type);
+      return type.arguments().equals(held.arguments())
+          ? null
+          : new UnsignedField(
+              type, entries(key.widen, value.widen), entries(key.narrow, value.narrow));
+    }
+    boolean repeated = field.is("isRepeated");
+    TypeUse signed = repeated ? held.arguments().getFirst() : held;
+    UnsignedField one = one(field, signed);
+    if (one.type.equals(signed)) {
+      return null;
+    }
+    return repeated
+        ? new UnsignedField(TypeUse.of(List.class, one.type), items(one.widen), items(one.narrow))
+        : one;
+  }
+
+  private static UnsignedField one(Reflected field, TypeUse signed) {
+    return switch (field.text("getType")) {
+      case "UINT32", "FIXED32" ->
+          new UnsignedField(
+              TypeUse.of(Long.class),
+              it -> Integer.toUnsignedLong((Integer) it),
+              it -> fitting(BigInteger.valueOf((Long) it), Integer.SIZE).intValue());
+      case "UINT64", "FIXED64" ->
+          new UnsignedField(
+              TypeUse.of(BigInteger.class),
+              it -> new BigInteger(Long.toUnsignedString((Long) it)),
+              it -> fitting((BigInteger) it, Long.SIZE).longValue());
+      default -> new UnsignedField(signed, Transform.NONE, Transform.NONE);
+    };
+  }
+
+  private static BigInteger fitting(BigInteger number, int bits) {
+    if (number.bitLength() > (number.signum() < 0 ? bits - 1 : bits)) {
+      throw new IllegalArgumentException(number + " does not fit " + bits + " bits");
+    }
+    return number;
+  }
+
+  private static Transform items(Transform item) {
+    return list ->
+        ((List<?>) list).stream().map(it -> item.of(Objects.requireNonNull(it))).toList();
+  }
+
+  private static Transform entries(Transform key, Transform value) {
+    return map -> {
+      Map<Object, Object> made = new LinkedHashMap<>();
+      for (Map.Entry<?, ?> entry : ((Map<?, ?>) map).entrySet()) {
+        if (made.put(key.of(entry.getKey()), value.of(entry.getValue())) != null) {
+          throw new IllegalArgumentException("a map has the key " + entry.getKey() + " twice");
+        }
+      }
+      return made;
+    };
+  }
+}
