@@ -8,6 +8,8 @@ import dev.reprise.data.format.Decoders;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.data.json.LineReader;
 import dev.reprise.data.record.Rule;
+import dev.reprise.formats.protobuf.InputUse;
+import dev.reprise.formats.protobuf.ProtobufScreen;
 import dev.reprise.types.StandIn;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

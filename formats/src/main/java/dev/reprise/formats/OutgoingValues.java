@@ -10,6 +10,7 @@ import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.codec.Shape;
 import dev.reprise.data.json.AsText;
+import dev.reprise.formats.protobuf.WholeMessages;
 import dev.reprise.store.manifest.Encoding;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -5,6 +5,7 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.codec.AvroCopier;
 import dev.reprise.data.codec.CollectionWriter;
+import dev.reprise.formats.protobuf.WireTypes;
 import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.Encoding.ProtobufField;
 import dev.reprise.store.manifest.Encoding.ProtobufField.Label;
@@ -14,13 +15,6 @@ import java.util.List;
 
 /** Rewrites a message's canonical bytes as Protobuf, without its class. */
 final class ProtobufWriter implements AvroCopier {
-  static final int VARINT = 0;
-  static final int EIGHT_BYTES = 1;
-  static final int WITH_LENGTH = 2;
-  static final int START_GROUP = 3;
-  static final int END_GROUP = 4;
-  static final int FOUR_BYTES = 5;
-
   private final List<AvroCopier[]> messages = new ArrayList<>();
 
   ProtobufWriter(Encoding.Protobuf encoding) {
@@ -45,7 +39,7 @@ final class ProtobufWriter implements AvroCopier {
     AvroCopier value = value(field);
     long tag =
         (long) field.number() << 3
-            | (field.label() == Label.PACKED ? WITH_LENGTH : wireType(field.type()));
+            | (field.label() == Label.PACKED ? WireTypes.WITH_LENGTH : WireTypes.of(field.type()));
     AvroCopier body = field.label() == Label.PACKED ? withLength(each(value)) : value;
     AvroCopier tagged =
         (in, out, _) -> {
@@ -98,16 +92,6 @@ final class ProtobufWriter implements AvroCopier {
     };
   }
 
-  static int wireType(String type) {
-    return switch (type) {
-      case "DOUBLE", "FIXED64", "SFIXED64" -> EIGHT_BYTES;
-      case "FLOAT", "FIXED32", "SFIXED32" -> FOUR_BYTES;
-      case "STRING", "BYTES", "MESSAGE" -> WITH_LENGTH;
-      case "GROUP" -> START_GROUP;
-      default -> VARINT;
-    };
-  }
-
   private AvroCopier value(ProtobufField field) {
     AvroCopier fields = (in, out, _) -> copy(field.message(), in, out);
     return switch (field.type()) {
@@ -125,7 +109,7 @@ final class ProtobufWriter implements AvroCopier {
       case "GROUP" ->
           (in, out, _) -> {
             fields.copy(in, out, 0);
-            out.writeVarint((long) field.number() << 3 | END_GROUP);
+            out.writeVarint((long) field.number() << 3 | WireTypes.END_GROUP);
           };
       default -> throw new IllegalArgumentException("Protobuf has no type " + field.type());
     };

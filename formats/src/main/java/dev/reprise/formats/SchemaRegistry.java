@@ -8,6 +8,7 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.host.Secrets;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.data.record.MessageLines;
+import dev.reprise.formats.protobuf.ProtobufNames;
 import dev.reprise.store.Json;
 import dev.reprise.store.manifest.Encoding;
 import java.io.IOException;

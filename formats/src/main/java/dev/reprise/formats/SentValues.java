@@ -7,6 +7,7 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.record.MessageLines;
+import dev.reprise.formats.protobuf.ProtobufLayout;
 import dev.reprise.types.AvroClasses;
 import dev.reprise.types.Reflected;
 import java.util.Objects;

@@ -13,7 +13,7 @@ import dev.reprise.data.record.MessageLines;
 import java.util.Arrays;
 
 /** Records that are lines of UTF-8. */
-final class TextLines {
+public final class TextLines {
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
   private TextLines() {}
@@ -34,7 +34,7 @@ final class TextLines {
   }
 
   /** Writes a record as a line of its own text if it can be one, and else as a message. */
-  static void writeLine(byte[] array, int from, int to, ByteWriter out) {
+  public static void writeLine(byte[] array, int from, int to, ByteWriter out) {
     if (isPlain(array, from, to)) {
       out.write(array, from, to - from);
       out.writeByte('\n');
@@ -55,7 +55,7 @@ final class TextLines {
   }
 
   /** Where the first of either byte is, or {@code to}. It looks at eight at a time. */
-  static int find(byte[] array, int from, int to, int one, int other) {
+  public static int find(byte[] array, int from, int to, int one, int other) {
     int at = from;
     for (; at <= to - Long.BYTES; at += Long.BYTES) {
       long word = LittleEndian.getLong(array, at);
@@ -78,7 +78,7 @@ final class TextLines {
   }
 
   /** Where the text starts, after any byte order mark. */
-  static int afterByteOrderMark(byte[] array, int from, int to) {
+  public static int afterByteOrderMark(byte[] array, int from, int to) {
     int end = from + BYTE_ORDER_MARK.length;
     return end <= to && Arrays.equals(array, from, end, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length)
         ? end

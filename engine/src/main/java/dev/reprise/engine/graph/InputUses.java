@@ -3,7 +3,7 @@ package dev.reprise.engine.graph;
 import dev.reprise.api.Format;
 import dev.reprise.data.record.Rule;
 import dev.reprise.formats.Formats;
-import dev.reprise.formats.InputUse;
+import dev.reprise.formats.protobuf.InputUse;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.types.ProtobufClasses;
 import java.util.HashSet;

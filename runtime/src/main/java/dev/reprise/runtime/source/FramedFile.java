@@ -4,7 +4,7 @@ import dev.reprise.api.connect.Source;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.Records;
-import dev.reprise.formats.Framing;
+import dev.reprise.formats.framing.Framing;
 import dev.reprise.store.Store;
 import java.io.IOException;
 import java.nio.ByteBuffer;

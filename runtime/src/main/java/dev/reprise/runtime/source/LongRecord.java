@@ -5,7 +5,7 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.format.UnreadableLine;
 import dev.reprise.data.record.SourceLines;
-import dev.reprise.formats.Framing;
+import dev.reprise.formats.framing.Framing;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

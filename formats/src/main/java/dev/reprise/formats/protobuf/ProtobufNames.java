@@ -1,4 +1,4 @@
-package dev.reprise.formats;
+package dev.reprise.formats.protobuf;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * 0/0=a.Event.Scan 1=a.Other}, each after its indexes. Captures up to release 0.3.0 have only the
  * simple names of the outermost messages, in order.
  */
-final class ProtobufNames {
+public final class ProtobufNames {
   private static final Pattern TOKEN =
       Pattern.compile(
           "//[^\\n]*|/\\*.*?\\*/|\"(?:[^\"\\\\]|\\\\.)*+\"|'(?:[^'\\\\]|\\\\.)*+'|[\\w.]+|\\S",
@@ -36,7 +36,7 @@ final class ProtobufNames {
   private ProtobufNames() {}
 
   /** The names in a context by their indexes. It is empty for one of release 0.3.0 or earlier. */
-  static Map<String, String> byIndexes(List<String> context) {
+  public static Map<String, String> byIndexes(List<String> context) {
     Map<String, String> names = new HashMap<>();
     for (String entry : context) {
       int at = entry.indexOf('=');
@@ -48,7 +48,7 @@ final class ProtobufNames {
   }
 
   /** The context for the text of a .proto file. */
-  static String contextOf(String file) {
+  public static String contextOf(String file) {
     List<Block> messages = new ArrayList<>();
     Deque<Block> open = new ArrayDeque<>(List.of(new Block("", "")));
     List<String> statement = new ArrayList<>();

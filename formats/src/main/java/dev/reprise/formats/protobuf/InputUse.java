@@ -1,4 +1,4 @@
-package dev.reprise.formats;
+package dev.reprise.formats.protobuf;
 
 import java.util.Set;
 

@@ -1,4 +1,4 @@
-package dev.reprise.formats;
+package dev.reprise.formats.protobuf;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
  * JSON has no place for the fields that a Protobuf message's class does not know. So such a message
  * is staged with one more member at its end, which has its own bytes in Base64.
  */
-final class WholeMessages {
+public final class WholeMessages {
   private static final byte[] START = "\"@protobuf\":\"".getBytes(US_ASCII);
   private static final byte[] END = "\"}\n".getBytes(US_ASCII);
 
   private WholeMessages() {}
 
-  static <T> LineWriter<T> added(LineWriter<T> json, Class<T> type) {
+  public static <T> LineWriter<T> added(LineWriter<T> json, Class<T> type) {
     var screen = new ProtobufScreen(type, InputUse.UNKNOWN);
     Function<Object, Object> serializer = ProtobufClasses.serializer(type);
     return (value, out) -> {
@@ -40,7 +40,7 @@ final class WholeMessages {
   }
 
   /** The message's own bytes, or null if its JSON says all. */
-  static byte @Nullable [] in(byte[] staged) {
+  public static byte @Nullable [] in(byte[] staged) {
     int end = staged.length - 2;
     if (end < START.length || staged[end] != '"') {
       return null;

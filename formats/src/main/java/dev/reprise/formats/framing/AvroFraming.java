@@ -1,4 +1,4 @@
-package dev.reprise.formats;
+package dev.reprise.formats.framing;
 
 import static org.apache.avro.file.DataFileConstants.MAGIC;
 import static org.apache.avro.file.DataFileConstants.SYNC_SIZE;
@@ -10,6 +10,7 @@ import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.codec.AvroSkip;
 import dev.reprise.data.format.UnreadableLine;
 import dev.reprise.data.record.MessageLines;
+import dev.reprise.formats.TextLines;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,4 +1,4 @@
-package dev.reprise.formats;
+package dev.reprise.formats.framing;
 
 import static dev.reprise.formats.TextLines.afterByteOrderMark;
 
@@ -7,6 +7,7 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.format.UnreadableLine;
 import dev.reprise.data.record.MessageLines;
 import dev.reprise.data.record.Records;
+import dev.reprise.formats.TextLines;
 import java.util.Arrays;
 
 /**

@@ -1,4 +1,4 @@
-package dev.reprise.formats;
+package dev.reprise.formats.framing;
 
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;

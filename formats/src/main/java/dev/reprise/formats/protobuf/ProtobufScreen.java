@@ -1,11 +1,11 @@
-package dev.reprise.formats;
+package dev.reprise.formats.protobuf;
 
-import static dev.reprise.formats.ProtobufWriter.EIGHT_BYTES;
-import static dev.reprise.formats.ProtobufWriter.END_GROUP;
-import static dev.reprise.formats.ProtobufWriter.FOUR_BYTES;
-import static dev.reprise.formats.ProtobufWriter.START_GROUP;
-import static dev.reprise.formats.ProtobufWriter.VARINT;
-import static dev.reprise.formats.ProtobufWriter.WITH_LENGTH;
+import static dev.reprise.formats.protobuf.WireTypes.EIGHT_BYTES;
+import static dev.reprise.formats.protobuf.WireTypes.END_GROUP;
+import static dev.reprise.formats.protobuf.WireTypes.FOUR_BYTES;
+import static dev.reprise.formats.protobuf.WireTypes.START_GROUP;
+import static dev.reprise.formats.protobuf.WireTypes.VARINT;
+import static dev.reprise.formats.protobuf.WireTypes.WITH_LENGTH;
 
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Looks through a message's bytes, before any object is made of them, for what its class's parser
  * would accept and a later step could not. One thread owns each instance.
  */
-final class ProtobufScreen {
+public final class ProtobufScreen {
   /** How many more fields a message may have once it is decoded than it has bytes. */
   private static final int MAX_ABSENT_FIELDS = 4 << 20;
 
@@ -57,7 +57,7 @@ final class ProtobufScreen {
   private boolean foundUnknown;
   private long room;
 
-  ProtobufScreen(Class<?> type, InputUse use) {
+  public ProtobufScreen(Class<?> type, InputUse use) {
     this.root = type(ProtobufClasses.descriptor(type));
     this.use = use;
   }
@@ -80,7 +80,7 @@ final class ProtobufScreen {
           field.number("getNumber"),
           new Field(
               field.text("getName"),
-              ProtobufWriter.wireType(sort),
+              WireTypes.of(sort),
               field.is("isRepeated"),
               sort.equals("MESSAGE") || sort.equals("GROUP")
                   ? type(field.get("getMessageType"))
@@ -100,7 +100,7 @@ final class ProtobufScreen {
   }
 
   /** Throws {@link BadLine}, but leaves bytes that are no message to the parser. */
-  void check(Bytes message) {
+  public void check(Bytes message) {
     scan(message, true);
   }
 

@@ -1,4 +1,4 @@
-package dev.reprise.formats;
+package dev.reprise.formats.protobuf;
 
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.store.manifest.Encoding;
@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Describes a message's class, so that its values can be published without it. */
-final class ProtobufLayout {
+public final class ProtobufLayout {
   /** Registries know these files already. */
   private static final String BUILT_IN = "google/protobuf/";
 
@@ -21,7 +21,7 @@ final class ProtobufLayout {
 
   private ProtobufLayout() {}
 
-  static Encoding.Protobuf of(Class<?> type) {
+  public static Encoding.Protobuf of(Class<?> type) {
     var layout = new ProtobufLayout();
     layout.indexOf(ProtobufClasses.descriptor(type));
     List<List<ProtobufField>> messages = new ArrayList<>();
@@ -64,7 +64,7 @@ final class ProtobufLayout {
     return field.is("hasPresence") ? Label.NULLABLE : Label.IMPLICIT;
   }
 
-  static Encoding.RegistryProtobuf registered(Class<?> type, String url, String subject) {
+  public static Encoding.RegistryProtobuf registered(Class<?> type, String url, String subject) {
     List<Reflected> path = path(type);
     Map<String, Encoding.ProtoFile> files = new LinkedHashMap<>();
     addFile(path.getFirst().get("getFile"), files);
@@ -74,7 +74,7 @@ final class ProtobufLayout {
   }
 
   /** The descriptors of the messages that one is declared in, from the outermost to its own. */
-  static List<Reflected> path(Class<?> type) {
+  public static List<Reflected> path(Class<?> type) {
     List<Reflected> path = new ArrayList<>(List.of(ProtobufClasses.descriptor(type)));
     while (path.getFirst().has("getContainingType")) {
       path.addFirst(path.getFirst().get("getContainingType"));

@@ -1,0 +1,2 @@
+/** Cuts files into records. */
+package dev.reprise.formats.framing;

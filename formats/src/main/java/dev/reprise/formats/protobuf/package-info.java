@@ -1,0 +1,2 @@
+/** What Reprise reads from Protobuf's descriptors and bytes, without its library. */
+package dev.reprise.formats.protobuf;
