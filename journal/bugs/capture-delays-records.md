@@ -17,6 +17,28 @@ them again. `Abort` reaches the store's socket, whose closing drops what is unse
 Our first version lost two captures in `faults/run`: the SDK threw an unchecked exception for a body that was aborted, which the queue took for a bug.
 A tester of the fixes, a model, found that on a distant store a pipeline with 1 s epochs was always late, and so starved its neighbours' captures (`neighbour-aborts-every-log`). Lateness now counts from the attempt's quickest commit.
 
-**What remains.** One run of `faults/run pressure throttled`, at 15,000 records a second on three cores that were also compiling, missed with 5.1 s against 4. We did not find out why. A write to a directory can't be aborted. Through the SDK's own client, an abort only stops feeding the socket.
+**What remains.** One run of `faults/run pressure throttled`, at 15,000 records a second on three cores that were also compiling, missed with 5.1 s against 4. We did not find out why. Through the SDK's own client, an abort only stops feeding the socket.
 
 **Cost.** The bytes of an aborted upload are sent again. A log that the link can't take between two checkpoints waits for a better link, and may become a gap.
+
+## It still showed on a machine that was short of CPU
+
+**How it showed.** Records waited 9 to 12 s in two of five runs on three cores. We had the script's proxy log every request.
+
+**Causes.**
+
+| What the proxy's log showed | Fix |
+|---|---|
+| The logs that had begun delayed one checkpoint by over 2 s. That earned all three nodes a checkup, whose write of 1 MB then held the narrow link for 13 to 24 s. Both slow runs had those writes, and no other run did. A busy machine only makes the first delay likelier. | A node whose logs have lately been slow writes 32 KB first, and reports an estimate if the megabyte would take over 2 s. |
+| An abort can't take back what the network has accepted: 230 KB to 2 MB for each log here. Each new try, after 1 s and 4 s, put that much in again, before the last had drained. | A log is not tried again, for up to 32 s, while the node's own checkpoints show that it would take over 10 s. |
+| On a directory, nothing stopped a write that had begun. This had no script. | A log is written 256 KiB at a time, each piece through to the device, and an abort ends it between two. |
+
+**Tests,** each seen to fail first.
+
+- `StoreProbeTest`: "Expecting actual: 1081344L to be less than" 65,536.
+- `CongestionTest.anAbortedLogIsNotTriedAgainWhileCheckpointsShowThatItCannotLand`: expected true, but was false.
+- `AbortTest.aWriteToADirectoryStopsAndLeavesNothing`: "Expecting code to raise a throwable".
+
+**What failed on the way.** Our first guess was that a busy node leaves its logs uncompressed, and so starts more of them. The log showed only one a node. With the mend of checkups alone, and a build running on the same cores, two runs of five still waited over 7 s.
+
+**Cost.** A log to a directory takes one call for each 256 KiB, and where `O_DIRECT` is refused, one sync too. After an abort, a capture may be listed up to 32 s later. Neither was measured. No real network mount was tried.

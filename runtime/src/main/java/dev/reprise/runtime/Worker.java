@@ -93,6 +93,11 @@ public final class Worker implements AutoCloseable {
     return uploads.bytesUnderWay(mostOfEach);
   }
 
+  /** As {@link UploadQueue#congested}. */
+  public boolean congested() {
+    return uploads.congested();
+  }
+
   /** Closes every deployment, and waits for its tasks to stop. */
   @Override
   public void close() {

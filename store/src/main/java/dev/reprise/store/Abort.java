@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets another thread cut one write short, so that it stops using the link. The write then throws
- * as after any failure. A store that has no way to stop, such as a directory, finishes it.
+ * as after any failure. A store that has no way to stop finishes it.
  */
 public final class Abort {
   /** While it is open, an abort runs its action. */
@@ -46,6 +46,11 @@ public final class Abort {
 
   public boolean wanted() {
     return wanted;
+  }
+
+  /** For a store: whether this thread's write may be asked to stop. */
+  static boolean isPossible() {
+    return CURRENT.isBound();
   }
 
   /** For a store: whether this thread's write is to stop. */

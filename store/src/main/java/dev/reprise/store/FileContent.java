@@ -26,6 +26,12 @@ final class FileContent {
   /** The JDK passes a heap buffer through a native one of its size, and keeps that for ever. */
   private static final int MOST_HEAP_BYTES = 256 << 10;
 
+  /**
+   * No call to a file system can be taken back, so a write that may be {@linkplain Abort aborted}
+   * has only so much on its way to the device at a time.
+   */
+  private static final int ABORTABLE_BYTES = 256 << 10;
+
   private static final int BOUNCE_BYTES = 1 << 20;
   private static final Queue<ByteBuffer> BOUNCES = new ConcurrentLinkedQueue<>();
 
@@ -39,9 +45,15 @@ final class FileContent {
             file, Set.of(CREATE_NEW, WRITE), PosixFilePermissions.asFileAttribute(mode))) {
       long written = writeDirectly(file, content);
       long start = 0;
+      long forced = written;
       for (ByteBuffer buffer : content) {
         long end = start + buffer.remaining();
         while (written < end) {
+          if (Abort.isPossible() && written - forced >= ABORTABLE_BYTES) {
+            channel.force(false);
+            forced = written;
+          }
+          stopIfAborted();
           int length = (int) Math.min(end - written, MOST_HEAP_BYTES);
           int from = buffer.position() + (int) (written - start);
           written += channel.write(buffer.slice(from, length), written);
@@ -89,16 +101,14 @@ final class FileContent {
       return 0;
     }
     try (var channel = FileChannel.open(file, WRITE, ExtendedOpenOption.DIRECT)) {
-      ByteBuffer[] pages = wholePages(content);
-      for (long aligned = Checked.length(pages); channel.position() < aligned; ) {
-        channel.write(pages);
-      }
+      writeAll(channel, wholePages(content));
       if (channel.position() < length) {
         bounce(content, channel);
       }
       return length;
     } catch (IOException | UnsupportedOperationException _) {
-      // Not every file system takes O_DIRECT. A real fault recurs in the ordinary write.
+      // Not every file system takes O_DIRECT. A real fault or an abort recurs in the ordinary
+      // write.
       return 0;
     }
   }
@@ -129,9 +139,28 @@ final class FileContent {
   }
 
   private static void drain(ByteBuffer bounce, FileChannel channel) throws IOException {
-    for (bounce.limit(bounce.position() & -PAGE).rewind(); bounce.hasRemaining(); ) {
-      channel.write(bounce);
-    }
+    writeAll(channel, bounce.limit(bounce.position() & -PAGE).rewind());
     bounce.clear();
+  }
+
+  private static void writeAll(FileChannel channel, ByteBuffer... pages) throws IOException {
+    for (ByteBuffer buffer : pages) {
+      while (buffer.hasRemaining()) {
+        if (Abort.isPossible()) {
+          stopIfAborted();
+          int length = Math.min(buffer.remaining(), ABORTABLE_BYTES);
+          buffer.position(
+              buffer.position() + channel.write(buffer.slice(buffer.position(), length)));
+        } else {
+          channel.write(pages);
+        }
+      }
+    }
+  }
+
+  private static void stopIfAborted() throws IOException {
+    if (Abort.isWanted()) {
+      throw new IOException("the write was aborted");
+    }
   }
 }

@@ -8,9 +8,7 @@ import dev.reprise.cluster.protocol.Checkup.Write;
 import dev.reprise.runtime.ProcessorShare;
 import dev.reprise.runtime.Worker;
 import dev.reprise.store.Store;
-import dev.reprise.store.StoreFull;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -18,14 +16,11 @@ import java.util.concurrent.TimeoutException;
 
 /** Takes this node's {@link Checkup checkups}, one at a time. */
 final class CheckupRunner {
-  /** Every node writes the same name, so that in a store on several servers all reach the same. */
-  private static final String OBJECT = "cluster/checkup";
-
-  private static final int OBJECT_BYTES = 1 << 20;
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(2_000);
 
   private interface Action {
-    void run() throws IOException;
+    /** Returns the milliseconds that a part of the job which it left out would have taken. */
+    long run() throws IOException;
   }
 
   /** A write that hangs is not joined by another. The next checkup goes on timing it. */
@@ -51,8 +46,8 @@ final class CheckupRunner {
 
     private Write run() {
       try {
-        action.run();
-        return new Write(millis(), null);
+        long leftOut = action.run();
+        return new Write(millis() + leftOut, null);
       } catch (IOException | RuntimeException e) {
         return new Write(millis(), e.toString());
       }
@@ -79,21 +74,17 @@ final class CheckupRunner {
   CheckupRunner(Store store, JarCache jars, Worker worker, Executor threads) {
     this.worker = worker;
     this.threads = threads;
-    disk = new Trial(jars::tryWriting);
-    upload = new Trial(() -> write(store));
-  }
-
-  private static void write(Store store) throws IOException {
-    try {
-      store.put(OBJECT, ByteBuffer.allocate(OBJECT_BYTES));
-      store.delete(OBJECT);
-    } catch (StoreFull _) {
-      // It was reached, and that is no fault of this node's.
-    }
+    disk =
+        new Trial(() -> {
+          jars.tryWriting();
+          return 0;
+        });
+    var probe = new StoreProbe(store, System::nanoTime);
+    upload = new Trial(() -> probe.write(worker.congested()));
   }
 
   private double uploads() {
-    return (double) worker.bytesUnderWay(OBJECT_BYTES) / OBJECT_BYTES;
+    return (double) worker.bytesUnderWay(StoreProbe.BYTES) / StoreProbe.BYTES;
   }
 
   /** Blocks for a second or two. */

@@ -33,6 +33,16 @@ final class Congestion {
 
   private static final long LONGEST_HOLD_NANOS = TimeUnit.SECONDS.toNanos(32);
 
+  /** A log that would take this long can only be aborted again. */
+  private static final long HOPELESS_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** An upload of this size says something of a link that is narrow. */
+  private static final long TELLING_BYTES = 16 << 10;
+
+  /** How long the aborted log would take at the best speed seen since, or 0 if none has been. */
+  private double retryNanos;
+
+  private long abortedBytes;
   private long holdNanos;
   private long abortedAt;
   private double window = FIRST_CAPTURES;
@@ -70,6 +80,10 @@ final class Congestion {
       window = Math.max(1, window / 2);
       narrowedAt = now;
     }
+    if (bytes >= TELLING_BYTES) {
+      double atThisSpeed = (double) abortedBytes / bytes * Math.max(1, now - start);
+      retryNanos = retryNanos == 0 ? atThisSpeed : Math.min(retryNanos, atThisSpeed);
+    }
     if (bytes >= SMALL_BYTES) {
       if (now - periodStart > PERIOD_NANOS) {
         periodStart = now;
@@ -93,14 +107,21 @@ final class Congestion {
   }
 
   /** Captures were in a checkpoint's way. They wait, and start again one at a time. */
-  void capturesAborted(long now) {
+  void capturesAborted(long bytes, long now) {
+    abortedBytes = bytes;
+    retryNanos = 0;
     holdNanos = Math.clamp(4 * holdNanos, FIRST_HOLD_NANOS, LONGEST_HOLD_NANOS);
     abortedAt = now;
     window = 1;
   }
 
   boolean holdsCaptures(long now) {
-    return holdNanos > 0 && now - abortedAt < holdNanos;
+    return holdNanos > 0
+        && now - abortedAt < (retryNanos > HOPELESS_NANOS ? LONGEST_HOLD_NANOS : holdNanos);
+  }
+
+  boolean lastCaptureWasAborted() {
+    return holdNanos > 0;
   }
 
   void captureLanded() {

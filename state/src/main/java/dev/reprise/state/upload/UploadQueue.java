@@ -235,6 +235,10 @@ public final class UploadQueue implements AutoCloseable {
       return isCancelled();
     }
 
+    boolean isSlow(long now) {
+      return now - startedAt > Congestion.GRACE_NANOS;
+    }
+
     void fail() {
       completeExceptionally(new CancellationException("the upload of " + name + " was withdrawn"));
     }
@@ -275,6 +279,13 @@ public final class UploadQueue implements AutoCloseable {
         .flatMap(lane -> lane.running.stream())
         .mapToLong(upload -> Math.min(upload.bytes, mostOfEach))
         .sum();
+  }
+
+  /** Whether a log has lately been slow to land, so that the link may have no room to spare. */
+  public synchronized boolean congested() {
+    long now = System.nanoTime();
+    return congestion.lastCaptureWasAborted()
+        || lane(CAPTURE).running.stream().anyMatch(upload -> upload.isSlow(now));
   }
 
   private Lane lane(Priority priority) {
@@ -326,9 +337,7 @@ public final class UploadQueue implements AutoCloseable {
 
   private void giveWay(long now) {
     List<Upload> slow =
-        lane(CAPTURE).running.stream()
-            .filter(it -> !it.abort.wanted() && now - it.startedAt > Congestion.GRACE_NANOS)
-            .toList();
+        lane(CAPTURE).running.stream().filter(it -> !it.abort.wanted() && it.isSlow(now)).toList();
     if (slow.isEmpty() || capturesUrgent.getAsBoolean()) {
       return;
     }
@@ -345,7 +354,7 @@ public final class UploadQueue implements AutoCloseable {
       session.slow = true;
     }
     if (!late.isEmpty()) {
-      congestion.capturesAborted(now);
+      congestion.capturesAborted(slow.getFirst().bytes, now);
       slow.forEach(upload -> upload.abort.now());
     }
   }
@@ -417,7 +426,11 @@ public final class UploadQueue implements AutoCloseable {
     while (!upload.withdrawn.await(pauseNanos, NANOSECONDS) && !upload.abort.wanted()) {
       long start = System.nanoTime();
       try {
-        upload.abort.put(store, object, upload.content);
+        if (upload.priority == CAPTURE) {
+          upload.abort.put(store, object, upload.content);
+        } else {
+          store.put(object, upload.content);
+        }
         landed(upload, start);
         if (upload.priority == CAPTURE && upload.withdrawn.getCount() == 0) {
           store.delete(upload.name); // It may have been purged, and the sweep have passed.

@@ -82,4 +82,15 @@ class CongestionTest {
       now += millis * MILLI;
     }
   }
+
+  @Test
+  void anAbortedLogIsNotTriedAgainWhileCheckpointsShowThatItCannotLand() {
+    congestion.capturesAborted(BYTES, 0);
+    congestion.landed(40_000, 0, 800 * MILLI, 0);
+    assertThat(congestion.holdsCaptures(5_000 * MILLI)).isTrue();
+    assertThat(congestion.holdsCaptures(32_000 * MILLI)).isFalse();
+
+    congestion.landed(40_000, 6_000 * MILLI, 6_020 * MILLI, 0);
+    assertThat(congestion.holdsCaptures(6_020 * MILLI)).isFalse();
+  }
 }

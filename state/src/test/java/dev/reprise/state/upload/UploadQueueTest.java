@@ -119,6 +119,7 @@ class UploadQueueTest {
     late.land();
     state.get();
     assertThat(log).isNotDone();
+    assertThat(queue.congested()).isTrue();
     writes.take().land();
     assertThat(log.get().name()).isEqualTo("log");
   }

@@ -1,0 +1,45 @@
+package dev.reprise.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.store.Checked;
+import dev.reprise.store.Store;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import org.junit.jupiter.api.Test;
+
+class StoreProbeTest {
+  private long nanos;
+  private long sent;
+
+  @Test
+  void aLinkThatLogsHaveFoundNarrowIsMeasuredWithoutFillingIt() throws IOException {
+    long leftOutMillis = over(200_000, 10).write(true);
+
+    assertThat(sent).isLessThan(64 << 10);
+    assertThat(leftOutMillis).isBetween(5_000L, 5_500L);
+  }
+
+  @Test
+  void aDistantStoreIsNotTakenForANarrowLink() throws IOException {
+    assertThat(over(100_000_000, 400).write(true)).isZero();
+    assertThat(sent).isGreaterThanOrEqualTo(StoreProbe.BYTES);
+  }
+
+  private StoreProbe over(long bytesASecond, long millisACall) {
+    var link =
+        (Store)
+            Proxy.newProxyInstance(
+                Store.class.getClassLoader(),
+                new Class<?>[] {Store.class},
+                (_, _, arguments) -> {
+                  long bytes =
+                      arguments.length > 1 ? Checked.length((ByteBuffer[]) arguments[1]) : 0;
+                  sent += bytes;
+                  nanos += millisACall * 1_000_000 + bytes * 1_000_000_000 / bytesASecond;
+                  return null;
+                });
+    return new StoreProbe(link, () -> nanos);
+  }
+}
