@@ -1,8 +1,9 @@
 package dev.reprise.capture.log;
 
 /**
- * What is known of the {@link StateHash hash} of the state that an event left. A log keeps only its
- * top bits, which locate a difference but can't show that there is none.
+ * What is known of the {@link StateHash hash} of the state that an event left. A log of release
+ * 0.3.0 or earlier keeps only its top bits, which locate a difference but can't show that there is
+ * none.
  *
  * @param hash the known bits, in place
  */

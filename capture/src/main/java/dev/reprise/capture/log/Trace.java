@@ -17,8 +17,7 @@ import java.util.List;
  * hashes  = for each event: the top hashBytes of that hash
  * </pre>
  *
- * @param hashBytes 0 from production, 2 from production in formats 1 and 2, and 8 from a replay of
- *     a keyed operator
+ * @param hashBytes 8 for a keyed operator, but 0 in format 3 and 2 in formats 1 and 2
  */
 public record Trace(Bytes symbols, int hashBytes, Bytes hashes) {
   public static final Trace EMPTY = new Trace(Bytes.EMPTY, 0, Bytes.EMPTY);

@@ -20,8 +20,7 @@ public final class TraceWriter {
   private final ByteWriter fired = new ByteWriter();
   private final boolean oldFormat;
 
-  /** Production keeps none. */
-  private @Nullable ByteWriter wholeHashes = new ByteWriter();
+  private final ByteWriter wholeHashes = new ByteWriter();
 
   private @Nullable SegmentNotes notes;
   private boolean on = true;
@@ -45,7 +44,6 @@ public final class TraceWriter {
   /** Starts an epoch in production, which is traced only if it is recorded. */
   public void beginEpoch(boolean recorded) {
     on = recorded;
-    wholeHashes = null;
     takeNotes(null);
     digest = 0;
   }
@@ -138,13 +136,9 @@ public final class TraceWriter {
   /** Ends an event of a keyed operator. */
   public void endEvent(long stateHash) {
     add(Trace.END | (int) (stateHash >>> 56));
-    if (wholeHashes == null) {
-      digest = StateHash.digest(digest, stateHash);
-    } else {
-      wholeHashes.writeFixedLong(stateHash);
-      digest =
-          oldFormat ? OldStateHash.digest(digest, stateHash) : StateHash.digest(digest, stateHash);
-    }
+    wholeHashes.writeFixedLong(stateHash);
+    digest =
+        oldFormat ? OldStateHash.digest(digest, stateHash) : StateHash.digest(digest, stateHash);
   }
 
   /** Ends an event of a source. */
@@ -166,7 +160,7 @@ public final class TraceWriter {
   /** The events since {@link #clear}, until the next is traced. */
   public Trace trace() {
     var written = new Bytes(symbols, 0, size);
-    return wholeHashes == null || wholeHashes.size() == 0
+    return wholeHashes.size() == 0
         ? new Trace(written, 0, Bytes.EMPTY)
         : new Trace(written, Long.BYTES, Bytes.of(wholeHashes));
   }
@@ -185,8 +179,6 @@ public final class TraceWriter {
   public void clear() {
     size = 0;
     fired.clear();
-    if (wholeHashes != null) {
-      wholeHashes.clear();
-    }
+    wholeHashes.clear();
   }
 }

@@ -20,7 +20,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A bundle's frames with all 64 bits of each state's hash, where production logged only a few. They
+ * A bundle's frames with all 64 bits of each state's hash, where an old log has only a few. They
  * come from running production's code, for as long as that does all that production did. A step's
  * bytes are valid until the next frame is read.
  */

@@ -14,8 +14,10 @@ import dev.reprise.api.Pipeline;
 import dev.reprise.api.Windows;
 import dev.reprise.capture.log.Fingerprint;
 import dev.reprise.capture.log.LogEntry;
+import dev.reprise.capture.log.Trace;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.replay.CannotVerify;
+import dev.reprise.replay.ChainParts;
 import dev.reprise.replay.Recording;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.Selection;
@@ -451,6 +453,33 @@ class EachCheckTest {
         .withMessageContaining("must not catch");
   }
 
+  /** The chain as release 0.3.0 would have logged it. */
+  private static Path chainWithOneByteOfEachHash() throws Exception {
+    Path bare = Files.createTempFile(dir, "bare", ".bundle");
+    Path old = Files.createTempFile(dir, "old", ".bundle");
+    try (Bundle bundle = Bundle.open(chain);
+        var scratch = new Scratch();
+        ChainParts parts = ChainParts.of(bundle, scratch)) {
+      List<Path> files = new ArrayList<>();
+      for (Bundle part : parts.all()) {
+        Path file = Files.createTempFile(dir, "part", ".bundle");
+        part.copyTo(file, null);
+        List<Frame> frames = frames(file);
+        frames.replaceAll(frame ->
+            frame instanceof Step it
+                ? it.traced(new Trace(it.result().trace().symbols(), 0, Bytes.EMPTY))
+                : frame);
+        files.add(edited(file, frames, it -> it));
+      }
+      Contents whole = bundle.contents();
+      ChainParts.chain(files, whole.output(), whole.chain().limits(), List.of(), bare);
+      try (Bundle joined = Bundle.open(bare)) {
+        joined.copyTo(old, bundle.code());
+      }
+    }
+    return old;
+  }
+
   /** Sets one timer so much later that the top 20 bits of its state's hash stay as they were. */
   private static final class Unnoticed extends Bank {
     @Override
@@ -464,7 +493,8 @@ class EachCheckTest {
 
   @Test
   void aChangeOfStateThatItsFingerprintMissesIsFoundAtItsEvent() throws Exception {
-    try (Bundle bundle = Bundle.open(chain);
+    Path oldChain = chainWithOneByteOfEachHash();
+    try (Bundle bundle = Bundle.open(oldChain);
         var scratch = new Scratch()) {
       Verdict byFingerprints = Replay.run(bundle, Unnoticed::new, scratch, null);
       assertThat(byFingerprints.detail()).contains("only fingerprints");
@@ -475,7 +505,7 @@ class EachCheckTest {
       bundle.copyTo(withoutJar, null);
     }
 
-    for (Path file : List.of(task, key, shrunk, withoutJar, chain)) {
+    for (Path file : List.of(task, key, shrunk, withoutJar, chain, oldChain)) {
       Verdict verdict = Transcript.of(file, Unnoticed::new).verdict();
       assertDiverges(verdict, Kind.STATE);
       assertThat(verdict.divergence().input()).startsWith("{\"id\":" + LAST_PAYMENT + ",");
@@ -486,7 +516,7 @@ class EachCheckTest {
   @Test
   void statesThatProductionsJarDoesNotGiveAgainAreNotVouchedFor() throws Exception {
     Path file = dir.resolve("other-jar.bundle");
-    try (Bundle bundle = Bundle.open(chain)) {
+    try (Bundle bundle = Bundle.open(chainWithOneByteOfEachHash())) {
       bundle.copyTo(file, Files.readAllBytes(Recording.jar(dir, Bank.Recounted.class)));
     }
 

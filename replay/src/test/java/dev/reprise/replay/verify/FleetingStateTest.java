@@ -1,17 +1,25 @@
 package dev.reprise.replay.verify;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Pipeline;
+import dev.reprise.capture.log.Trace;
 import dev.reprise.replay.Recording;
 import dev.reprise.replay.Selection;
+import dev.reprise.replay.bundle.Bundle;
+import dev.reprise.replay.bundle.Frame;
+import dev.reprise.replay.bundle.Step;
+import dev.reprise.replay.bundle.Tape;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.replay.sample.Bank.Payment;
+import dev.reprise.store.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -55,6 +63,77 @@ class FleetingStateTest {
         throw new UncheckedIOException(e);
       }
     }
+  }
+
+  /** Keeps a payment's amount until the next, or else the length of the file that it names. */
+  public static final class ByMachine extends Bank {
+    @Override
+    public void define(Pipeline pipeline) {
+      var payments = pipeline.read("in", Payment.class).untimed();
+      List.of("large", "running", "turnover").forEach(payments.filter(_ -> false)::writeTo);
+      payments
+          .keyBy(Payment::account)
+          .process(
+              "ledger",
+              Long.class,
+              Payment.class,
+              (it, state, out) -> {
+                long kept = it.id() + Path.of(it.branch()).toFile().length();
+                var _ = kept > 0 ? state.set(kept) : state.remove();
+                out.emit(it);
+              })
+          .writeTo("posted");
+    }
+  }
+
+  @Test
+  void aStateThatDiffersOnlyFromProductionsIsFoundThoughItsHashStartsAlike(@TempDir Path dir)
+      throws Exception {
+    Path setting = dir.resolve("setting");
+    String none = dir.resolve("none").toString();
+    try (var run = new Recording(dir, 1, ByMachine.class).start(1, Set.of("in", "ledger"))) {
+      for (int id = 1; id <= 257; id++) {
+        run.feedLine(line(id, none));
+      }
+      List<Long> starts =
+          firstBytesOfHashes(run.commit().fetch(new Selection.Key("ledger", 1, 1, "ann")));
+      long twice =
+          starts.stream()
+              .filter(it -> Collections.frequency(starts, it) > 1)
+              .findAny()
+              .orElseThrow();
+
+      Files.write(setting, new byte[starts.indexOf(twice) + 1]);
+      run.feedLine(line(0, setting.toString()) + "\n" + line(0, none)).commit().stop();
+      Path key = run.fetch(new Selection.Key("ledger", 2, 2, "ann"));
+      assertThat(Replay.run(key, null, null).toString()).startsWith("identical");
+
+      Files.write(setting, new byte[starts.lastIndexOf(twice) + 1]);
+      assertThat(Replay.run(key, null, null).toString()).startsWith("diverged").contains("state");
+    }
+  }
+
+  private static String line(long id, String file) {
+    return new String(Json.bytes(new Bank.Payment(id, "ann", file, 0, 0)), UTF_8);
+  }
+
+  private static List<Long> firstBytesOfHashes(Path file) throws Exception {
+    List<Long> starts = new ArrayList<>();
+    try (Bundle bundle = Bundle.open(file);
+        Tape tape = bundle.tape()) {
+      for (Frame frame; (frame = tape.next()) != null; ) {
+        if (frame instanceof Step step) {
+          Trace.Cursor events = step.result().trace().cursor();
+          for (int left = step.events(); left > 0; ) {
+            if (events.nextRoute() == Trace.END_OF_EVENT) {
+              starts.add(events.fingerprint().hash() >>> 56);
+              left--;
+            }
+          }
+        }
+      }
+    }
+    return starts;
   }
 
   @Test
