@@ -9,6 +9,7 @@ import dev.reprise.engine.task.KeyedTask;
 import dev.reprise.engine.task.TableCopies;
 import dev.reprise.engine.task.Task;
 import dev.reprise.engine.task.TaskStart;
+import dev.reprise.engine.task.WaitingConsumers;
 import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.runtime.exchange.Idleness;
@@ -21,6 +22,7 @@ import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.Run;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,7 @@ final class KeyedRunner extends TaskRunner {
   /** What the task's own timers owe, if that has been asked since the last cause. */
   private @Nullable Long owedAfter;
 
+  private Set<Integer> waitingPorts = Set.of();
   private long told = Long.MIN_VALUE;
   private Runnable restoreCalls = () -> {};
 
@@ -86,6 +89,7 @@ final class KeyedRunner extends TaskRunner {
         });
 
     pacer = new InputPacer(dataflow, plan, self.operator());
+    waitingPorts = WaitingConsumers.of(dataflow, plan, self.operator());
     String source = pacer.source();
     if (source != null) {
       inbox.awaitTasksOf(source);
@@ -151,10 +155,11 @@ final class KeyedRunner extends TaskRunner {
   }
 
   private Inbox.@Nullable Arrival poll() {
-    Inbox.Arrival arrival = inbox.poll();
+    Inbox.Arrival polled = inbox.poll();
     if (!inbox.idle()) {
       shipper.sayAwake();
     }
+    Inbox.Arrival arrival = polled == null && idle() ? moveOn() : polled;
     if (arrival != null) {
       Batch batch = arrival.batch();
       long said = Idleness.is(batch.watermark()) ? Batch.IDLE : batch.watermark();
@@ -166,6 +171,12 @@ final class KeyedRunner extends TaskRunner {
     }
     current = arrival;
     return arrival;
+  }
+
+  /** Goes as far as its consumers would, if they are waiting for what it owes. */
+  private Inbox.@Nullable Arrival moveOn() {
+    long wanted = shipper.wantedOn(waitingPorts);
+    return wanted > owedAfter() ? inbox.moveOn(wanted) : null;
   }
 
   private void fireSlice() {
@@ -210,7 +221,9 @@ final class KeyedRunner extends TaskRunner {
   long owedAfter() {
     if (owedAfter == null) {
       owedAfter =
-          clockTimerIndex != null && !clockTimerIndex.isEmpty() ? Long.MIN_VALUE : task.owedAfter();
+          clockTimerIndex != null && !clockTimerIndex.isEmpty()
+              ? task.emittedWatermark()
+              : task.owedAfter();
     }
     return Math.min(owedAfter, inbox.owedAfter());
   }

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +59,7 @@ final class Shipper {
 
   private sealed interface Exit {}
 
-  private record Edge(int route, String consumer, Outlet outlet) implements Exit {}
+  private record Edge(int route, int port, String consumer, Outlet outlet) implements Exit {}
 
   private record Sink(int route, Stager stager, @Nullable AtLeastOnceSender sender)
       implements Exit {}
@@ -93,7 +94,7 @@ final class Shipper {
         int count = channels.computeIfAbsent(route.target(), _ -> plan.channels(consumer).size());
         Peer peer = runner.owner.peerOf(consumer.id());
         var outlet = new Outlet(peer, consumer, route.channel(), count, room, earned(peer, count));
-        edges.add(new Edge(number, route.target(), outlet));
+        edges.add(new Edge(number, route.port(), route.target(), outlet));
         exits.add(edges.getLast());
       }
     }
@@ -295,6 +296,15 @@ final class Shipper {
     return edges.isEmpty() ? Long.MAX_VALUE : consumersWatermark.get();
   }
 
+  /** The watermark that every consumer on these ports has or waits for, if there is any. */
+  long wantedOn(Set<Integer> ports) {
+    return edges.stream()
+        .filter(edge -> ports.contains(edge.port))
+        .mapToLong(edge -> edge.outlet.consumersTime())
+        .min()
+        .orElse(Long.MIN_VALUE);
+  }
+
   /** Has one consumer send its watermark, which wakes this task. */
   void askForWatermark(long now) {
     flush(now);
@@ -310,7 +320,9 @@ final class Shipper {
     if (answers) {
       asked = false;
     }
-    return ((Edge) exits.get(route)).outlet.grant(bytes) || answers;
+    Outlet outlet = ((Edge) exits.get(route)).outlet;
+    boolean asksToMoveOn = outlet.heard(consumerWatermark) && bytes == 0;
+    return outlet.grant(bytes) || answers || asksToMoveOn;
   }
 
   void discard() {

@@ -3,7 +3,10 @@ package dev.reprise.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.Aggregate;
+import dev.reprise.api.Flow;
 import dev.reprise.api.PipelineDefinition;
+import dev.reprise.api.StateField;
+import dev.reprise.api.TimerState;
 import dev.reprise.api.Windows;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.math.BigInteger;
@@ -14,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -36,6 +40,9 @@ class IdlenessTest {
               .keyBy(tick -> "" + tick.ts() % 5)
               .process("second", Long.class, Tick.class, (tick, _, out) -> out.emit(tick))
               .writeTo("out");
+
+  private static final StateField<TimerState<Long>> CLOCK =
+      StateField.clockTimers("clock", Long.class);
 
   @TempDir Path in;
 
@@ -157,35 +164,107 @@ class IdlenessTest {
     }
   }
 
-  @Test
-  void anIdleOperatorsOpenWindowIsNotPassedAndHoldsNothingEarlierBack(@TempDir Path other)
-      throws Exception {
-    Windows hundreds = Windows.tumbling(Duration.ofMillis(100));
-    PipelineDefinition counts =
-        pipeline ->
-            pipeline
-                .read("in", Tick.class)
-                .eventTime(Tick::ts, Duration.ZERO)
-                .keyBy(_ -> "key")
-                .window(hundreds)
-                .aggregate("first", Tick.class, Aggregate.count(), (_, w, _) -> new Tick(w.start()))
-                .operator("between")
-                .union(pipeline.read("other", Tick.class).eventTime(Tick::ts, Duration.ZERO))
-                .keyBy(_ -> "key")
-                .window(Windows.tumbling(Duration.ofMillis(50)))
-                .aggregate(
-                    "second", String.class, Aggregate.count(), (_, w, n) -> w.end() + ":" + n)
-                .writeTo("out");
+  /** The windows of "in", by way of another operator, in a union with "other". */
+  private static PipelineDefinition united(Consumer<Flow<Tick>> also, Consumer<Flow<Tick>> then) {
+    return pipeline -> {
+      Flow<Tick> windows =
+          pipeline
+              .read("in", Tick.class)
+              .eventTime(Tick::ts, Duration.ZERO)
+              .keyBy(_ -> "key")
+              .window(Windows.tumbling(Duration.ofMillis(100)))
+              .lateTo("late")
+              .aggregate("first", Tick.class, Aggregate.count(), (_, w, _) -> new Tick(w.start()));
+      also.accept(windows);
+      then.accept(
+          windows
+              .operator("between")
+              .union(pipeline.read("other", Tick.class).eventTime(Tick::ts, Duration.ZERO)));
+    };
+  }
+
+  private static void countByFifties(Flow<Tick> ticks) {
+    ticks
+        .keyBy(_ -> "key")
+        .window(Windows.tumbling(Duration.ofMillis(50)))
+        .aggregate("second", String.class, Aggregate.count(), (_, w, n) -> w.end() + ":" + n)
+        .writeTo("out");
+  }
+
+  private LocalPipeline besideALiveInput(PipelineDefinition code, Path other) throws Exception {
     append(in.resolve("a"), 1);
     append(other.resolve("a"), 2, 60, 500);
-    try (var run = new LocalPipeline(counts, in + "?follow=true&idle=50ms")) {
-      run.otherInputs.put("other", other + "?follow=true&idle=never");
-      run.start(2);
+    var run = new LocalPipeline(code, in + "?follow=true&idle=50ms");
+    run.otherInputs.put("other", other + "?follow=true&idle=never");
+    return run;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  @Timeout(20)
+  void anIdleOperatorsOpenWindowFiresBeforeThoseThatItWouldHoldBack(
+      int parallelism, @TempDir Path other) throws Exception {
+    try (var run = besideALiveInput(united(_ -> {}, IdlenessTest::countByFifties), other)) {
+      run.start(parallelism);
+      until(run, () -> lines(run) > 1 && watermark(run.snapshots) == 499);
+      assertThat(run.committed.get("out")).containsExactly("\"50:1\"", "\"100:2\"");
+
+      append(in.resolve("a"), 510);
+      until(run, () -> run.snapshots.stream().anyMatch(it -> it.watermark() == 509));
+      append(other.resolve("a"), 560, 700);
+      until(run, () -> watermark(run.snapshots) == 699 && lines(run) > 3);
+      assertThat(run.committed.get("out")).endsWith("\"550:1\"", "\"600:2\"");
+      assertThat(run.late).isZero();
+    }
+  }
+
+  @Test
+  @Timeout(20)
+  void anIdleOperatorsClockTimerHoldsNoWindowBack(@TempDir Path other) throws Exception {
+    PipelineDefinition reminders =
+        pipeline ->
+            countByFifties(
+                pipeline
+                    .read("in", Tick.class)
+                    .eventTime(Tick::ts, Duration.ZERO)
+                    .keyBy(_ -> "key")
+                    .keeping(CLOCK)
+                    .process(
+                        "remind",
+                        Long.class,
+                        Tick.class,
+                        (_, state, _) -> state.get(CLOCK).set(0L, Long.MAX_VALUE),
+                        (_, state, out) -> out.emit(new Tick(state.time())))
+                    .union(pipeline.read("other", Tick.class).eventTime(Tick::ts, Duration.ZERO)));
+    try (var run = besideALiveInput(reminders, other).start(2)) {
+      until(run, () -> lines(run) > 1);
+      assertThat(run.committed.get("out")).containsExactly("\"50:1\"", "\"100:1\"");
+    }
+  }
+
+  @Test
+  void aWindowThatIsAlsoPublishedIsNotPassedAndHoldsNothingEarlierBack(@TempDir Path other)
+      throws Exception {
+    var code = united(windows -> windows.writeTo("own"), IdlenessTest::countByFifties);
+    try (var run = besideALiveInput(code, other).start(2)) {
       until(run, () -> lines(run) > 0);
       append(in.resolve("a"), 150);
       until(run, () -> lines(run) > 1 && watermark(run.snapshots) >= 149);
+
       assertThat(run.committed.get("out")).containsExactly("\"50:1\"", "\"100:2\"");
       assertThat(run.late).isZero();
+    }
+  }
+
+  @Test
+  void noWindowIsClosedForAnOperatorThatDoesNotWaitForIt(@TempDir Path other) throws Exception {
+    var code = united(_ -> {}, all -> all.operator("second").writeTo("out"));
+    try (var run = besideALiveInput(code, other).start(2)) {
+      until(run, () -> lines(run) == 3 && watermark(run.snapshots) >= 98);
+      append(in.resolve("a"), 50, 150);
+      until(run, () -> lines(run) == 4);
+
+      assertThat(run.committed).doesNotContainKey("late");
     }
   }
 

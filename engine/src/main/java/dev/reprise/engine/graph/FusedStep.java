@@ -3,9 +3,11 @@ package dev.reprise.engine.graph;
 import dev.reprise.api.Emitter;
 import dev.reprise.api.Format;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A stateless step inside a stage. Steps form a tree, whose leaves write to the stage's ports. */
@@ -21,6 +23,16 @@ public sealed interface FusedStep {
               case ToEdge _, Forwarded<?> _, Nearby _, ToSink<?> _ -> Stream.of(step);
             })
         .toList();
+  }
+
+  /** The ports that a tree writes to. */
+  static Set<Integer> ports(List<FusedStep> steps) {
+    return leaves(steps).stream().map(leaf -> ((Leaf) leaf).port()).collect(Collectors.toSet());
+  }
+
+  /** The end of a tree. */
+  interface Leaf {
+    int port();
   }
 
   record Mapped<T, R>(Function<? super T, ? extends R> function, List<FusedStep> next)
@@ -42,13 +54,13 @@ public sealed interface FusedStep {
     }
   }
 
-  record ToEdge(int port, Keying<?, ?, ?> keying) implements FusedStep {}
+  record ToEdge(int port, Keying<?, ?, ?> keying) implements FusedStep, Leaf {}
 
   /** To the task of the next operator that has this task's index. */
-  record Forwarded<T>(int port, CarriedType<T> type) implements FusedStep {}
+  record Forwarded<T>(int port, CarriedType<T> type) implements FusedStep, Leaf {}
 
   /** Likewise, but each key stays apart, as its bytes and a number that give it to that task. */
-  record Nearby(int port, Keying<?, ?, ?> keying) implements FusedStep {}
+  record Nearby(int port, Keying<?, ?, ?> keying) implements FusedStep, Leaf {}
 
-  record ToSink<T>(int port, Class<T> type, Format<? super T> format) implements FusedStep {}
+  record ToSink<T>(int port, Class<T> type, Format<? super T> format) implements FusedStep, Leaf {}
 }

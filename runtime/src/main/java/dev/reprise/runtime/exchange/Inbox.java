@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -30,6 +31,7 @@ public final class Inbox {
   private final LongSupplier clock;
   private final Grants grants;
   private final Watermarks watermarks;
+  private final IntConsumer askToMoveOn;
   private final boolean[] aligned;
 
   /** Arrivals of the next epoch, from channels that are aligned. */
@@ -64,6 +66,7 @@ public final class Inbox {
     this.grants = new Grants(channels.size());
     this.aligned = new boolean[channels.size()];
     this.watermarks = new Watermarks(groups(channels), watermark);
+    this.askToMoveOn = channel -> grant(channel, 0, watermarks.wanted());
     this.start = EndOfInput.plain(watermark);
     for (int channel = 0; channel < channels.size(); channel++) {
       if (channels.get(channel).producer().operator().kind() == Plan.Kind.BROADCAST) {
@@ -179,11 +182,32 @@ public final class Inbox {
       alignedCount++;
     }
     if (grants.taken(channel, Credit.cost(batch)) || Credit.asksForWatermark(batch, before)) {
-      Plan.Channel from = channels.get(channel);
-      int producer = from.producer().id();
-      int bytes = grants.settle(channel, clock.getAsLong() - arrivedAt);
-      peers.apply(producer).grant(producer, from.route(), bytes, watermarks.merged());
+      grant(channel, grants.settle(channel, clock.getAsLong() - arrivedAt), watermarks.merged());
     }
+    watermarks.forEachHolder(askToMoveOn);
+  }
+
+  private void grant(int channel, int bytes, long watermark) {
+    Plan.Channel from = channels.get(channel);
+    int producer = from.producer().id();
+    peers.apply(producer).grant(producer, from.route(), bytes, watermark);
+  }
+
+  /**
+   * Raises the watermark of an {@link #idle} task whose results its consumers are waiting for.
+   *
+   * @return an empty batch that brings the new watermark, or null if that has not risen
+   */
+  public @Nullable Arrival moveOn(long time) {
+    long before = watermarks.merged();
+    watermarks.moveOn(time);
+    watermarks.forEachHolder(askToMoveOn);
+    for (int channel = 0; watermarks.merged() > before && channel < aligned.length; channel++) {
+      if (!aligned[channel] && watermarks.countsAsIdle(channel)) {
+        return new Arrival(channel, new Batch(new byte[0], Batch.IDLE, null), clock.getAsLong());
+      }
+    }
+    return null;
   }
 
   /**

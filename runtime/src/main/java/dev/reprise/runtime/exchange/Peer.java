@@ -8,6 +8,9 @@ public interface Peer {
   /** Queues a batch for a channel of a task. The producer's credit bounds what is queued. */
   void deliver(int task, int channel, Batch batch);
 
-  /** Returns credit to a route of a task, with the watermark of its consumer's input. */
+  /**
+   * Returns credit to a route of a task, with the watermark of its consumer's input. With no bytes,
+   * that may be the watermark that the consumer would have if the idle task owed it nothing.
+   */
   void grant(int task, int route, int bytes, long consumerWatermark);
 }

@@ -3,11 +3,13 @@ package dev.reprise.runtime.exchange;
 import dev.reprise.engine.graph.EndOfInput;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntConsumer;
 
 /**
  * Combines the watermarks of a task's channels into one that never falls: the lowest of those that
  * are not idle. With all idle or ended it is the highest, so the order in which they fell quiet is
- * of no account. It never passes the results that an idle channel still owes.
+ * of no account. It never passes the results that an idle channel still owes, but it can say how
+ * far it {@link #wanted wants} to go, so that their producer gives them.
  *
  * <p>Times in nanoseconds are those at which batches arrived, so a slow task ends no grace early.
  */
@@ -34,6 +36,16 @@ final class Watermarks {
   private long highestEnded = Long.MIN_VALUE;
 
   private long limit = Long.MAX_VALUE;
+
+  /** Where the watermark would be but for the limit. */
+  private long wanted = Long.MIN_VALUE;
+
+  /** How far the task's own consumers have asked it to go while it is idle. */
+  private long asked = Long.MIN_VALUE;
+
+  /** The channels that have said how far they let it go, and have not been asked for more. */
+  private final BitSet unasked = new BitSet();
+
   private boolean idle;
   private boolean inGrace;
   private long wokeAt;
@@ -93,6 +105,7 @@ final class Watermarks {
     } else if (Idleness.is(said)) {
       idleChannels.set(channel);
       limits[channel] = Idleness.limit(said);
+      unasked.set(channel, limits[channel] != Long.MAX_VALUE);
     } else {
       byChannel[channel] = Math.max(before, said);
       highest = Math.max(highest, EndOfInput.last(said));
@@ -118,7 +131,7 @@ final class Watermarks {
     long highestIdle = highestEnded;
     limit = Long.MAX_VALUE;
     for (int channel = 0; channel < byChannel.length; channel++) {
-      if (idleChannels.get(channel) && !awakeGroups.get(groups[channel])) {
+      if (countsAsIdle(channel)) {
         lowestIdle = Math.min(lowestIdle, byChannel[channel]);
         highestIdle = Math.max(highestIdle, byChannel[channel]);
         limit = Math.min(limit, limits[channel]);
@@ -127,8 +140,36 @@ final class Watermarks {
       }
     }
     idle = lowest == Long.MAX_VALUE && !idleChannels.isEmpty();
-    long allowed = idle ? highestIdle : inGrace ? Math.min(lowest, lowestIdle) : lowest;
-    merged = Math.max(merged, Math.min(allowed, limit));
+    wanted = idle ? Math.max(highestIdle, asked) : inGrace ? Math.min(lowest, lowestIdle) : lowest;
+    merged = Math.max(merged, Math.min(wanted, limit));
+  }
+
+  /** While all channels are idle, goes on to this time as far as their limits allow. */
+  void moveOn(long time) {
+    if (time > asked) {
+      asked = time;
+      merge();
+    }
+  }
+
+  /** Gives each idle channel that holds the watermark back, once for each limit that it names. */
+  void forEachHolder(IntConsumer ask) {
+    for (int channel = limit < wanted ? unasked.nextSetBit(0) : -1;
+        channel >= 0;
+        channel = unasked.nextSetBit(channel + 1)) {
+      if (countsAsIdle(channel) && limits[channel] < wanted) {
+        unasked.clear(channel);
+        ask.accept(channel);
+      }
+    }
+  }
+
+  long wanted() {
+    return wanted;
+  }
+
+  boolean countsAsIdle(int channel) {
+    return idleChannels.get(channel) && !awakeGroups.get(groups[channel]);
   }
 
   private boolean isAwake(int channel) {

@@ -1,0 +1,19 @@
+# An idle operator's open window held later windows back
+
+**Found by** a tester of the first fixes, a model. The fix of [timers-missed-after-idle](timers-missed-after-idle.md) caused it.
+
+**How it showed.** One input fed a window and fell idle. A second window, on the union of those results and a live input, then closed nothing.
+
+**Cause.** An idle task names the time after which it owes results, and its consumers wait there. Nothing moved that task on.
+
+**Fix.** A consumer that waits at such a limit says how far it would go, in a grant of no bytes. Once all of them would pass the limit, the idle task raises its watermark to the lowest of their times, fires, and names its next limit.
+It asks its own idle producers in the same way. The new watermark is logged as an empty batch, so replay needs no new rule. A task with a clock timer is now idle too, with its watermark as its limit.
+
+**What can't be mended.** An operator whose results also go to an output has two readers with opposite needs. If it fires early, records that come when its input wakes are late, and that output loses them for the sake of another branch.
+If it does not, the other branch waits. A window has one result, so no design serves both, and losing nothing comes first. The same holds for a consumer that does not go by time at all.
+[The case](../../faults/known/time-fixes/published-idle-window-holds-later-windows.sh) stays open.
+
+**Tests.** `IdlenessTest.anIdleOperatorsOpenWindowFiresBeforeThoseThatItWouldHoldBack` and `anIdleOperatorsClockTimerHoldsNoWindowBack` both "timed out after 20 seconds" before the fix.
+`anIdleOperatorsOpenWindowIsNotPassedAndHoldsNothingEarlierBack` demanded the wait. It keeps its assertions, as `aWindowThatIsAlsoPublishedIsNotPassedAndHoldsNothingEarlierBack`, for the shape that still waits.
+
+**Cost.** The records of an input that wakes behind a live one are late at its own window, as they would be in a plain union. `repair` follows the recorded watermarks, and does not move an operator on by itself. Speed was not measured.
