@@ -3,12 +3,15 @@ package dev.reprise.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.replay.sample.Bank;
+import dev.reprise.replay.sample.Booked;
 import dev.reprise.replay.verify.Replay;
 import dev.reprise.replay.verify.Verdict;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +48,34 @@ class FutureRecordTest {
     try (var run = new Recording(dir, 1).start(1, Recording.ALL)) {
       run.feedLine(line(NOW) + line(WRONG).strip());
       crashesAgain(run);
+    }
+  }
+
+  @Test
+  void asTheFirstOfTheInputIfTheNextGoesBackToThePresent() throws Exception {
+    try (var run = new Recording(dir, 1).start(1, Recording.ALL)) {
+      run.feedLine(line(WRONG) + line(NOW).strip());
+      crashesAgain(run);
+      assertThat(run.history.crashes().getLast().event()).contains("line 1: ", "" + WRONG);
+    }
+  }
+
+  @Test
+  void aNewFileFollowsItsOwnInputAndNotAnother() throws Exception {
+    Path live = Files.createDirectory(dir.resolve("live"));
+    Files.writeString(live.resolve("a"), line(NOW));
+    try (var run = new Recording(dir, 1)) {
+      run.use(Booked.class, Map.of("live", live + "?follow=true"))
+          .start(8, Set.of("in", "live", "ledger"));
+      for (int epoch = 0; epoch < 3; epoch++) {
+        run.feed(Collections.nCopies(6, new Bank.Payment(1, "a", "b", WRONG, 1))).commit();
+      }
+      Files.writeString(dir.resolve("in").resolve("d"), line(WRONG));
+      while (run.history.snapshots().stream()
+          .flatMap(task -> task.positions().stream())
+          .noneMatch(at -> "d".equals(at.name()) && at.lines() == 1)) {
+        run.commitAfter(0);
+      }
     }
   }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param capture the operators to record in the first epoch
  * @param restoredPlan the plan that took those snapshots, if it is another
  * @param restoredAttempt the attempt that took them, or 0
- * @param carriesOn whether that attempt ran this version too
+ * @param carriesOn whether that attempt ran this version too, or one that differs only by a rescale
  */
 public record Assignment(
     Submission submission,

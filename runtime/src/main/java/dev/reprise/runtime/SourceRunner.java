@@ -22,9 +22,11 @@ import dev.reprise.runtime.source.SourceLeadLimit;
 import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.Layout;
+import dev.reprise.store.manifest.Manifest;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -145,8 +147,24 @@ final class SourceRunner extends TaskRunner {
     LogHeader start = header(watermark, watermark, intake.start());
     Plan plan = owner.assignment.plan();
     task = new SourceTask(dataflow, plan, start).refusingFutureTimes();
+    task.askBeforeRefusing(this::committedWatermark);
     taskEffects.scoutWith(dataflow, start, null, (copy, _) -> new SourceTask(copy, plan, start));
     return task;
+  }
+
+  /** The highest that this input has committed, on any task. */
+  private long committedWatermark() {
+    try {
+      return new Manifest(owner.worker.store, owner.pipeline())
+          .read().snapshots().stream()
+              .filter(it -> it.operator().equals(self.operator().name()))
+              .map(TaskSnapshot::lastWatermark)
+              .filter(Objects::nonNull)
+              .reduce(Long.MIN_VALUE, Math::max);
+    } catch (IOException e) {
+      LOG.warn("{} can't read its last commit", self, e);
+      return Long.MIN_VALUE; // The next attempt is given it.
+    }
   }
 
   private boolean othersAreBounded() throws IOException {
@@ -221,6 +239,7 @@ final class SourceRunner extends TaskRunner {
     if (barrier != null) {
       long start = System.nanoTime();
       intake.beforeBarrier();
+      shareRate(); // It may have found files.
       readUntil = start + 3 * Math.min(System.nanoTime() - start, LONGEST_LISTING_NANOS);
       closed.put(barrier.epoch(), intake.cursors());
       seenFiles.endEpoch();

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -102,6 +103,22 @@ class FramedFilesTest {
     try (var run = new LocalPipeline(numbers(Format.json()), in.toString()).start(1).finish()) {
       assertThat(run.committed.get("out")).containsExactly("1");
       assertThat(run.committed.get("dead")).singleElement().asString().contains("\"position\":2,");
+    }
+  }
+
+  @Test
+  void aFollowedFileThatFailedAtItsFirstLineMayBeMended() throws Exception {
+    PipelineDefinition copy = it -> it.read("in", Long.class).untimed().writeTo("out");
+    Path file = Files.writeString(in.resolve("a"), "x");
+    try (var run = new LocalPipeline(copy, in + "?follow=true").start(1)) {
+      run.commit();
+      Files.writeString(file, "\n", StandardOpenOption.APPEND);
+      run.await(Report.Failed.class);
+      Files.writeString(file, "100\n");
+      for (run.start(1); run.committed.isEmpty(); ) {
+        run.commit();
+      }
+      assertThat(run.committed.get("out")).containsExactly("100");
     }
   }
 

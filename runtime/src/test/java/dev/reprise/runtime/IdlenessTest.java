@@ -115,6 +115,17 @@ class IdlenessTest {
     }
   }
 
+  @Test
+  void aFileThatIsFoundAtABarrierKeepsToTheRate() throws Exception {
+    try (var run = new LocalPipeline(TWO_STEPS, in + "?follow=true&rate=1").start(1)) {
+      run.commit();
+      write(".new", 1, 1_000);
+      Files.move(in.resolve(".new"), in.resolve("new"));
+      until(run, () -> lines(run) > 0);
+      assertThat(lines(run)).isLessThan(100);
+    }
+  }
+
   private static void append(Path file, long... times) throws Exception {
     Files.write(
         file,

@@ -235,6 +235,17 @@ final class S3Store implements Deferring {
 
   @Override
   public List<Listed> list(String prefix, String startAfter) throws IOException {
+    return listVersions(prefix, startAfter).stream()
+        .map(it -> new Listed(it.name(), it.length()))
+        .toList();
+  }
+
+  @Override
+  public List<Versioned> listVersions() throws IOException {
+    return listVersions("", "");
+  }
+
+  private List<Versioned> listVersions(String prefix, String startAfter) throws IOException {
     var request = listRequest(prefix);
     // Not every server takes a start that lies outside the prefix.
     if (!startAfter.isEmpty() && startAfter.startsWith(prefix)) {
@@ -244,15 +255,15 @@ final class S3Store implements Deferring {
         call(
             prefix,
             () -> pages(request.build()).flatMap(page -> page.contents().stream()).toList());
-    List<Listed> found = new ArrayList<>();
+    List<Versioned> found = new ArrayList<>();
     for (S3Object object : objects) {
       String name = object.key().substring(url.prefix().length());
       // Consoles mark a folder with an empty object whose key ends in a slash.
       if (!object.key().endsWith("/") && name.compareTo(startAfter) > 0) {
-        found.add(new Listed(name, object.size()));
+        found.add(new Versioned(name, object.size(), object.eTag()));
       }
     }
-    found.sort(Comparator.comparing(Listed::name));
+    found.sort(Comparator.comparing(Versioned::name));
     return found;
   }
 

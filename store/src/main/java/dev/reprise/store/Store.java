@@ -54,6 +54,14 @@ public interface Store extends AutoCloseable {
    */
   List<Listed> list(String prefix, String startAfter) throws IOException;
 
+  /** {@code version} is as {@link #version} gives it, or null if a listing does not say. */
+  record Versioned(String name, long length, @Nullable String version) {}
+
+  /** All the objects, as {@link #list} gives them. */
+  default List<Versioned> listVersions() throws IOException {
+    return list("", "").stream().map(it -> new Versioned(it.name(), it.length(), null)).toList();
+  }
+
   /** Whether the object exists. */
   default boolean has(String name) throws IOException {
     return list(name, "").stream().anyMatch(object -> object.name().equals(name));

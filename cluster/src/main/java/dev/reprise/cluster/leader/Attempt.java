@@ -14,7 +14,9 @@ import dev.reprise.cluster.protocol.WantedLogs;
 import dev.reprise.runtime.Assignment;
 import dev.reprise.runtime.OperatorGauge;
 import dev.reprise.runtime.Report;
+import dev.reprise.runtime.connect.FolderUrl;
 import dev.reprise.runtime.exchange.Barrier;
+import dev.reprise.runtime.source.RenamedFiles;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Entry;
 import dev.reprise.store.manifest.History;
@@ -29,6 +31,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,6 +108,7 @@ final class Attempt {
 
   private long finishBy;
 
+  private final RenamedFiles renamed;
   private @Nullable Barrier barrier;
   private long openEpoch;
   private long lastCommit;
@@ -139,6 +143,14 @@ final class Attempt {
     Set<String> capture = toRecord(openEpoch);
     List<Plan.Task> tasks = version.plan().tasks();
     Plan restored = history.committed().plan();
+    renamed =
+        new RenamedFiles(FolderUrl.followed(version.submission().inputs()), history.snapshots());
+    // A rescale makes a version of the same request.
+    boolean carriesOn =
+        history.versions().stream()
+            .anyMatch(it ->
+                it.request().equals(version.request())
+                    && history.committedAttempt() >= it.firstAttempt());
     for (Member member : members) {
       nodes.computeIfAbsent(member, _ -> new Node()).heardAt = context.now();
       captures.heard(number, member, members.size());
@@ -158,7 +170,7 @@ final class Attempt {
               capture,
               restored.equals(version.plan()) ? null : restored,
               history.committedAttempt(),
-              history.committedAttempt() >= version.firstAttempt());
+              carriesOn);
       context.env.send(member, new ControlMessage.Deploy(pipeline, number, assignment, seating));
     }
   }
@@ -260,14 +272,18 @@ final class Attempt {
     }
     List<String> order = version.plan().operators().stream().map(Plan.Operator::name).toList();
     List<TaskSnapshot> snapshots =
-        nodes.values().stream()
-            .flatMap(node -> Objects.requireNonNull(node.checkpoint).stream())
+        checkpoints()
             .map(task -> task.sharedAmong(Sink.Part.SHARES_A_NODE * nodes.size()))
             .sorted(
                 Comparator.comparingInt((TaskSnapshot task) -> order.indexOf(task.operator()))
                     .thenComparingInt(TaskSnapshot::index))
             .toList();
     return new Entry.EpochCommitted(number, barrier.epoch(), closedStartWall, snapshots);
+  }
+
+  private Stream<TaskSnapshot> checkpoints() {
+    return nodes.values().stream()
+        .flatMap(node -> Objects.requireNonNull(node.checkpoint).stream());
   }
 
   /** Moves on as far as {@code history} allows. A barrier waits unless {@code mayEndEpoch}. */
@@ -436,6 +452,14 @@ final class Attempt {
       case Report.Checkpointed done -> {
         if (barrier != null && done.epoch() == barrier.epoch()) {
           node.checkpoint = done.snapshots();
+          String doubled =
+              nodes.values().stream().anyMatch(it -> it.checkpoint == null)
+                  ? null
+                  : renamed.problem(checkpoints().toList());
+          if (doubled != null) {
+            node.checkpoint = null;
+            fail(doubled);
+          }
         }
       }
       case Report.Recorded recorded -> {

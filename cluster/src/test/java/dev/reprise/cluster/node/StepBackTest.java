@@ -14,6 +14,7 @@ import dev.reprise.store.manifest.Position;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -112,6 +113,31 @@ class StepBackTest {
       Files.move(dir.resolve("kept"), in.resolve("later"));
       eventually(
           () -> Files.exists(dir.resolve("out-again")) && cluster.output("again").size() == 2);
+    }
+  }
+
+  @Test
+  void aRescaleDoesNotRenewAWaiver() throws Exception {
+    Path in = Files.createDirectory(dir.resolve("in"));
+    try (var cluster = new TestCluster(dir, 1)) {
+      ClusterClient client = cluster.client;
+      Map<String, String> inputs = Map.of("words", in + "?follow=true&rate=5&lost=later");
+      Path jar = cluster.jar(Counting.class);
+      client.submit(
+          new Job("words", jar, Map.of(), inputs, out("words"), 1, Duration.ofMillis(200), null));
+      var manifest = new Manifest(cluster.store, "words");
+      eventually(() -> manifest.read().lastEpoch() > 0);
+      Files.write(in.resolve("later"), Collections.nCopies(10_000, "{\"word\":\"b\"}"));
+      eventually(() -> lines(manifest) > 0);
+      client.stop("words");
+      Files.delete(in.resolve("later"));
+      client.rescale("words", 2);
+      long stoppedAt = manifest.read().lastEpoch();
+      client.resume("words");
+
+      eventually(() ->
+          manifest.read().lastEpoch() > stoppedAt || client.status("words").problem() != null);
+      assertThat(manifest.read().lastEpoch()).isEqualTo(stoppedAt);
     }
   }
 

@@ -20,14 +20,25 @@ final class FutureTimes {
   /** A replay of a whole epoch or a slice refuses only what production would have at any time. */
   LongSupplier clock = () -> YEAR_10000;
 
+  boolean live;
+
   /** {@code highest} is of the records that this one follows, or {@link Long#MIN_VALUE}. */
   void check(long time, long highest) {
     long now = clock.getAsLong();
     boolean followsTheClock = highest != Long.MIN_VALUE && highest <= now + LEAP;
     if (time > (followsTheClock ? now + LEAP : Math.max(now, highest) + LONG_LEAP)) {
-      throw new IllegalArgumentException(
-          "the event time %d is in the future, at %s, and would make the records after it late. Give it in epoch milliseconds, set the record aside with `reprise dead-letter`, or call allowFutureTimes() on the input"
-              .formatted(time, Instant.ofEpochMilli(time)));
+      throw refusal(time);
     }
+  }
+
+  /** Whether production's clock puts a time in the future. In a replay, none is. */
+  boolean isAhead(long time) {
+    return live && time > clock.getAsLong() + LEAP;
+  }
+
+  static IllegalArgumentException refusal(long time) {
+    return new IllegalArgumentException(
+        "the event time %d is in the future, at %s, and would make the records after it late. Give it in epoch milliseconds, set the record aside with `reprise dead-letter`, or call allowFutureTimes() on the input"
+            .formatted(time, Instant.ofEpochMilli(time)));
   }
 }

@@ -29,6 +29,7 @@ import dev.reprise.formats.SetAside;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -67,6 +68,14 @@ public final class SourceTask implements Task {
   private long watermark;
   private long highest = Long.MIN_VALUE;
   private LongSupplier others = () -> Long.MIN_VALUE;
+  private LongSupplier committed = () -> Long.MIN_VALUE;
+
+  /**
+   * A partition's first record, which lies in the future. Only its next can say if that is wrong.
+   */
+  private record Doubted(LogEntry.Lines line, long time) {}
+
+  private final Map<Integer, Doubted> doubted = new HashMap<>();
 
   /** Whether lines are being handled whose times alone decide the watermark. */
   private boolean readingAlone;
@@ -132,6 +141,7 @@ public final class SourceTask implements Task {
   public SourceTask refusingFutureTimes() {
     if (futureTimes != null) {
       futureTimes.clock = System::currentTimeMillis;
+      futureTimes.live = true;
     }
     return this;
   }
@@ -146,6 +156,11 @@ public final class SourceTask implements Task {
   /** Gives the watermark of the input's other partitions, as far as this task's runner knows it. */
   public void compareNewPartitionsWith(LongSupplier watermark) {
     others = watermark;
+  }
+
+  /** Gives the input's committed watermark, since that of its consumers may be another input's. */
+  public void askBeforeRefusing(LongSupplier watermark) {
+    committed = watermark;
   }
 
   @Override
@@ -193,19 +208,26 @@ public final class SourceTask implements Task {
     sawATime = false;
     for (long line = chunk.firstLine(); in.remaining() > 0; line++) {
       int start = in.position();
+      long allowed;
       try {
-        long allowed =
-            deadLetters == null ? handler.handle(in) : deadLetters.handle(name, line, in);
+        allowed = deadLetters == null ? handler.handle(in) : deadLetters.handle(name, line, in);
         if (allowed > reached + FutureTimes.LEAP) {
-          checkLeap(precedent(chunk, reached), allowed);
+          checkLeap(chunk, reached, allowed);
         }
-        reached = Math.max(reached, allowed);
-        sawATime |= allowed != Long.MIN_VALUE;
       } catch (AnswerPending e) {
         throw e;
       } catch (Throwable e) {
         noteForCrash(chunk, precedent(chunk, reached));
         throw failed(name, chunk, start, line, e);
+      }
+      if (allowed != Long.MIN_VALUE) {
+        if (reached == Long.MIN_VALUE) {
+          doubtFirst(chunk, start, line, allowed + watermarkDelay);
+        } else if (!doubted.isEmpty()) {
+          judgeFirst(name, chunk, allowed);
+        }
+        reached = Math.max(reached, allowed);
+        sawATime = true;
       }
       if (outbox.trace().on()) {
         outbox.trace().endLine();
@@ -231,9 +253,36 @@ public final class SourceTask implements Task {
                 number, at.name(), at.offset(), at.note(), at.lines(), precedent, at.idle()));
   }
 
-  private void checkLeap(long from, long to) {
+  private void checkLeap(LogEntry.Lines chunk, long reached, long allowed) {
     if (futureTimes != null) {
-      futureTimes.check(to + watermarkDelay, from == Long.MIN_VALUE ? from : from + watermarkDelay);
+      long time = allowed + watermarkDelay;
+      long from = precedent(chunk, reached);
+      if (from != reached
+          && futureTimes.isAhead(time)
+          && !futureTimes.isAhead(from + watermarkDelay)) {
+        from = Math.max(from, committed.getAsLong());
+      }
+      futureTimes.check(time, from == Long.MIN_VALUE ? from : from + watermarkDelay);
+    }
+  }
+
+  private void doubtFirst(LogEntry.Lines chunk, int start, long line, long time) {
+    if (futureTimes != null && futureTimes.isAhead(time)) {
+      Bytes own = Bytes.of(new Bytes(in.array(), start, in.position()).toArray());
+      doubted.put(chunk.partition(), new Doubted(chunk.part(start, line, own), time));
+    }
+  }
+
+  /** If a partition's second record is back in the present, its first is the one to refuse. */
+  private void judgeFirst(String name, LogEntry.Lines chunk, long allowed) {
+    Doubted first = doubted.remove(chunk.partition());
+    long time = allowed + watermarkDelay;
+    if (first != null
+        && futureTimes != null
+        && !futureTimes.isAhead(time)
+        && time < first.time - watermarkDelay - FutureTimes.LEAP) {
+      noteForCrash(chunk, allowed);
+      throw failed(name, first.line, 0, first.line.firstLine(), FutureTimes.refusal(first.time));
     }
   }
 

@@ -1,18 +1,25 @@
 package dev.reprise.runtime.connect;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import dev.reprise.store.Store;
+import dev.reprise.store.Stores;
+import java.io.IOException;
 import java.net.URLDecoder;
 import java.nio.file.FileSystems;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -30,6 +37,34 @@ public record FolderUrl(String folder, boolean follow) {
     takeLost(options);
     takePattern(options);
     return new FolderUrl(options.rest(), follow);
+  }
+
+  /** The inputs that are followed folders. */
+  public static Set<String> followed(Map<String, String> inputs) {
+    return inputs.keySet().stream()
+        .filter(it -> isFollowed(requireNonNull(inputs.get(it))))
+        .collect(Collectors.toSet());
+  }
+
+  static boolean isFollowed(String url) {
+    return Connectors.isFolder(url) && parse(url).follow;
+  }
+
+  /** Whether two inputs read one folder, however it is spelt, and on whichever server. */
+  static boolean isSameFolder(String url, String other) {
+    return Connectors.isFolder(other) && parse(url).place().equals(parse(other).place());
+  }
+
+  private String place() {
+    if (folder.startsWith("s3:")) {
+      return folder.replaceFirst("/*(\\?.*)?$", "");
+    }
+    try (Store store = Stores.open(folder)) {
+      Path path = Path.of(store.url());
+      return (Files.exists(path) ? path.toRealPath() : path.normalize()).toString();
+    } catch (IOException _) {
+      return folder;
+    }
   }
 
   /** {@code lost=FILE,FILE}: followed files that may be missing though they were not read. */

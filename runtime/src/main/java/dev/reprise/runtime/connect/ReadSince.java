@@ -1,5 +1,6 @@
 package dev.reprise.runtime.connect;
 
+import static dev.reprise.runtime.connect.FolderUrl.isFollowed;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Gatherers.windowFixed;
 
@@ -57,7 +58,7 @@ public final class ReadSince {
     read.forEach((input, url) -> {
       String next = inputs.get(input);
       if (next != null && isFollowed(url)) {
-        if (isFollowed(next) && FolderUrl.parse(url).equals(FolderUrl.parse(next))) {
+        if (FolderUrl.isSameFolder(url, next)) {
           folders.add(new ReadInFolder(input, tasks(start, input)));
         }
       } else if (next != null && version.submission().inputs().containsKey(input)) {
@@ -69,10 +70,11 @@ public final class ReadSince {
     }
     List<TaskSnapshot> marked = new ArrayList<>(start);
     for (ReadInFolder folder : folders) {
-      if (version.submission().inputs().containsKey(folder.input)) {
+      String url = requireNonNull(inputs.get(folder.input));
+      if (isFollowed(url) && version.submission().inputs().containsKey(folder.input)) {
         mark(marked, folder);
       } else {
-        checkAllThere(folder, requireNonNull(inputs.get(folder.input)), epoch);
+        checkAllThere(folder, url, epoch);
       }
     }
     return marked;
@@ -91,7 +93,7 @@ public final class ReadSince {
       if (was != null
           && isFollowed(was)
           && isFollowed(url)
-          && FolderUrl.parse(was).equals(FolderUrl.parse(url))
+          && (was.equals(url) || FolderUrl.isSameFolder(was, url))
           && !tasks(start, input).isEmpty()) {
         var folder = new ReadInFolder(input, tasks(start, input));
         var _ = folder.take(tasks(history.snapshots(), input));
@@ -117,10 +119,6 @@ public final class ReadSince {
       }
     });
     return files;
-  }
-
-  private static boolean isFollowed(String url) {
-    return Connectors.isFolder(url) && FolderUrl.parse(url).follow();
   }
 
   private static void mark(List<TaskSnapshot> snapshots, ReadInFolder folder) {
@@ -202,7 +200,7 @@ public final class ReadSince {
     }
   }
 
-  /** An input that was added later has no snapshot to say what it owes. */
+  /** An input that was added later, or is no longer followed, has no way to owe files. */
   private static void checkAllThere(ReadInFolder folder, String url, long epoch) {
     Set<String> lost = FolderUrl.lost(url);
     List<String> gone = folder.goneNames().filter(name -> !lost.contains(name)).limit(20).toList();

@@ -50,10 +50,14 @@ final class FileFate {
         "was renamed %s, which is not input, before all of it had been read".formatted(other));
   }
 
+  static IOException replaced(FolderSource source, String name) {
+    return source.missing(name, "was replaced before any of its records had been read");
+  }
+
   /**
    * Whether the file is still to be followed under its name.
    *
-   * @param tookForNew whether an attempt that was rolled back opened that name at its start
+   * @param tookForNew whether an attempt that was rolled back read another file under that name
    */
   boolean stays(boolean tookForNew) throws IOException {
     if (!source.lister.isInput(file.name) || listing.aliases.contains(file.name)) {
@@ -64,7 +68,7 @@ final class FileFate {
     if (now != null
         && (givenUp || (tookForNew && file.read.all()))
         && file.read.offset() > 0
-        && !file.read.isLastIn(source.folder, file.name)) {
+        && (!file.read.isLastIn(source.folder, file.name) || !isIntact(now))) {
       return false; // It was deleted, and another has its name.
     }
     if (now != null
@@ -92,7 +96,11 @@ final class FileFate {
       }
       return intact;
     }
-    if (givenUp) {
+    file.forgetEnd(); // What ended so has the other name now.
+    if (givenUp
+        || (intact
+            && !listing.inputs.containsKey(other)
+            && source.lister.hasAllOf(file.name, other))) {
       return intact;
     }
     if (listing.inputs.containsKey(other)) {
@@ -112,11 +120,24 @@ final class FileFate {
   /** The listing may be older than the last read. If the file has gone since, the next will say. */
   private boolean isIntact(Entry now) throws IOException {
     try {
-      return (source.remote && now.length() >= file.read.offset())
-          || file.read.endsIn(source.folder, file.name);
+      if (!source.remote || now.length() < file.read.offset()) {
+        return file.read.endsIn(source.folder, file.name);
+      }
+      // Fixed-width rows make batches of one length, which may well end alike too.
+      return !isRewritten(now)
+          || (file.read.endsIn(source.folder, file.name)
+              && (now.length() > file.read.offset()
+                  || file.read.isStillIn(source.folder, file.name, 0)));
     } catch (NoSuchFileException _) {
       return true;
     }
+  }
+
+  private boolean isRewritten(Entry now) {
+    return file.read.offset() > 0
+        && now.version().isKnown()
+        && file.id().isKnown()
+        && !now.version().equals(file.id());
   }
 
   private @Nullable String otherName() throws IOException {

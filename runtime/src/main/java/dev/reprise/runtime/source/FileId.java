@@ -1,5 +1,9 @@
 package dev.reprise.runtime.source;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.data.record.Keys;
+
 /**
  * What a file keeps when it is renamed. Equal ids show that two names are one file. Different ids
  * show nothing: a file that was put back from a copy has another, and so has one that has grown on
@@ -10,6 +14,15 @@ package dev.reprise.runtime.source;
  */
 record FileId(long number, int stamp) {
   static final FileId UNKNOWN = new FileId(0, 0);
+
+  static FileId ofObject(String version, long length) {
+    return new FileId(hash(version), Long.hashCode(length));
+  }
+
+  static long hash(String version) {
+    byte[] bytes = version.getBytes(UTF_8);
+    return Keys.hash(bytes, 0, bytes.length);
+  }
 
   boolean isKnown() {
     return number != 0;

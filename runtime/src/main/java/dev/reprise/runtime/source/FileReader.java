@@ -199,8 +199,8 @@ abstract sealed class FileReader implements Source.Reader permits BoundedFile, F
 
   final Changed changed() {
     return new Changed(
-        "%s in %s has changed at or before line %d, which was already read. An input file may only grow: put it back, or cancel the pipeline"
-            .formatted(name, folder.url(), linesRead));
+        "%s in %s has changed at or before line %d, which was already read. An input file may only grow: put it back. If another file has its name, add %s"
+            .formatted(name, folder.url(), linesRead, FolderSource.lostOption(name)));
   }
 
   /** Where the first {@code count} lines end, or 0 if there are fewer. */

@@ -9,10 +9,21 @@ import java.util.List;
  *
  * @param directory the inode of the input's folder, by which an empty mount point is told from it
  * @param length as it was last listed
+ * @param alike the names that could be this file's too, at the last barrier; see {@link
+ *     RenamedFiles}
+ * @param end how it ended when it was first seen to have bytes, which an unread file is known by
  * @param starts checksums of the file up to the ends of its first lines
  */
-record FileTraits(FileId id, long modifiedMillis, long directory, long length, List<Start> starts) {
-  static final FileTraits NONE = new FileTraits(FileId.UNKNOWN, 0, 0, 0, List.of());
+record FileTraits(
+    FileId id,
+    long modifiedMillis,
+    long directory,
+    long length,
+    long alike,
+    FileEnd end,
+    List<Start> starts) {
+  static final FileTraits NONE =
+      new FileTraits(FileId.UNKNOWN, 0, 0, 0, 0, FileEnd.UNKNOWN, List.of());
 
   /** A header, and a row that other files are not likely to share. */
   static final int STARTS = 2;
@@ -24,11 +35,13 @@ record FileTraits(FileId id, long modifiedMillis, long directory, long length, L
       return NONE;
     }
     List<Start> starts = new ArrayList<>();
-    for (int at = from + 5; at < note.length; at += 2) {
+    for (int at = from + 8; at < note.length; at += 2) {
       starts.add(new Start((int) note[at], (int) note[at + 1]));
     }
     var id = new FileId(note[from], (int) note[from + 1]);
-    return new FileTraits(id, note[from + 2], note[from + 3], note[from + 4], starts);
+    var end = new FileEnd(note[from + 6], (int) note[from + 7]);
+    return new FileTraits(
+        id, note[from + 2], note[from + 3], note[from + 4], note[from + 5], end, starts);
   }
 
   void appendTo(StringBuilder note) {
@@ -40,6 +53,12 @@ record FileTraits(FileId id, long modifiedMillis, long directory, long length, L
           .append(directory)
           .append(' ')
           .append(length);
+      note.append(' ')
+          .append(alike)
+          .append(' ')
+          .append(end.length())
+          .append(' ')
+          .append(end.crc32c());
       starts.forEach(it -> note.append(' ').append(it.length).append(' ').append(it.crc32c));
     }
   }
@@ -52,6 +71,14 @@ record FileTraits(FileId id, long modifiedMillis, long directory, long length, L
   FileTraits plus(Start start) {
     List<Start> more = new ArrayList<>(starts);
     more.add(start);
-    return new FileTraits(id, modifiedMillis, directory, length, more);
+    return new FileTraits(id, modifiedMillis, directory, length, alike, end, more);
+  }
+
+  FileTraits withAlike(long names) {
+    return new FileTraits(id, modifiedMillis, directory, length, names, end, starts);
+  }
+
+  FileTraits with(FileEnd newEnd) {
+    return new FileTraits(id, modifiedMillis, directory, length, alike, newEnd, starts);
   }
 }

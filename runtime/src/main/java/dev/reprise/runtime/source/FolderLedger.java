@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -146,6 +147,12 @@ final class FolderLedger {
     lookNow();
     roundAtBarrier = round;
     formerNames.barrier();
+    ToLongFunction<String> alike = RenamedFiles.alike(listing, source.remote);
+    for (FollowedFile file : open.values()) {
+      if (listing.inputs.containsKey(file.name)) {
+        file.read = file.read.with(file.read.traits().withAlike(alike.applyAsLong(file.name)));
+      }
+    }
   }
 
   private void judge(FolderListing made) throws IOException {
@@ -239,7 +246,7 @@ final class FolderLedger {
       }
     }
     if (!started) {
-      new OwedFiles(source, listing, open).check(seen.claim(owns));
+      new OwedFiles(source, listing, open).check(seen, owns);
     }
     formerNames.learn(listing);
     for (FollowedFile file : round == 1 ? List.copyOf(open.values()) : List.<FollowedFile>of()) {
@@ -270,11 +277,13 @@ final class FolderLedger {
       long after =
           source.remote ? Math.min(file.listedInRound, roundAtBarrier) : file.listedInRound;
       Predicate<String> cameSince = other -> requireNonNull(inputs.get(other)).since > after;
-      if (!new FileFate(file, listing, recent, cameSince).stays(seen.tookForNew(file.name))) {
+      if (!new FileFate(file, listing, recent, cameSince)
+          .stays(seen.tookForNew(file.name, file.read))) {
         return false;
       }
       file.listed = now;
-      file.read = described(file.read, requireNonNull(now), source.remote ? file.id() : now.id());
+      FileId version = requireNonNull(now).version().isKnown() ? now.version() : file.id();
+      file.read = described(file.read, now, source.remote ? version : now.id());
     }
     file.listedInRound = round;
     return true;
@@ -282,8 +291,38 @@ final class FolderLedger {
 
   private ReadSoFar described(ReadSoFar read, Entry entry, FileId id) {
     long inode = directory == null ? 0 : directory.inode();
+    FileTraits was = read.traits();
     return read.with(
-        new FileTraits(id, entry.modifiedMillis(), inode, entry.length(), read.traits().starts()));
+        new FileTraits(
+            id,
+            entry.modifiedMillis(),
+            inode,
+            entry.length(),
+            was.alike(),
+            was.end(),
+            was.starts()));
+  }
+
+  /** Notes how the unread files end, since they may be replaced before their turn comes. */
+  void noteEnds() throws IOException {
+    List<FollowedFile> files =
+        open.values().stream()
+            .filter(it -> !it.gaveRecords() && !it.read.traits().end().isKnown())
+            .filter(it ->
+                listing.inputs.containsKey(it.name) && entry(it.name).length() > it.read.offset())
+            .toList();
+    var ends =
+        Parallel.map(
+                Thread::startVirtualThread,
+                files,
+                it -> FileEnd.of(source.folder, it.name, entry(it.name).length()))
+            .iterator();
+    for (FollowedFile file : files) {
+      file.read = file.read.with(file.read.traits().with(ends.next()));
+      if (file.read.offset() == 0) {
+        seen.saw(file.name, file.read);
+      }
+    }
   }
 
   /** The task's files that have gone since the last call. */
@@ -333,7 +372,7 @@ final class FolderLedger {
 
   private FileId objectId(String name) throws IOException {
     try {
-      return source.objectId(name, entry(name).length());
+      return source.objectId(name, entry(name));
     } catch (NoSuchFileException _) {
       return FileId.UNKNOWN; // The next listing finds it missing.
     }

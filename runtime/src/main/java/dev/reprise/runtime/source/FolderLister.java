@@ -79,12 +79,16 @@ final class FolderLister {
   }
 
   private void listObjects(FolderListing listing) throws IOException {
-    for (Store.Listed object : folder.list("", "")) {
+    for (Store.Versioned object : folder.listVersions()) {
       String name = object.name();
       if (isInput(name) && ("/" + name).contains("//")) {
         refuse(listing, name, "has two slashes in a row in its key: give it another");
       } else if (isInput(name)) {
-        listing.inputs.put(name, new Entry(object.length(), FileId.UNKNOWN, 0));
+        FileId version =
+            object.version() == null
+                ? FileId.UNKNOWN
+                : FileId.ofObject(object.version(), object.length());
+        listing.inputs.put(name, new Entry(object.length(), FileId.UNKNOWN, 0, version));
       }
     }
   }
@@ -126,6 +130,16 @@ final class FolderLister {
       return root != null && Files.isSameFile(root.resolve(name), root.resolve(other));
     } catch (NoSuchFileException _) {
       return true;
+    }
+  }
+
+  /** Whether one file of a directory starts with all that another has. */
+  boolean hasAllOf(String name, String other) throws IOException {
+    try {
+      long differsAt = Files.mismatch(requireNonNull(root).resolve(name), root.resolve(other));
+      return differsAt < 0 || differsAt == length(other);
+    } catch (NoSuchFileException _) {
+      return false;
     }
   }
 

@@ -12,8 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What an input folder held at {@code nanos} or later. Only its lister writes to it. */
 final class FolderListing {
-  /** Of an object, a listing gives only the length. */
-  record Entry(long length, FileId id, long modifiedMillis) {}
+  /** An object has no id or time here, but the id that its present version has, if it is listed. */
+  record Entry(long length, FileId id, long modifiedMillis, FileId version) {
+    Entry(long length, FileId id, long modifiedMillis) {
+      this(length, id, modifiedMillis, FileId.UNKNOWN);
+    }
+  }
 
   /** A directory, by its inode, which all nodes agree on, and by a key that holds on this one. */
   record Directory(long inode, @Nullable Object key) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.reprise.api.connect.Source;
 import dev.reprise.data.bytes.ByteWriter;
-import dev.reprise.data.record.Keys;
 import dev.reprise.formats.InputCompression;
 import dev.reprise.formats.framing.Framing;
 import dev.reprise.store.DirectoryStore;
@@ -140,10 +139,10 @@ public final class FolderSource implements Source {
       refuseIfFollowedAndCompressed(name);
     }
     // A second name of a file is left for its task to find, and to name.
-    Map<FileId, String> firstNames = new HashMap<>();
+    Map<Long, String> firstNames = new HashMap<>();
     List<Partition> partitions = new ArrayList<>();
     for (var file : files.entrySet()) {
-      String first = firstNames.putIfAbsent(file.getValue().id(), file.getKey());
+      String first = firstNames.putIfAbsent(file.getValue().id().number(), file.getKey());
       if (first == null || !lister.areOneFile(first, file.getKey())) {
         partitions.add(new Partition(file.getKey(), Cursor.START, file.getValue().length()));
       }
@@ -213,12 +212,13 @@ public final class FolderSource implements Source {
 
   /** A hash of what differs once the file has been written to. */
   long version(String name) throws IOException {
-    byte[] version = folder.version(name).getBytes(UTF_8);
-    return Keys.hash(version, 0, version.length);
+    return FileId.hash(folder.version(name));
   }
 
-  FileId objectId(String name, long length) throws IOException {
-    return new FileId(version(name), Long.hashCode(length));
+  FileId objectId(String name, FolderListing.Entry listed) throws IOException {
+    return listed.version().isKnown()
+        ? listed.version()
+        : FileId.ofObject(folder.version(name), listed.length());
   }
 
   boolean hasHeaders() {

@@ -54,6 +54,18 @@ final class FollowedFile extends FileReader {
     super(source, name, from);
     this.ledger = ledger;
     this.givenUpAt = source.lost.contains(name) ? from.offset() : -1;
+    if (givenUpAt >= 0 || ledger.seen.wasBegun(name)) {
+      forgetEnd();
+    }
+  }
+
+  void forgetEnd() {
+    read = read.with(read.traits().with(FileEnd.UNKNOWN));
+  }
+
+  /** With nothing read, only its end can show that the name is now another file's. */
+  private boolean isReplaced() throws IOException {
+    return !gaveRecords() && read.traits().end().isMissingFrom(folder, name);
   }
 
   FileId id() {
@@ -86,6 +98,15 @@ final class FollowedFile extends FileReader {
     ReadSoFar before = read;
     Status status;
     try {
+      if (isReplaced()) {
+        ledger.lookNow(); // It may find the old file under another name.
+        if (gone) {
+          return Status.GONE;
+        } else if (isReplaced()) {
+          ledger.seen.await();
+          throw FileFate.replaced(source, name);
+        }
+      }
       status = readLines(maxLines, into);
     } catch (NoSuchFileException _) {
       ledger.lookNow();

@@ -27,6 +27,12 @@ final class FormerNames {
   private final Predicate<String> owns;
   private final Function<String, @Nullable ReadSoFar> ownReading;
   private final Map<FileId, Former> byId = new HashMap<>();
+
+  /**
+   * The first of each listed inode's names. With no times of birth, an id changes at each write.
+   */
+  private final Map<Long, Former> byInode = new HashMap<>();
+
   private long barriers;
 
   FormerNames(
@@ -43,6 +49,7 @@ final class FormerNames {
       ReadSoFar read = ReadSoFar.of(file);
       if (read.traits().id().isKnown()) {
         byId.put(read.traits().id(), new Former(file.name(), read, 0));
+        byInode.put(read.traits().id().number(), new Former(file.name(), read, 0));
       }
     }
   }
@@ -69,15 +76,30 @@ final class FormerNames {
 
   /** Takes the files that are new. */
   void learn(FolderListing listing) throws IOException {
+    byInode
+        .entrySet()
+        .removeIf(it -> {
+          Entry entry = listing.inputs.get(it.getValue().name);
+          return entry == null || entry.id().number() != it.getKey();
+        });
     for (var each : listing.inputs.entrySet()) {
       FileId id = each.getValue().id();
       if (id.isKnown()) {
-        Former former = byId.computeIfAbsent(id, _ -> new Former(each.getKey(), null, barriers));
-        if (!former.name.equals(each.getKey()) && stillHas(former, id, listing)) {
-          checkAgreed(each.getKey(), former);
+        var own = new Former(each.getKey(), null, barriers);
+        Former first = byInode.computeIfAbsent(id.number(), _ -> own);
+        if (!first.name.equals(own.name)) {
+          checkAgreed(own.name, first);
+        }
+        if (!byId.containsKey(id)) {
+          byId.put(
+              id, isSecondName(own.name, first) ? new Former(first.name, null, barriers) : own);
         }
       }
     }
+  }
+
+  private boolean isSecondName(String name, Former first) throws IOException {
+    return !first.name.equals(name) && source.lister.areOneFile(name, first.name);
   }
 
   /**
@@ -86,6 +108,10 @@ final class FormerNames {
    * @return the other name if the file still has that too, and otherwise null
    */
   @Nullable String check(String name, Entry entry, FolderListing listing) throws IOException {
+    Former first = byInode.get(entry.id().number());
+    if (first != null && isSecondName(name, first)) {
+      return first.name;
+    }
     Former former = byId.get(entry.id());
     if (former == null || former.name.equals(name)) {
       return null;

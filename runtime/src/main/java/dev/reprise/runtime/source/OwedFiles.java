@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.reprise.runtime.source.FolderListing.Entry;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that a folder still has what was read of it before a rollback or a step back. */
@@ -20,29 +20,34 @@ final class OwedFiles {
     this.open = open;
   }
 
-  void check(Map<String, List<ReadSoFar>> owed) throws IOException {
-    for (var each : owed.entrySet()) {
+  void check(SeenFiles seen, Predicate<String> owns) throws IOException {
+    for (var each : seen.claim(owns).entrySet()) {
       String name = each.getKey();
       if (source.lister.isInput(name)
           && !source.lost.contains(name)
           && !listing.aliases.contains(name)) {
         for (ReadSoFar reached : each.getValue()) {
           if (reached.offset() > 0 || !reached.all()) { // An empty file owes nothing.
-            check(name, reached);
+            check(name, reached, seen.wasBegun(name));
           }
         }
       }
     }
   }
 
-  private void check(String name, ReadSoFar reached) throws IOException {
+  private void check(String name, ReadSoFar reached, boolean begun) throws IOException {
     Entry entry = listing.inputs.get(name);
     FileId id = reached.traits().id();
     if (entry != null && reached.isLastIn(source.folder, name)) {
       // Where nothing was read, the bytes can't show that the name is now another file's.
       String other = reached.offset() > 0 || entry.id().equals(id) ? null : nameOf(id);
-      if (other != null && !listing.inputs.containsKey(other)) {
+      if (other != null
+          && !listing.inputs.containsKey(other)
+          && !source.lister.hasAllOf(name, other)) {
         throw FileFate.renamedAway(source, name, other);
+      }
+      if (other == null && !begun && reached.traits().end().isMissingFrom(source.folder, name)) {
+        throw FileFate.replaced(source, name);
       }
       FollowedFile file = open.get(name);
       if (file != null) {
@@ -68,7 +73,7 @@ final class OwedFiles {
         long length = each.getValue().length();
         if (id.isKnown()
             && Long.hashCode(length) == id.stamp()
-            && source.objectId(each.getKey(), length).equals(id)) {
+            && source.objectId(each.getKey(), each.getValue()).equals(id)) {
           return each.getKey();
         }
       }

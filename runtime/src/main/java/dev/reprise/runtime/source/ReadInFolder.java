@@ -79,11 +79,7 @@ public final class ReadInFolder {
   }
 
   static boolean continues(FileRead file, FileRead later) {
-    List<FileTraits.Start> starts = ReadSoFar.of(file).traits().starts();
-    List<FileTraits.Start> laterStarts = ReadSoFar.of(later).traits().starts();
-    return later.offset() >= file.offset()
-        && laterStarts.size() >= starts.size()
-        && laterStarts.subList(0, starts.size()).equals(starts);
+    return ReadSoFar.of(file).leadsTo(ReadSoFar.of(later));
   }
 
   private void owe(FileRead file) {
@@ -135,7 +131,7 @@ public final class ReadInFolder {
             && deleted.size() >= Math.max(8, DeletedFiles.KEPT_BY_AN_INPUT / tasks));
   }
 
-  private static Stream<FileRead> deleted(TaskSnapshot task) {
+  static Stream<FileRead> deleted(TaskSnapshot task) {
     return task.deleted().stream().filter(file -> !file.standsForForgotten());
   }
 

@@ -83,6 +83,14 @@ record ReadSoFar(
         traits);
   }
 
+  /** Whether a later place can be in the same file. */
+  boolean leadsTo(ReadSoFar later) {
+    int starts = traits.starts().size();
+    return later.offset >= offset
+        && later.traits.starts().size() >= starts
+        && later.traits.starts().subList(0, starts).equals(traits.starts());
+  }
+
   /** Whether a file has the bytes that came last before this place. */
   boolean endsIn(Store folder, String file) throws IOException {
     var tail = ByteBuffer.allocate(tailBytes);

@@ -12,8 +12,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -34,8 +36,18 @@ public final class SeenFiles {
 
   private record Sighting(String file, Cursor reached) {}
 
-  /** Releases up to 0.3.0 did not note the {@code folder}. */
-  private record Note(String input, @Nullable String folder, List<Sighting> sightings) {}
+  /**
+   * Releases up to 0.3.0 did not note the {@code folder}.
+   *
+   * @param failedAt a file at whose first records the task failed, and which may so be mended
+   */
+  private record Note(
+      String input, @Nullable String folder, List<Sighting> sightings, @Nullable String failedAt) {
+    Stream<FileRead> files() {
+      return sightings.stream()
+          .map(it -> new FileRead(it.file, it.reached.offset(), it.reached.note(), 0, 0));
+    }
+  }
 
   private final String input;
   private final String folder;
@@ -46,6 +58,8 @@ public final class SeenFiles {
   /** The files that have a note in the open epoch, and the {@link #weight} of it. */
   private final Map<String, Integer> noted = new HashMap<>();
 
+  private final Set<String> begun = new HashSet<>();
+  private @Nullable String failedAt;
   private final List<Sighting> unwritten = new ArrayList<>();
   private CompletableFuture<?> written = CompletableFuture.completedFuture(null);
   private long nextWriteAt = System.nanoTime();
@@ -60,9 +74,14 @@ public final class SeenFiles {
 
   /** Reads the notes that came after a commit, which was by that attempt and before that epoch. */
   public void recall(Store store, String pipeline, long attempt, long epoch) throws IOException {
-    for (FileRead file : since(store, pipeline, attempt, epoch, input, folder)) {
-      expect(file);
-      noted.merge(file.name(), weight(ReadSoFar.of(file)), Math::max);
+    for (Note note : notes(store, pipeline, attempt, epoch, input, folder)) {
+      for (FileRead file : note.files().toList()) {
+        expect(file);
+        noted.merge(file.name(), weight(ReadSoFar.of(file)), Math::max);
+      }
+      if (note.failedAt != null) {
+        begun.add(note.failedAt);
+      }
     }
   }
 
@@ -70,7 +89,15 @@ public final class SeenFiles {
   public static List<FileRead> since(
       Store store, String pipeline, long attempt, long epoch, String input, String folder)
       throws IOException {
-    List<FileRead> files = new ArrayList<>();
+    return notes(store, pipeline, attempt, epoch, input, folder).stream()
+        .flatMap(Note::files)
+        .toList();
+  }
+
+  private static List<Note> notes(
+      Store store, String pipeline, long attempt, long epoch, String input, String folder)
+      throws IOException {
+    List<Note> notes = new ArrayList<>();
     for (Store.Listed object :
         store.list(Layout.data(pipeline), Layout.data(pipeline, attempt, epoch))) {
       if (Layout.parseData(object.name()).filter(it -> it.kind() == Layout.Kind.SEEN).isEmpty()) {
@@ -84,17 +111,30 @@ public final class SeenFiles {
       }
       // Until an input has been committed, an upgrade may give it another folder.
       if (note.input.equals(input) && (note.folder == null || note.folder.equals(folder))) {
-        for (Sighting each : note.sightings) {
-          files.add(new FileRead(each.file, each.reached.offset(), each.reached.note(), 0, 0));
-        }
+        notes.add(note);
       }
     }
-    return files;
+    return notes;
   }
 
   /** The file must still have what was read of it. */
   void expect(FileRead file) {
     rolledBack.computeIfAbsent(file.name(), _ -> new ArrayList<>()).add(ReadSoFar.of(file));
+    if (file.offset() > 0) {
+      begun.add(file.name());
+    }
+  }
+
+  /** Whether an attempt that was rolled back read some of the file, or failed at it. */
+  boolean wasBegun(String file) {
+    return begun.contains(file);
+  }
+
+  /** Notes that the task fails at a file's first records, which are then not owed as they are. */
+  void failedAt(String file) throws IOException {
+    unwritten.removeIf(it -> it.file.equals(file) && it.reached.offset() > 0);
+    failedAt = file;
+    await();
   }
 
   /** Whether attempts that were rolled back saw any of these files. */
@@ -102,9 +142,10 @@ public final class SeenFiles {
     return rolledBack.keySet().stream().anyMatch(files);
   }
 
-  /** Whether one of those attempts opened a file of that name at its start. */
-  boolean tookForNew(String file) {
-    return rolledBack.getOrDefault(file, List.of()).stream().anyMatch(it -> it.offset() == 0);
+  /** Whether one of those attempts read another file of that name than this. */
+  boolean tookForNew(String file, ReadSoFar read) {
+    return rolledBack.getOrDefault(file, List.of()).stream()
+        .anyMatch(it -> it.offset() == 0 || !(read.leadsTo(it) || it.leadsTo(read)));
   }
 
   Stream<ReadSoFar> expected() {
@@ -126,14 +167,15 @@ public final class SeenFiles {
     }
   }
 
-  /** A note says more once the file has bytes, and more again once it covers some. */
+  /** A note says more once the file has bytes, once it has their end, and once it covers some. */
   private static int weight(ReadSoFar reached) {
-    return reached.offset() > 0 ? 2 : reached.all() ? 0 : 1;
+    return reached.offset() > 0 ? 3 : reached.traits().end().isKnown() ? 2 : reached.all() ? 0 : 1;
   }
 
   /** Another file may take its name. */
   void gone(String file) {
     noted.remove(file);
+    begun.remove(file);
   }
 
   /** Starts to write what is new, unless it has only just done so. */
@@ -145,8 +187,9 @@ public final class SeenFiles {
   }
 
   private void write() {
-    if (!unwritten.isEmpty()) {
-      var note = ByteBuffer.wrap(Json.bytes(new Note(input, folder, unwritten)));
+    if (!unwritten.isEmpty() || failedAt != null) {
+      var note = ByteBuffer.wrap(Json.bytes(new Note(input, folder, unwritten, failedAt)));
+      failedAt = null;
       unwritten.clear();
       written =
           CompletableFuture.allOf(

@@ -6,6 +6,7 @@ import dev.reprise.api.connect.Source.Status;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogEntry.Lines.Then;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.engine.task.EventFailed;
 import dev.reprise.store.manifest.FileRead;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Position;
@@ -72,6 +73,10 @@ public final class SourceIntake {
   private final Chunk chunk = new Chunk();
   private final @Nullable FolderLedger ledger;
   private final Map<String, Cursor> restoredCursors = new HashMap<>();
+
+  /** The partitions that were idle until the last read. */
+  private List<Lane> woken = List.of();
+
   private int nextNumber;
   private int everyones;
   private int idleLanes;
@@ -235,6 +240,7 @@ public final class SourceIntake {
         add(file.name(), new Cursor(file.offset(), file.note()), file.lines());
       }
     }
+    folder.noteEnds();
     int files = folder.listing().inputs.size();
     everyones = files == 0 ? everyones : files;
   }
@@ -290,8 +296,10 @@ public final class SourceIntake {
     lane.patienceBefore = lane.patience;
     lane.quietSinceBefore = lane.quietSince;
     boolean quiet = status != Status.MORE && status != Status.WAITING && lines.length() == 0;
+    woken = List.of();
     if (!quiet) {
       if (lane.idle) {
+        woken = idleLanes == lanes.size() ? List.copyOf(lanes.values()) : List.of(lane);
         wakeIfAllIdle();
       }
       lane.quietSince = NEVER;
@@ -308,9 +316,24 @@ public final class SourceIntake {
       then = Then.IDLE;
     }
     if (lines.length() > 0 || then != (lane.idle ? Then.IDLE : Then.MORE)) {
-      pass(lane, offset, then, chunk.context(), lines);
+      try {
+        pass(lane, offset, then, chunk.context(), lines);
+      } catch (EventFailed e) {
+        noteFailure(lane, e);
+        throw e;
+      }
     }
     return new Read(lines.length(), status);
+  }
+
+  private void noteFailure(Lane lane, EventFailed failure) {
+    if (ledger != null && lane.reader instanceof FollowedFile file && !file.gaveRecords()) {
+      try {
+        ledger.seen.failedAt(lane.name);
+      } catch (IOException e) {
+        failure.addSuppressed(e);
+      }
+    }
   }
 
   /** Says that the last read caught up and gave no record, only such things as tombstones. */
@@ -320,6 +343,12 @@ public final class SourceIntake {
       lane.patience = lane.patienceBefore;
       lane.quietSince = lane.quietSinceBefore;
     }
+    // What it woke is idle again, so that the next record starts a whole grace.
+    for (Lane each : woken) {
+      each.patience = 0;
+      note(each, Then.IDLE);
+    }
+    woken = List.of();
   }
 
   /** Counts the records that the last read gave. */

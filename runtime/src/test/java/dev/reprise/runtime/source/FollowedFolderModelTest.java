@@ -59,7 +59,6 @@ class FollowedFolderModelTest {
   private int barrierAt = -1;
 
   private boolean wasAwayInBarrier;
-  private int renamedYoungAt = -1;
 
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("seeds", 60));
@@ -180,14 +179,12 @@ class FollowedFolderModelTest {
     }
     Log log = logs.get(random.nextInt(logs.size()));
     boolean isInput = !log.outside && log.name.endsWith(".log");
-    // The manual's limit: if not every task has listed a name, its own must look before it commits.
     boolean young = log.namedAt >= committedTo;
-    if (away ? deed < 8 : deed == 2 && renamedYoungAt < committedTo) {
+    if (away ? deed < 8 : deed == 2) {
       toggleMount();
     } else if (deed < 11 && isInput) {
       append(log);
-    } else if (deed < 13 && isInput && (!young || (barrierAt < 0 && !away))) {
-      renamedYoungAt = young ? step : renamedYoungAt;
+    } else if (deed < 13 && isInput) {
       move(log, newName(".log", log), false);
     } else if (deed < 15 && isInput && !young) {
       if (random.nextBoolean()) {

@@ -18,7 +18,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -28,6 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What happens to a followed file is judged whether or not its reader gets a turn. */
@@ -352,6 +355,136 @@ class FollowedFolderTest {
     assertThat(run.start(2).readAll().commit().committed).isEqualTo(lines(0, 2));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aYoungFileThatIsRenamedBetweenTwoTasksBarriersIsReadOnce(boolean onS3) throws IOException {
+    put("other", "7\n");
+    run.objects = onS3 ? run.objects : null;
+    Followers.Task first = run.start(2).readAll().tasks.get("a".hashCode() % 2);
+    put("a", "0\n1\n", onS3);
+    first.look();
+    first.read(first.partitions().stream().max(Integer::compare).orElseThrow(), 10);
+    first.barrier();
+    if (onS3) {
+      put("b", "0\n1\n");
+      bucket.delete("a");
+    } else {
+      Files.move(in.resolve("a"), in.resolve("b"));
+    }
+    Followers.Task second = run.tasks.get("b".hashCode() % 2);
+    second.look();
+    second.read(second.partitions().stream().max(Integer::compare).orElseThrow(), 10);
+    assertThatThrownBy(run::commit).hasMessageContaining("renamed");
+    assertThat(run.start(2).readAll().commit().committed).containsOnlyOnce("0", "1");
+  }
+
+  @Test
+  void equalObjectsAreBothRead() throws IOException {
+    put("a", "0\n");
+    run.start(2).readAll().tasks.get("a".hashCode() % 2).barrier();
+    put("b", "0\n");
+    assertThat(run.readAll().commit().readAll().commit().committed).containsExactly("0", "0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void anUnreadFileThatIsReplacedByALongerOneIsMissed(boolean onS3, boolean committed)
+      throws IOException {
+    put("a", "0\n", onS3);
+    run.start(1).tasks.getFirst().look();
+    if (committed) {
+      run.commit();
+    }
+    put("a", "1\n2\n", onS3);
+    assertThatThrownBy(run::readAll).hasMessageContainingAll("replaced", "lost=a");
+    assertThatThrownBy(run.start(1)::readAll).hasMessageContainingAll("replaced", "lost=a");
+    run.url += "&lost=a";
+    assertThat(run.start(1).readAll().commit().committed).isEqualTo(lines(1, 2));
+  }
+
+  @Test
+  void anUnreadFileMayGrowAndBeRotatedToAnotherInput() throws IOException {
+    Path file = Files.write(in.resolve("a"), lines(0, 2));
+    run.start(1).commit();
+    Files.move(Files.write(file, lines(2, 1), APPEND), in.resolve("b"));
+    Files.write(file, lines(3, 4));
+    assertThat(run.start(1).readAll().commit().committed)
+        .containsExactlyInAnyOrderElementsOf(lines(0, 7));
+  }
+
+  @Test
+  void anObjectThatIsReplacedByOneOfItsLengthIsNoticedInTheListing() throws IOException {
+    String end = "7\n".repeat(200);
+    put("a", "0\n" + end);
+    run.start(1).readAll().commit();
+    put("a", "1\n" + end);
+    assertThatThrownBy(run::commit).hasMessageContainingAll("has changed", "lost=a");
+    assertThatThrownBy(run.start(1)::commit).hasMessageContaining("has changed");
+    run.url += "&lost=a";
+    assertThat(run.start(1).readAll().commit().committed).hasSize(402);
+  }
+
+  @Test
+  void aCopyOfAnUnreadFileMayTakeItsPlace() throws IOException {
+    Path file = Files.createFile(in.resolve("a"));
+    run.start(1).commit();
+    Path done = Files.createDirectory(in.resolve("_done")).resolve("a");
+    Files.copy(Files.move(Files.write(file, lines(0, 3)), done), file);
+    assertThat(run.start(1).readAll().commit().committed).isEqualTo(lines(0, 3));
+  }
+
+  /** Where the JDK knows no time of birth, it gives that of the last change. */
+  @Test
+  void aHardLinkIsKnownThoughItsFilesIdChanges() throws IOException {
+    Files.createLink(in.resolve("a"), Files.write(in.resolve("b"), lines(0, 3)));
+    try (var source = (FolderSource) new Connectors("p", null).source("in", run.url)) {
+      var names = new FormerNames(source, _ -> true, _ -> null);
+      for (int change = 0; change < 4; change++) {
+        var listing = new FolderListing(false);
+        listing.inputs.put("b", new FolderListing.Entry(change, new FileId(7, change), 0));
+        var link = new FolderListing.Entry(change, new FileId(7, change == 3 ? 9 : change), 0);
+        if (change > 0) {
+          listing.inputs.put("a", link);
+        }
+        names.learn(listing);
+        assertThat(change == 0 ? "b" : names.check("a", link, listing)).isEqualTo("b");
+        names.settle(listing, _ -> false);
+      }
+    }
+  }
+
+  @Test
+  void aBlankLineLeavesIdleFilesTheirGrace() throws IOException {
+    long second = 1_000_000_000;
+    run.idle = Duration.ofSeconds(10);
+    Path a = Files.createFile(in.resolve("a"));
+    Path b = Files.createFile(in.resolve("b"));
+    Followers.Task task = run.start(1).tasks.getFirst();
+    task.look();
+    for (long now : List.of(0L, 10 * second)) {
+      task.read(0, 10, now);
+      task.read(1, 10, now);
+    }
+    assertThat(task.intake.idle()).isTrue();
+    Files.writeString(a, "\n");
+    task.read(0, 10, 11 * second);
+    task.intake.passedOver(0);
+    task.read(0, 10, 11 * second);
+
+    Files.write(b, lines(0, 1));
+    task.read(1, 10, 12 * second);
+    task.read(0, 10, 12 * second);
+    assertThat(task.intake.idlePartitions()).isEmpty();
+  }
+
+  private void put(String name, String text, boolean onS3) throws IOException {
+    if (onS3) {
+      put(name, text);
+    } else {
+      Files.writeString(in.resolve(name), text);
+    }
+  }
+
   /** Makes the input a bucket, in which an object's version goes by its bytes, as on S3. */
   private void put(String name, String text) throws IOException {
     bucket.put(name, ByteBuffer.wrap(text.getBytes(UTF_8)));
@@ -364,6 +497,14 @@ class FollowedFolderTest {
                     (_, method, arguments) -> {
                       requests.incrementAndGet();
                       try {
+                        if (method.getName().equals("listVersions")) {
+                          List<Store.Versioned> all = new ArrayList<>();
+                          for (Store.Listed it : bucket.list("", "")) {
+                            String version = new String(bucket.read(it.name()), UTF_8);
+                            all.add(new Store.Versioned(it.name(), it.length(), version));
+                          }
+                          return all;
+                        }
                         return method.getName().equals("version")
                             ? new String(bucket.read((String) arguments[0]), UTF_8)
                             : method.invoke(bucket, arguments);

@@ -18,6 +18,7 @@ import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,7 @@ final class Followers implements AutoCloseable {
   List<TaskSnapshot> snapshots = List.of();
   String url;
   Encoding encoding;
+  Duration idle;
 
   /** Stands for the folder if it is set. */
   Supplier<Store> objects;
@@ -43,6 +45,7 @@ final class Followers implements AutoCloseable {
   private long committedAttempt;
   private long epoch = 1;
   private int notes;
+  private RenamedFiles renamed;
 
   Followers(String url) {
     this.url = url;
@@ -52,6 +55,7 @@ final class Followers implements AutoCloseable {
   Followers start(int parallelism) throws IOException {
     close();
     attempt++;
+    renamed = new RenamedFiles(Set.of("in"), snapshots);
     plan =
         Dataflow.of(it -> it.read("in", Long.class).untimed().writeTo("out"), Map.of())
             .plan(parallelism, Map.of("in", List.of()));
@@ -77,7 +81,12 @@ final class Followers implements AutoCloseable {
     for (Task task : tasks) {
       task.barrier();
     }
-    snapshots = tasks.stream().map(task -> task.snapshot).toList();
+    List<TaskSnapshot> closing = tasks.stream().map(task -> task.snapshot).toList();
+    String problem = renamed.problem(closing);
+    if (problem != null) {
+      throw new IOException(problem);
+    }
+    snapshots = closing;
     for (Task task : tasks) {
       committed.addAll(task.closed);
       task.snapshot = null;
@@ -104,7 +113,7 @@ final class Followers implements AutoCloseable {
     private final int index;
     private final FolderSource source;
     private final SeenFiles seen;
-    private final SourceIntake intake;
+    final SourceIntake intake;
     private final Map<Integer, Position> positions = new TreeMap<>();
     private List<String> output = new ArrayList<>();
     private List<String> closed;
@@ -131,7 +140,7 @@ final class Followers implements AutoCloseable {
                       "" + notes++));
       seen.recall(store, "p", committedAttempt, epoch);
       source.noteIn(seen);
-      intake = new SourceIntake(source, self, snapshots, null, this::apply);
+      intake = new SourceIntake(source, self, snapshots, idle, this::apply);
       intake.start().forEach(at -> positions.put(at.partition(), at));
     }
 
@@ -167,8 +176,12 @@ final class Followers implements AutoCloseable {
     }
 
     Source.Status read(int partition, int limit) throws IOException {
+      return read(partition, limit, System.nanoTime());
+    }
+
+    Source.Status read(int partition, int limit, long now) throws IOException {
       int before = output.size();
-      Source.Status status = intake.read(partition, limit, System.nanoTime()).status();
+      Source.Status status = intake.read(partition, limit, now).status();
       intake.counted(partition, output.size() - before);
       seen.await();
       return status;

@@ -71,6 +71,36 @@ class ReadSinceTest {
     return ReadSince.addTo(start, history.version(), inputs, 2, run.store, history);
   }
 
+  @Test
+  void anotherSpellingOfTheFolderOwesItsFilesToo(@TempDir Path links) throws IOException {
+    Path file = Files.write(in.resolve("a"), List.of("1"));
+    commit();
+    Files.delete(file);
+    commit();
+    for (Path same : List.of(in.resolve("."), Files.createSymbolicLink(links.resolve("in"), in))) {
+      inputs = Map.of("in", same + "/?follow=true");
+      assertThat(owed(stepBack())).containsExactly("a");
+    }
+    inputs = Map.of("in", links + "?follow=true");
+    assertThat(owed(stepBack())).isEmpty();
+    inputs = Map.of("in", in.toString());
+    assertThatThrownBy(this::stepBack).hasMessageContaining("[a] has since been deleted");
+  }
+
+  @Test
+  void aNameThatWasUsedAgainSinceIsANewFile() throws IOException {
+    Path file = Files.write(in.resolve("a"), List.of("1"));
+    commit();
+    List<TaskSnapshot> third = run.snapshots;
+    Files.delete(file);
+    commit();
+    Files.write(file, List.of("2", "3"));
+    commit();
+    run.snapshots = ReadSince.addTo(third, history.version(), inputs, 3, run.store, history);
+    run.committed.clear();
+    assertThat(run.start(1).readAll().commit().committed).containsExactly("2", "3");
+  }
+
   private static Stream<String> owed(List<TaskSnapshot> snapshots) {
     return snapshots.getFirst().readAgain().stream().map(FileRead::name).distinct();
   }
