@@ -76,7 +76,7 @@ public record Repair(Trial trial, @Nullable String folder, boolean ended) {
         }
         next = Math.max(next, listed + 1);
         if (left <= EPOCHS_LEFT || left >= behind) {
-          stopper.stop();
+          stop(stopper, store, pipeline);
           stopper = null;
         }
         behind = left;
@@ -91,6 +91,18 @@ public record Repair(Trial trial, @Nullable String folder, boolean ended) {
         save(run, archive, first, subject, Stores.open(folder.toAbsolutePath().toString()));
       }
       return new Repair(trial, folder.toString(), history.ended());
+    }
+  }
+
+  /** The pipeline may have ended by itself during the last round. */
+  private static void stop(Stopper stopper, Store store, String pipeline)
+      throws IOException, CannotVerify {
+    try {
+      stopper.stop();
+    } catch (IllegalArgumentException refused) {
+      if (isRunning(Archive.open(store, pipeline))) {
+        throw refused;
+      }
     }
   }
 

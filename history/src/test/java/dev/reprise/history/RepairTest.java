@@ -71,6 +71,26 @@ class RepairTest {
     }
   }
 
+  @Test
+  void aPipelineThatEndsJustBeforeItIsStoppedIsStillRepaired() throws Exception {
+    try (var run = new Recording(dir, 1).start(1, Recording.ALL)) {
+      run.feed(
+              List.of(
+                  new Payment(1, "a", "b", 1, Fixes.FEE), new Payment(2, "a", "b", 2, Fixes.FEE)))
+          .commit();
+      Repair.Stopper tooLate =
+          () -> {
+            run.stop().append(new Entry.Cancelled());
+            throw new IllegalArgumentException("bank has ended");
+          };
+
+      Repair repair = repair(run, Fixes.Waived.class, 1, tooLate);
+
+      assertThat(repair.ended()).isTrue();
+      assertThat(Path.of(repair.folder()).resolve(RepairedState.CORRECTIONS)).isNotEmptyFile();
+    }
+  }
+
   private static Set<Position> positions(List<TaskSnapshot> tasks) {
     return tasks.stream().flatMap(it -> it.positions().stream()).collect(toSet());
   }

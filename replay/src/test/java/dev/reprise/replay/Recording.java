@@ -112,7 +112,7 @@ public final class Recording implements AutoCloseable {
     String name = Layout.code(NAME, "" + history.attempt());
     store.put(name, bytes);
     Map<String, String> inputs = new HashMap<>(moreInputs);
-    inputs.put("in", dir.resolve("in") + "?follow=true");
+    inputs.putIfAbsent("in", dir.resolve("in") + "?follow=true");
     Map<String, String> outputs = new HashMap<>();
     for (String output : List.of("large", "posted", "running", "turnover")) {
       outputs.put(
@@ -270,6 +270,15 @@ public final class Recording implements AutoCloseable {
   public Recording awaitLines(long count) throws InterruptedException {
     while (deployment.gauges().stream()
         .noneMatch(it -> it.operator().equals("in") && it.events() >= count)) {
+      Thread.sleep(2);
+    }
+    return this;
+  }
+
+  /** Waits until all of an operator's tasks are idle. */
+  public Recording awaitIdle(String operator) throws InterruptedException {
+    while (deployment.gauges().stream()
+        .noneMatch(it -> it.operator().equals(operator) && it.idle())) {
       Thread.sleep(2);
     }
     return this;

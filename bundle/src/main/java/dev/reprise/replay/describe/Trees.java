@@ -105,9 +105,12 @@ public final class Trees {
     return one.replace("_", "").equalsIgnoreCase(other.replace("_", ""));
   }
 
-  /** The values of the fields with a name, at any depth. A name with dots is a path of fields. */
+  /**
+   * The values of the fields with a name, at any depth. A name with dots is a path, which goes
+   * through lists.
+   */
   public static List<JsonNode> fields(JsonNode tree, String name) {
-    List<JsonNode> found = new ArrayList<>(at(tree, name));
+    List<JsonNode> found = new ArrayList<>(tree.isArray() ? List.of() : at(tree, name));
     tree.forEach(child -> found.addAll(fields(child, name)));
     return found;
   }
@@ -115,6 +118,9 @@ public final class Trees {
   private static List<JsonNode> at(JsonNode tree, String path) {
     int dot = path.indexOf('.');
     List<JsonNode> found = new ArrayList<>();
+    if (tree.isArray()) {
+      tree.forEach(item -> found.addAll(at(item, path)));
+    }
     for (var field : tree.properties()) {
       if (sameName(field.getKey(), path)) {
         found.add(field.getValue());

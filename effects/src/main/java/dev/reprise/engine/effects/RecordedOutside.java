@@ -79,6 +79,11 @@ public final class RecordedOutside extends Outside {
     readings.asked().forEach(it -> answers.put(new Place(it.event(), it.question()), it.answer()));
   }
 
+  /** Sets the clock, which the readings of causes only ever move forward. */
+  public void setClock(long millis) {
+    clock = millis;
+  }
+
   @Override
   protected long event() {
     return events.getAsLong();

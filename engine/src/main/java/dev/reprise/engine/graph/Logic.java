@@ -23,6 +23,9 @@ public sealed interface Logic {
   /** The furthest that an event time can be from 0, so that sums of times can't overflow. */
   long MAX_TIME = 1L << 60;
 
+  /** Once one of many idle inputs wakes, how long the rest have to show that they have too. */
+  long GRACE_MILLIS = 5_000;
+
   CarriedType<?> input();
 
   /** A length of time in milliseconds, which must be at least {@code least}. */

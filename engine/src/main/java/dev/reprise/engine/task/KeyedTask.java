@@ -302,7 +302,7 @@ public final class KeyedTask implements Task {
     return logic.clockTimers() != null;
   }
 
-  Bytes movedClockTimers() {
+  public Bytes movedClockTimers() {
     return Bytes.of(movedClockTimers);
   }
 

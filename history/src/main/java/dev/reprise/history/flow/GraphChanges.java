@@ -18,6 +18,7 @@ final class GraphChanges {
   private final Set<String> unfed = new TreeSet<>();
   private final Set<String> unrecorded = new TreeSet<>();
   private final Set<String> unordered = new TreeSet<>();
+  private final Set<String> gone = new TreeSet<>();
   private boolean looksUp;
 
   /** The last epochs in which other code met a log of release 0.2.0, and one of release 0.3.0. */
@@ -28,6 +29,7 @@ final class GraphChanges {
   void note(Wiring wiring, Dataflow dataflow) {
     looksUp |= dataflow.hasLookups();
     reformatted.addAll(OutputFormats.changed(wiring.was, wiring.is));
+    wiring.removed().forEach(task -> gone.add(task.operator().name()));
     unfed.clear();
     for (Plan.Operator operator : wiring.is.operators()) {
       Plan.Operator recorded = wiring.recorded(operator);
@@ -83,6 +85,8 @@ final class GraphChanges {
     retyped.forEach(
         it -> unverified.add("the state of " + it + " has another type, so it can't be compared"));
     unfed.forEach(it -> unverified.add(it + " is new, and no recorded input reaches it"));
+    unordered.forEach(it -> unverified.add(it + " is new, so its state can't be compared"));
+    gone.forEach(it -> unverified.add("the code lacks " + it + ", so its state can't be compared"));
     if (!unrecorded.isEmpty()) {
       notes.add(
           "Not run, for want of a capture: %s. Their consumers were fed production's records."

@@ -38,6 +38,9 @@ final class Inlet {
   /** Whether its sender has nothing to read, though the log has yet to say so. */
   boolean silent;
 
+  /** Whether production's watermark has risen beyond the channel's since it last spoke. */
+  boolean passedBy;
+
   private boolean heard;
 
   /** Whether it has held the watermark for results that production lacked, and not caught up. */
@@ -117,6 +120,7 @@ final class Inlet {
 
     idle = batch.channelWatermark() == Batch.IDLE;
     was = idle ? was : Math.max(was, batch.channelWatermark());
+    passedBy = false;
     heard |= idle || was == Long.MAX_VALUE;
     silent &= !heard;
   }
@@ -215,6 +219,11 @@ final class Inlet {
   private void settle() {
     is = Math.max(is, Math.max(hasOwnTime() ? stand.is() : was, implied));
     last = Math.max(last, EndOfInput.last(is));
+  }
+
+  /** Whether its sender has had no time at all, as a source's task that has no partition. */
+  boolean isEmpty() {
+    return stand.is() == Long.MIN_VALUE;
   }
 
   /** How much of a watermark it allows, where production's passed it by as idle. */

@@ -68,6 +68,12 @@ final class KeyedRun extends TaskRun {
   /** Whether production cut its batches more coarsely than the code needs. */
   private boolean cutsFiner;
 
+  /** The clock as the run began. Timers that were overdue then could not have fired sooner. */
+  private long begun;
+
+  /** When each key whose first clock timer was already due as it was set last had an event. */
+  private final Map<Bytes, Long> setLate = new HashMap<>();
+
   private boolean changed;
   private long visits;
 
@@ -110,6 +116,7 @@ final class KeyedRun extends TaskRun {
       Dataflow dataflow = player().dataflow();
       Wiring wiring = setting.wiring();
       from.tables().forEach(player()::load);
+      begun = departures().clock;
       pacer =
           production.hasOldRules() ? null : new InputPacer(dataflow, wiring.is, self.operator());
       cutsFiner = pacer != null && cutsFiner(pacer, production);
@@ -121,10 +128,11 @@ final class KeyedRun extends TaskRun {
               production.watermark(),
               task().recordedWatermark(),
               setting.isOtherCode() && pacer != null,
-              cutsFiner && requireNonNull(pacer).source() != null);
+              cutsFiner && requireNonNull(pacer).source() != null,
+              pacer != null && pacer.cuts());
       clockTimers = task().hasClockTimers() ? from.clockTimerIndex(scratch::state) : null;
     }
-    merge.beginEpoch(run.traffic());
+    merge.beginEpoch(run.traffic(), departures().clock);
     visits = 0;
     nextEvent = 0;
     capture = run.capture();
@@ -187,7 +195,11 @@ final class KeyedRun extends TaskRun {
   }
 
   private Step unrecorded(LogEntry.Cause cause, List<Long> numbers) {
-    Bytes readings = new OutsideReadings(departures().clock, List.of(), List.of()).encode();
+    return unrecorded(cause, numbers, departures().clock);
+  }
+
+  private Step unrecorded(LogEntry.Cause cause, List<Long> numbers, long clock) {
+    Bytes readings = new OutsideReadings(clock, List.of(), List.of()).encode();
     return new Step(
         0, 0, numbers, cause, new LogEntry.Result(wasEmitted, Trace.EMPTY, readings), List.of());
   }
@@ -244,7 +256,7 @@ final class KeyedRun extends TaskRun {
     for (take(cutter, batch); cutter.hasMore(); ) {
       switch (cutter.next(task(), true)) {
         case null -> fireAllDue(batch.channel());
-        case LogEntry.DueKeys overdue -> visitUnrecorded(overdue);
+        case LogEntry.DueKeys overdue -> visitUnrecorded(overdue, departures().clock);
         case LogEntry.Cause piece -> done += feed(step, piece, done);
       }
     }
@@ -330,13 +342,13 @@ final class KeyedRun extends TaskRun {
     }
   }
 
-  private void visitUnrecorded(LogEntry.DueKeys due) throws IOException {
+  private void visitUnrecorded(LogEntry.DueKeys due, long clock) throws IOException {
     List<Long> numbers = new ArrayList<>();
     for (var keys = new ItemCursor(due.keys(), false); keys.hasNext(); keys.next()) {
       numbers.add(Long.MIN_VALUE + visits++);
     }
     noteReached();
-    departures().add(indexed(play(unrecorded(due, numbers))), _ -> -1);
+    departures().add(indexed(play(unrecorded(due, numbers, clock))), _ -> -1);
   }
 
   /** Fires the clock timers that production would have fired by a time, had it had them. */
@@ -349,8 +361,14 @@ final class KeyedRun extends TaskRun {
     }
     long upTo = clockVisits.firedUpTo(nextEvent, clock);
     for (LogEntry.DueKeys due; (due = clockTimers.take(upTo, 1)) != null; ) {
-      departures().clock = Math.max(departures().clock, Event.first(due.keys()).time());
-      visitUnrecorded(due);
+      // Its turn comes up to a second late. With that clock, a series would lose as much each time.
+      Records timer = Event.first(due.keys());
+      long set = Objects.requireNonNullElse(setLate.remove(Event.key(timer)), begun);
+      long own = Math.max(timer.time(), set);
+      departures().clock = Math.max(departures().clock, own);
+      player().setClock(own);
+      visitUnrecorded(due, own);
+      player().setClock(departures().clock);
       settle(true);
     }
   }
@@ -369,8 +387,21 @@ final class KeyedRun extends TaskRun {
   private Step indexed(Step played) {
     if (clockTimers != null) {
       clockTimers.update(task());
+      noteSetLate(OutsideReadings.decode(played.result().readings()).clock());
     }
     return played;
+  }
+
+  /** Such a timer fires after the event that set it, so that even an endless series moves on. */
+  private void noteSetLate(long clock) {
+    Bytes moved = task().movedClockTimers();
+    for (var all = new Records().reset(moved.array(), moved.from(), moved.to()); all.next(); ) {
+      if (all.time() <= clock) {
+        setLate.put(Bytes.of(Event.key(all).toArray()), clock + 1);
+      } else {
+        setLate.remove(Event.key(all));
+      }
+    }
   }
 
   /** Fires the timers that are behind the watermark which the task emits, and then emits that. */

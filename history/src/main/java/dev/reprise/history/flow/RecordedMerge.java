@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.EndOfInput;
+import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.task.TableCopies;
 import dev.reprise.replay.bundle.Step;
 import dev.reprise.store.Damaged;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * The task has production's watermarks, except while those of a sender differ from production's.
  */
 final class RecordedMerge {
+  private static final long NO_GRACE = Long.MAX_VALUE;
+
   private final List<Inlet> inlets = new ArrayList<>();
   private final Map<Integer, Inlet> byRecordedChannel = new HashMap<>();
   private final Set<Inlet> notRun = new HashSet<>();
@@ -46,8 +49,14 @@ final class RecordedMerge {
   private long is;
   private long clock;
 
+  /** When the grace of the channels that production lacked ends, by their senders' clocks. */
+  private long graceEnd = NO_GRACE;
+
+  private long epochStart;
+
   private final boolean ownEnd;
   private final boolean skipsSilent;
+  private final boolean paces;
 
   /**
    * Starts at production's watermark and the task's own.
@@ -55,6 +64,7 @@ final class RecordedMerge {
    * @param ownEnd whether the last watermark before the end may be another than production's
    * @param skipsSilent whether the task, unlike production's, would wait to hear which of a
    *     source's tasks have nothing to read
+   * @param paces whether the task cuts ordered input where its timers fall due
    */
   RecordedMerge(
       Wiring wiring,
@@ -63,7 +73,9 @@ final class RecordedMerge {
       long was,
       long is,
       boolean ownEnd,
-      boolean skipsSilent) {
+      boolean skipsSilent,
+      boolean paces) {
+    this.paces = paces;
     this.ownEnd = ownEnd;
     this.skipsSilent = skipsSilent;
     this.was = was;
@@ -92,7 +104,8 @@ final class RecordedMerge {
     }
   }
 
-  void beginEpoch(Traffic traffic) {
+  void beginEpoch(Traffic traffic, long startClock) {
+    epochStart = startClock;
     feed.beginEpoch();
     irregular.clear();
     for (Inlet inlet : inlets) {
@@ -105,12 +118,16 @@ final class RecordedMerge {
   /** What stands in place of one of production's batches. Its events are those of the feed. */
   LogEntry.Input take(Step step, LogEntry.Input batch) throws Damaged {
     feed.clear();
+    boolean rises = batch.watermark() > was;
     was = Math.max(was, batch.watermark());
     Inlet inlet = byRecordedChannel.get(batch.channel());
     if (inlet != null && notRun.contains(inlet)) {
       inlet.takeRecorded(step, batch, feed);
     } else if (inlet != null) {
       inlet.take(step, batch, feed);
+    }
+    if (rises) {
+      timed.forEach(it -> it.passedBy = it.was < EndOfInput.plain(was));
     }
     return input(inlet == null ? 0 : inlet.number);
   }
@@ -132,13 +149,19 @@ final class RecordedMerge {
           clock = next.clock();
         }
       }
-      if (first == null) {
-        return null;
-      }
       feed.clear();
-      first.takeUnplaced(feed);
+      if (graceEnd <= (clock == Long.MAX_VALUE ? epochStart : clock)) {
+        clock = graceEnd;
+        graceEnd = NO_GRACE;
+      } else if (first == null) {
+        return null;
+      } else {
+        boolean wasIdle = isIdle();
+        first.takeUnplaced(feed);
+        graceEnd = wasIdle && !isIdle() ? clock + Logic.GRACE_MILLIS : graceEnd;
+      }
       long reached = is;
-      LogEntry.Input input = input(first.number);
+      LogEntry.Input input = input(first == null ? 0 : first.number);
       if (feed.count() > 0 || is > reached) {
         return input;
       }
@@ -173,24 +196,48 @@ final class RecordedMerge {
     boolean asRecorded = true;
     boolean counted = false;
     long lowest = Long.MAX_VALUE;
+    long lowestRecorded = Long.MAX_VALUE;
+    long lowestIdle = Long.MAX_VALUE;
     long highestIdle = Long.MIN_VALUE;
     for (Inlet inlet : timed) {
       boolean skipped = skipsSilent && inlet.silent;
       asRecorded &= inlet.recorded && inlet.is == inlet.was && !skipped;
-      if (!skipped
-          && (inlet.recorded
-              ? inlet.was == production || (inlet.was > production && !inlet.idle)
-              : !inlet.idle)) {
+      if (!skipped && (inlet.recorded ? couldHold(inlet, production) : holdsAsNew(inlet))) {
         counted = true;
         lowest = Math.min(lowest, inlet.is);
+        lowestRecorded = inlet.recorded ? Math.min(lowestRecorded, inlet.was) : lowestRecorded;
       } else {
         highestIdle = Math.max(highestIdle, inlet.is);
+        lowestIdle = inlet.recorded && !skipped ? Math.min(lowestIdle, inlet.is) : lowestIdle;
       }
     }
     if (asRecorded) {
       return production;
     }
+    if (production < lowestRecorded && lowestRecorded < Long.MAX_VALUE) {
+      lowest = Math.min(lowest, lowestIdle); // Production waits for those too, as in their grace.
+    }
     return counted && (lowest < Long.MAX_VALUE || !isWaiting()) ? lowest : highestIdle;
+  }
+
+  private static boolean couldHold(Inlet inlet, long production) {
+    return inlet.was == production || (!inlet.idle && !inlet.passedBy);
+  }
+
+  /**
+   * As in production, a keyed operator's channels are idle only together, and idle ones have a
+   * grace once another wakes. A paced task's records would wait that out, so it need not be held
+   * for a channel that has no partition.
+   */
+  private boolean holdsAsNew(Inlet inlet) {
+    if (!inlet.idle || (graceEnd != NO_GRACE && !isIdle() && !(paces && inlet.isEmpty()))) {
+      return true;
+    }
+    Plan.Operator sender = inlet.channel.producer().operator();
+    return sender.kind() != Plan.Kind.SOURCE
+        && timed.stream()
+            .filter(it -> it.channel.producer().operator().name().equals(sender.name()))
+            .anyMatch(it -> !it.idle && it.is != Long.MAX_VALUE);
   }
 
   /** Whether a channel that is not counted has yet to end. */

@@ -349,7 +349,7 @@ public final class Keeper {
     List<String> todo = new ArrayList<>();
     if (!textsLeft.isEmpty()) {
       todo.add(
-          "The starting state may be older than the bundle. Check that none of these, which"
+          "Keys and starting states may be older than the bundle. Check that none of these, which"
               + " stay as they are, is such a value: "
               + String.join(", ", textsLeft.subList(0, Math.min(textsLeft.size(), TEXTS_SHOWN)))
               + (textsLeft.size() > TEXTS_SHOWN

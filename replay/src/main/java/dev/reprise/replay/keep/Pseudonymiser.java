@@ -65,7 +65,17 @@ public record Pseudonymiser(
    */
   static Pseudonymiser of(List<Path> test, Bundle fetched, List<String> fields, UserData data)
       throws IOException, CannotVerify {
-    var pseudonyms = new Pseudonyms(fields);
+    var maps = new MapFields();
+    for (Path file : test) {
+      try (Bundle bundle = Bundle.open(file);
+          ChainParts parts = ChainParts.of(bundle, data.scratch());
+          Tape tape = parts.all().getFirst().tape()) {
+        if (tape.next() instanceof Frame.Opening opening) {
+          maps.add(opening.plan());
+        }
+      }
+    }
+    var pseudonyms = new Pseudonyms(fields, maps);
     List<String> left = new SensitiveValues(pseudonyms, test, fetched, data).textsLeft();
     return new Pseudonymiser(fields, pseudonyms, left, data, data.scratch());
   }
@@ -94,7 +104,7 @@ public record Pseudonymiser(
   }
 
   private void checkNoneLeft(Path file, UserData seen) throws IOException, CannotVerify {
-    var named = new Pseudonyms(fields);
+    Pseudonyms named = pseudonyms.blank();
     List<JsonNode> states = new ArrayList<>();
     var visitor =
         new UserData.Visitor() {

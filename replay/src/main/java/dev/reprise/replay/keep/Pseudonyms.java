@@ -34,7 +34,11 @@ final class Pseudonyms {
   private static final int TRIES = 1000;
   private static final SecureRandom RANDOM = new SecureRandom();
 
+  /** A key of an object that no class would have as a field, such as an address or a number. */
+  private static final Pattern NOT_A_NAME = Pattern.compile("\\d.*|.+[@.].*");
+
   private final List<String> names;
+  private final MapFields maps;
   private final Set<String> met = new HashSet<>();
 
   private final Map<String, String> standIns = new HashMap<>();
@@ -52,12 +56,17 @@ final class Pseudonyms {
   private final Set<String> copied = new HashSet<>();
 
   Pseudonyms(List<String> names) {
+    this(names, new MapFields());
+  }
+
+  Pseudonyms(List<String> names, MapFields maps) {
     this.names = names;
+    this.maps = maps;
   }
 
   /** One for the same fields, which has noted nothing. */
   Pseudonyms blank() {
-    return new Pseudonyms(names);
+    return new Pseudonyms(names, maps);
   }
 
   /** Notes the named fields' values. All must be noted before any is replaced. */
@@ -69,18 +78,31 @@ final class Pseudonyms {
     for (String name : names) {
       for (JsonNode value : Trees.fields(tree, name)) {
         met.add(name);
-        noteAll(value, wanted);
+        noteAll(value, maps.depthOf(name), wanted);
       }
     }
   }
 
-  private void noteAll(JsonNode value, Predicate<String> wanted) {
+  /** The objects down to {@code mapDepth} are maps. */
+  private void noteAll(JsonNode value, int mapDepth, Predicate<String> wanted) {
     if (value.isTextual() && wanted.test(value.textValue())) {
       texts.add(value.textValue());
     } else if (value.isNumber() && wanted.test(value.asText())) {
       numbers.add(value.asText());
     }
-    value.forEach(it -> noteAll(it, wanted));
+    if (value.isArray()) {
+      value.forEach(it -> noteAll(it, mapDepth, wanted));
+    }
+    for (var field : value.properties()) {
+      String key = field.getKey();
+      if ((mapDepth > 0 || NOT_A_NAME.matcher(key).matches()) && wanted.test(key)) {
+        texts.add(key);
+        if (key.matches("-?[1-9][0-9]*")) {
+          numbers.add(key); // It must still be a number.
+        }
+      }
+      noteAll(field.getValue(), mapDepth > 0 ? mapDepth - 1 : maps.depthOf(key), wanted);
+    }
   }
 
   /** Notes a value that stands under another name. One that holds a noted text needs no more. */

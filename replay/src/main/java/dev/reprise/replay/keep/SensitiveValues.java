@@ -37,6 +37,7 @@ final class SensitiveValues {
   private final Set<String> pieces = new HashSet<>();
   private final Map<Slot, Set<JsonNode>> stored = new HashMap<>();
   private final Map<Slot, Set<JsonNode>> atTheStart = new LinkedHashMap<>();
+  private final Map<Slot, Set<JsonNode>> keys = new LinkedHashMap<>();
   private final Map<Plan.Operator, Set<String>> fieldNames = new HashMap<>();
 
   /** Tells {@code pseudonyms} of them. The test was cut from {@code fetched}. */
@@ -55,6 +56,12 @@ final class SensitiveValues {
           public void state(Describer task, JsonNode tree, boolean start) {
             data(tree);
             collect(task, "", tree, start ? atTheStart : stored);
+          }
+
+          @Override
+          public void key(String owner, JsonNode tree) {
+            data(tree);
+            collectKey(new Slot(owner, "(key)"), tree);
           }
 
           @Override
@@ -146,6 +153,16 @@ final class SensitiveValues {
     }
   }
 
+  /** Any key may be older than the bundle, since a timer or a table's row has no record in it. */
+  private void collectKey(Slot slot, JsonNode tree) {
+    if (tree.isTextual() || tree.isNumber()) {
+      keys.computeIfAbsent(slot, _ -> new LinkedHashSet<>()).add(tree);
+    }
+    for (var field : tree.properties()) {
+      collectKey(new Slot(slot.operator, slot.path + "." + field.getKey()), field.getValue());
+    }
+  }
+
   private Set<String> fieldsOf(Describer task) {
     return fieldNames.computeIfAbsent(
         task.operator(),
@@ -172,15 +189,18 @@ final class SensitiveValues {
         older.addAll(values);
       }
     });
+    keys.values().stream()
+        .filter(values -> values.stream().anyMatch(pseudonyms::isIn))
+        .forEach(older::addAll);
     older.forEach(pseudonyms::noteAnywhere);
   }
 
   /**
-   * The texts and long numbers of the starting states that are not known to be such values, and so
-   * stay.
+   * The texts and long numbers of the keys and starting states that are not known to be such
+   * values, and so stay.
    */
   List<String> textsLeft() {
-    return atTheStart.values().stream()
+    return Stream.concat(atTheStart.values().stream(), keys.values().stream())
         .flatMap(Set::stream)
         .filter(it ->
             (it.isTextual() ? !it.textValue().isEmpty() : it.asText().length() >= DIGITS_LISTED)

@@ -38,6 +38,11 @@ record UserData(List<? extends Supplier<PipelineDefinition>> versions, Scratch s
     /** A source's line whose fields no version of the code can read. */
     default void unreadable() {}
 
+    /** A key of the operator or the table that has this name. */
+    default void key(String owner, JsonNode tree) {
+      data(tree);
+    }
+
     /** A key's state. */
     default void state(Describer task, JsonNode tree, boolean atTheStart) {
       data(tree);
@@ -113,13 +118,15 @@ record UserData(List<? extends Supplier<PipelineDefinition>> versions, Scratch s
 
   private static void start(Describer task, Cell cell, Visitor visitor) {
     Bytes key = Bytes.of(cell.key());
-    if (!task.tables().contains(key)) {
-      visitor.data(Trees.of(task.key(key)));
+    Plan.Operator table = task.table(key);
+    if (table == null) {
+      visitor.key(task.operator().name(), Trees.of(task.key(key)));
       visitor.state(task, state(task, cell), true);
       return;
     }
     for (Cell.Part row : cell.parts()) {
-      keyed(task.input(Event.Kind.RECORD, Event.record(key, 0, row.bytes())), visitor);
+      keyed(
+          table.name(), task.input(Event.Kind.RECORD, Event.record(key, 0, row.bytes())), visitor);
     }
   }
 
@@ -128,11 +135,13 @@ record UserData(List<? extends Supplier<PipelineDefinition>> versions, Scratch s
   }
 
   private static void event(HandledEvent event, Visitor visitor) {
+    String own = event.writes().operator().name();
     if (event.hasState()) {
-      visitor.data(Trees.of(requireNonNull(event.key())));
+      visitor.key(own, Trees.of(requireNonNull(event.key())));
     }
     if (event.event().kind() == Event.Kind.RECORD && !event.hasState()) {
-      keyed(event.input(), visitor);
+      Plan.Operator table = event.writes().table(event.event().key());
+      keyed(table == null ? own : table.name(), event.input(), visitor);
     } else if (event.event().kind() != Event.Kind.TIMER) {
       visitor.data(Trees.of(event.input()));
     }
@@ -144,7 +153,8 @@ record UserData(List<? extends Supplier<PipelineDefinition>> versions, Scratch s
       String text = event.writes().output(output);
       Plan.Route route = event.route(output);
       if (route.consumer() != null) {
-        keyed(text, visitor);
+        boolean isTable = event.writes().operator().kind() == Plan.Kind.BROADCAST;
+        keyed(isTable ? own : route.consumer().operator().name(), text, visitor);
       } else if (event.writes().operator().ports().get(route.port()).encoding()
               instanceof Encoding.Csv(char separator, String header)
           && header != null) {
@@ -155,9 +165,9 @@ record UserData(List<? extends Supplier<PipelineDefinition>> versions, Scratch s
     }
   }
 
-  private static void keyed(String record, Visitor visitor) {
+  private static void keyed(String owner, String record, Visitor visitor) {
     JsonNode tree = Trees.of(record);
-    visitor.data(tree.path("key"));
+    visitor.key(owner, tree.path("key"));
     visitor.data(tree.path("value"));
   }
 }

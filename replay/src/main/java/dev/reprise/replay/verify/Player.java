@@ -31,6 +31,7 @@ import dev.reprise.state.Cell;
 import dev.reprise.state.KeyedState;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -62,6 +63,7 @@ public final class Player {
   private final ClassLoader loader;
   private final @Nullable StateUpgrade upgrade;
   private final @Nullable UnaryOperator<Cell> onLoad;
+  private final Map<Long, Long> addedTimers = new HashMap<>();
   private final ByteWriter dueKey = new ByteWriter();
 
   /**
@@ -204,11 +206,16 @@ public final class Player {
         : play(new Step(number, 0, List.of(), timer, none, List.of()));
   }
 
+  /** As {@link RecordedOutside#setClock}. */
+  public void setClock(long millis) {
+    outside.setClock(millis);
+  }
+
   /** Plays a step's cause with its readings, and gives the events the step's numbers. */
   public Played play(Step recorded) {
     LogEntry.Cause cause = recorded.cause();
     Bytes readings = recorded.result().readings();
-    outside.play(readings, new EventNumbers(recorded, task));
+    outside.play(readings, new EventNumbers(recorded, task, addedTimers));
     Outbox outbox = task.outbox();
     int routes = outbox.routes().size();
     outbox.trace().clear();

@@ -47,12 +47,14 @@ class LeaksTest {
             "sales,one@example.com,500,0770011",
             "sales,two@example.com,-200,0770022"));
     run = new Recording(dir, 1).use(Reviews.class, Map.of("claims", claims.toString()));
-    run.start(1, Set.of("in", "approvers", "notify", "history", "claims"));
+    run.start(
+        1, Set.of("in", "approvers", "notify", "history", "split", "limits", "rank", "claims"));
     pay(0, "team", "approver@example.com", -3000);
     pay(1, "team", "first@example.com", 10);
     run.commit();
     pay(2, "other", "second@example.com", 10);
     pay(3, "team", "third@example.com", 1000);
+    pay(4, "again", "first@example.com", 20);
     run.commit().stop();
   }
 
@@ -98,6 +100,20 @@ class LeaksTest {
     Keeper.Kept kept = keep(new Selection.Task("claims", 1, 1, 0), "refunds", "email", "phone");
 
     assertThat(all(kept)).contains("-200").doesNotContain("example.com", "07700");
+  }
+
+  @Test
+  void theKeysOfAMapThatIsNamedGetThem() throws Exception {
+    Keeper.Kept kept = keep(new Selection.Key("split", 2, 2, "other"), "split", "shares");
+
+    assertThat(all(kept)).contains("shares").doesNotContain("second");
+  }
+
+  @Test
+  void olderKeysGetThemWhereOneKeyIsSeenToBeTheField() throws Exception {
+    Keeper.Kept kept = keep(new Selection.Key("rank", 2, 2, "again"), "rank", "branch");
+
+    assertThat(all(kept)).contains("limits").doesNotContain("approver@", "first@");
   }
 
   @Test

@@ -57,6 +57,15 @@ class PseudonymsTest {
   }
 
   @Test
+  void aPathGoesThroughLists() {
+    String order = "{\"items\":[{\"sku\":\"A3\"},{\"sku\":\"B7\"}]}";
+    assertThat(new SearchTerms("", Map.of("items.sku", "B7")).matches(order)).isTrue();
+    var pseudonyms = new Pseudonyms(List.of("items.sku"));
+    pseudonyms.note(Trees.of(order));
+    assertThat(pseudonyms.replace(Trees.of(order)).toString()).doesNotContain("A3", "B7");
+  }
+
+  @Test
   void theKeysOfAMapAreReplacedWhetherShortOrNumbers() {
     var pseudonyms = new Pseudonyms(List.of("user"));
     pseudonyms.note(Trees.of("[{\"user\":\"anna\"},{\"user\":731904552}]"));

@@ -4,6 +4,7 @@ import dev.reprise.api.Format;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.StateField;
 import dev.reprise.replay.sample.Bank.Payment;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 
@@ -12,6 +13,8 @@ import java.util.UUID;
  * The parameter {@code fix} names a limit to correct.
  */
 public class Reviews extends Bank {
+  public record Split(String account, Map<String, Integer> shares) {}
+
   public record Claim(String team, String email, long cents) {}
 
   public record Approver(String branch, long limit) {}
@@ -63,6 +66,34 @@ public class Reviews extends Bank {
               state.get(used).add(it.branch());
               out.emit(
                   state.get(used).size() > 2 && !fix.equals("count") ? 0L : state.get(used).size());
+            })
+        .writeTo("turnover");
+    payments
+        .map(
+            Split.class,
+            it -> new Split(it.account(), Map.of(it.branch().split("@", 2)[0], it.amount())))
+        .keyBy(Split::account)
+        .process(
+            "split",
+            Long.class,
+            Split.class,
+            (it, _, out) -> out.emit(fix.equals("split") ? new Split("all", it.shares()) : it))
+        .writeTo("large");
+    var limits =
+        payments.keyBy(Payment::branch).broadcast("limits", Integer.class, (it, _) -> it.amount());
+    payments
+        .keyBy(Payment::account)
+        .reading(limits)
+        .process(
+            "rank",
+            Long.class,
+            Long.class,
+            (it, _, out) -> {
+              long others = 0;
+              for (int limit : limits.values()) {
+                others += limit < it.amount() ? 1 : 0;
+              }
+              out.emit(others + (fix.equals("rank") ? 1 : 0));
             })
         .writeTo("turnover");
     pipeline

@@ -1,6 +1,7 @@
 package dev.reprise.runtime.exchange;
 
 import dev.reprise.engine.graph.EndOfInput;
+import dev.reprise.engine.graph.Logic;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntConsumer;
@@ -14,8 +15,7 @@ import java.util.function.IntConsumer;
  * <p>Times in nanoseconds are those at which batches arrived, so a slow task ends no grace early.
  */
 final class Watermarks {
-  /** Once one of many idle channels wakes, how long the rest have to show that they have too. */
-  private static final long GRACE_NANOS = 5_000_000_000L;
+  private static final long GRACE_NANOS = Logic.GRACE_MILLIS * 1_000_000;
 
   private final long[] byChannel;
   private final int[] groups;

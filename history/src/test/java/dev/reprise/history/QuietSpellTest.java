@@ -1,0 +1,113 @@
+package dev.reprise.history;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.api.Aggregate;
+import dev.reprise.api.Flow;
+import dev.reprise.api.Pipeline;
+import dev.reprise.api.Windows;
+import dev.reprise.replay.Answers;
+import dev.reprise.replay.Progress;
+import dev.reprise.replay.Recording;
+import dev.reprise.replay.sample.Bank;
+import dev.reprise.replay.sample.Bank.Payment;
+import dev.reprise.store.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Two partitions wake one after the other. A trial gives the second its grace, as a real run does.
+ */
+class QuietSpellTest {
+  @TempDir static Path dir;
+  private static Recording run;
+
+  /** Counts each second's payments. {@code fix} names a change that alters no result. */
+  public static class Counts extends Bank {
+    @Override
+    public void define(Pipeline pipeline) {
+      String fix = pipeline.parameter("fix", "");
+      Flow<Payment> payments =
+          pipeline
+              .read("in", Payment.class)
+              .eventTime(Payment::ts, Duration.ofMillis(fix.equals("lag") ? 500 : 100));
+      payments.filter(_ -> false).writeTo("posted");
+      payments.filter(_ -> false).writeTo("turnover");
+      if (fix.equals("step")) {
+        payments =
+            payments
+                .keyBy(Payment::account)
+                .process("check", Long.class, Payment.class, (it, _, out) -> out.emit(it));
+      }
+      payments
+          .keyBy(Payment::account)
+          .window(Windows.tumbling(Duration.ofSeconds(1)))
+          .lateTo("large")
+          .aggregate(
+              "count",
+              String.class,
+              Aggregate.count(),
+              (key, window, n) -> key + window.start() + "=" + n)
+          .writeTo("running");
+    }
+  }
+
+  @BeforeAll
+  static void record() throws Exception {
+    run =
+        new Recording(dir, 1)
+            .use(Counts.class, Map.of("in", dir.resolve("in") + "?follow=true&idle=4s"));
+    Files.delete(dir.resolve("in/2.jsonl"));
+    pay(0, 0, 5);
+    pay(1, 0, 4);
+    run.start(2, Set.of("in", "count")).awaitLines(11).awaitIdle("count").commit();
+    pay(0, 10, 29);
+    run.awaitLines(31).commit();
+    pay(1, 10, 29);
+    run.awaitLines(51).awaitIdle("in").awaitIdle("count").commit().stop();
+  }
+
+  private static void pay(int partition, long fromSecond, long toSecond) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (long second = fromSecond; second <= toSecond; second++) {
+      lines.add(
+          Json.MAPPER.writeValueAsString(
+              new Payment(second, "k" + partition, "", second * 1000, 1)));
+    }
+    Files.write(dir.resolve("in/" + partition + ".jsonl"), lines, APPEND);
+  }
+
+  @AfterAll
+  static void close() throws Exception {
+    run.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lag", "step"})
+  void noRecordIsMadeLate(String fix, @TempDir Path own) throws Exception {
+    Path corrections = own.resolve("corrections");
+    Trial trial =
+        Trial.run(
+            run.store,
+            Recording.NAME,
+            new Trial.Subject(null, new Answers().set(Map.of("fix", fix))),
+            EpochRange.fromEpoch(1),
+            corrections,
+            Progress.NONE);
+
+    assertThat(trial.toString()).contains("3 epochs");
+    assertThat(corrections).content().isEmpty();
+  }
+}
