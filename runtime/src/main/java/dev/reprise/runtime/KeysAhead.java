@@ -14,7 +14,6 @@ import java.util.function.IntPredicate;
 final class KeysAhead {
   private final KeyedState state;
   private final Inbox inbox;
-  private final Rows rows = new Rows();
   private final IntPredicate feedsATable;
 
   /** How many of the batches to come have been looked at. */
@@ -53,6 +52,7 @@ final class KeysAhead {
     if (feedsATable.test(arrival.channel())) {
       return;
     }
+    var rows = new Rows();
     rows.load(arrival.batch().records());
     for (int row = 0; keys.hasRoom() && row < rows.count(); row++) {
       rows.moveTo(row);

@@ -38,6 +38,10 @@ import org.jspecify.annotations.Nullable;
 final class Shipper {
   private static final int ALL_EDGES_BYTES = 512 << 10;
   private static final int BATCH_BYTES = 32 << 10;
+
+  /** Any credit lets a batch go, so large records could otherwise wait on every channel at once. */
+  private static final int MOST_OVERDRAFT_BYTES = 2 << 20;
+
   private static final long LINGER_NANOS_A_CHANNEL = 250_000;
 
   /** Hurrying gains nothing while a task still has input, or its node has no core to spare. */
@@ -162,6 +166,14 @@ final class Shipper {
       records = Bytes.EMPTY;
     }
     edge.outlet.send(Batch.copyOf(records, watermark, barrier));
+    boolean large = records.length() > 2 * BATCH_BYTES;
+    while (large && barrier == null && overdraft() > MOST_OVERDRAFT_BYTES) {
+      runner.park(Long.MAX_VALUE);
+    }
+  }
+
+  private long overdraft() {
+    return edges.stream().mapToLong(edge -> edge.outlet.overdraft()).sum();
   }
 
   private long idleness() {
@@ -187,7 +199,7 @@ final class Shipper {
     }
     try {
       sink.stager.append(outbox.buffer(sink.route), outbox.outputs(sink.route));
-      outbox.buffer(sink.route).clear();
+      outbox.buffer(sink.route).release();
     } catch (InterruptedException e) {
       throw new Stopped();
     }

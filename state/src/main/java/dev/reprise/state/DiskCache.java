@@ -31,6 +31,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -78,6 +79,7 @@ final class DiskCache {
   private final long limit;
   private final String thisProcess = UUID.randomUUID().toString();
   private final ExecutorService downloads;
+  private final CacheWrites writes = new CacheWrites();
   private final Thread sweeper = Threads.shared("state-sweep").newThread(this::keepSweeping);
   private final Map<String, CachedRun> runs = new HashMap<>();
   private ArrayDeque<Ranked> coldest = new ArrayDeque<>();
@@ -437,11 +439,14 @@ final class DiskCache {
       }
     }
 
-    /** Caches an object that was just made. Only a {@code hot} one evicts runs that are in use. */
-    void put(ByteBuffer[] content, boolean hot) {
-      if (reserve(run, hot ? Double.MAX_VALUE : 0)) {
-        fill(run, file -> writeAll(file, content));
-      }
+    /**
+     * Caches an object that was just made. Only a {@code hot} one evicts runs that are in use. The
+     * content is in use until the result completes.
+     */
+    CompletableFuture<?> put(ByteBuffer[] content, boolean hot) {
+      return !writes.isBehind() && reserve(run, hot ? Double.MAX_VALUE : 0)
+          ? writes.run(() -> fill(run, file -> writeAll(file, content)))
+          : CompletableFuture.completedFuture(run);
     }
 
     private static void writeAll(FileChannel file, ByteBuffer... content) throws IOException {

@@ -204,6 +204,7 @@ final class LayerStack {
     private List<Layer> held;
 
     private int installedRuns;
+    private long copyBytes;
 
     Compaction(Layers inputs, boolean full) {
       this.inputs = inputs;
@@ -218,6 +219,7 @@ final class LayerStack {
       engine.memory.shared().charge(inputs.bufferBytes(room));
       boolean ended = false;
       try {
+        copyBytes = inputs.copyBytes();
         if (isWorthIt()) {
           merge(inputs.cells(spec.range(), !full, room));
         }
@@ -238,7 +240,10 @@ final class LayerStack {
       if (!full) {
         return true;
       }
-      long live = policy.wantsSample(held) ? inputs.liveBytes(spec.range()) : 0;
+      long live;
+      try (var _ = engine.sorting.reserve(copyBytes)) {
+        live = policy.wantsSample(held) ? inputs.liveBytes(spec.range()) : 0;
+      }
       synchronized (LayerStack.this) {
         policy.setLiveBytes(live);
         if (live > 0 && policy.choose(held, held.size(), order.asOfMillis()) < held.size()) {
@@ -250,7 +255,10 @@ final class LayerStack {
     }
 
     private void merge(CellCursor cells) throws IOException {
-      var writer = new LayerWriter(engine, spec, open, cells, order);
+      LayerWriter writer;
+      try (var _ = engine.sorting.reserve(copyBytes)) {
+        writer = new LayerWriter(engine, spec, open, cells, order);
+      }
       try {
         while (writer.awaitNext()) {
           if (writer.count() - installedRuns == RUNS_A_SLICE) {
@@ -272,11 +280,13 @@ final class LayerStack {
     }
 
     private void writeRun(LayerWriter writer) throws IOException {
-      engine.compactionTurns.acquireUninterruptibly();
-      try {
-        writer.writeRun();
-      } finally {
-        engine.compactionTurns.release();
+      try (var _ = engine.sorting.reserve(copyBytes)) {
+        engine.compactionTurns.acquireUninterruptibly();
+        try {
+          writer.writeRun();
+        } finally {
+          engine.compactionTurns.release();
+        }
       }
     }
 

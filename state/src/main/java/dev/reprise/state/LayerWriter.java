@@ -56,6 +56,7 @@ final class LayerWriter {
     }
     var buffer = new PageBuffer(engine.memory.shared());
     CompletableFuture<?> upload = CompletableFuture.completedFuture(buffer);
+    CompletableFuture<?> cached = upload;
     try {
       var writer = new RunWriter(buffer, spec.keyGroups(), order.filterBits, order.copies);
       fill(writer);
@@ -74,16 +75,20 @@ final class LayerWriter {
       nextHash = lastHash + 1;
       upload = spec.uploads().put(order.priority, object, content);
       DiskCache.Handle handle = engine.disk.open(object);
-      handle.put(buffer.content(), order.priority == Priority.CHECKPOINT);
+      cached = handle.put(buffer.content(), order.priority == Priority.CHECKPOINT);
       runs.add(open.add(run, handle, false));
     } finally {
-      uploads.add(upload.whenComplete((_, _) -> buffer.release()));
+      CompletableFuture<?> copy = cached;
+      uploads.add(
+          upload.whenComplete((_, _) -> {
+            var _ = copy.whenComplete((_, _) -> buffer.release());
+          }));
     }
   }
 
   private void fill(RunWriter writer) throws IOException {
     do {
-      writer.add(cells);
+      writer.add(cells.whole());
       more = cells.next();
     } while (more && (writer.bytes() < engine.runBytes || cells.hash == writer.lastHash()));
     writer.finish();

@@ -108,7 +108,7 @@ public final class SnapshotReader implements Iterable<Cell> {
       private void readNeighbours() throws IOException {
         var stored = new ArrayList<StoredCell>();
         for (HashRange near = PartKeys.range(cursor.hash); more && near.contains(cursor.hash); ) {
-          stored.add(cursor.copy());
+          stored.add(cursor.whole().copy());
           more = cursor.next();
         }
         Cell.join(stored).forEach(cell -> ready.add(upgrade.apply(cell)));

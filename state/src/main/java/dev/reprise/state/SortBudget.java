@@ -3,7 +3,10 @@ package dev.reprise.state;
 import dev.reprise.state.memory.MemoryBudget;
 import java.util.concurrent.Semaphore;
 
-/** Bounds the heap that a node's flushes sort in, and counts it as state's memory. */
+/**
+ * Bounds the heap that a node's flushes sort in, and that they and merges copy large values in, and
+ * counts it as state's memory.
+ */
 final class SortBudget {
   /** Room that a flush holds. */
   interface Room extends AutoCloseable {
@@ -24,7 +27,9 @@ final class SortBudget {
   /** Waits for room. A sort that needs more than all of it runs alone. */
   Room reserve(long bytes) {
     int kib = (int) Math.min(bytes >> 10, limitKib);
-    freeKib.acquireUninterruptibly(kib);
+    if (kib > 0) {
+      freeKib.acquireUninterruptibly(kib);
+    }
     account.charge(bytes);
     return () -> {
       account.charge(-bytes);

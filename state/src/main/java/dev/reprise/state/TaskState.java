@@ -252,6 +252,8 @@ final class TaskState implements KeyedState {
   }
 
   private long firstQueued(long upTo, ByteWriter out) {
+    long queuedWake = NO_WAKE;
+    long queuedHash = 0;
     for (long time; (time = wheel.first(upTo)) <= upTo; ) {
       long itsHash = wheel.firstHash();
       int found = table.firstToWake(itsHash);
@@ -262,8 +264,11 @@ final class TaskState implements KeyedState {
         return wake;
       }
       wheel.removeFirst();
-      if (wake != NO_WAKE) {
+      // Keys of one hash share their timers, which would otherwise all follow the first to wake.
+      if (wake != NO_WAKE && (wake != queuedWake || itsHash != queuedHash)) {
         wheel.add(wake, itsHash);
+        queuedWake = wake;
+        queuedHash = itsHash;
       }
     }
     return NO_WAKE;

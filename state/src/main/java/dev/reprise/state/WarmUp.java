@@ -93,7 +93,7 @@ final class WarmUp {
           var cells = new ArrayList<StoredCell>();
           try {
             for (long bytes = 0; bytes < CHUNK_BYTES && cursor.next(); ) {
-              cells.add(cursor.copy());
+              cells.add(cursor.whole().copy());
               bytes += 64 + cursor.length();
             }
           } catch (IOException e) {

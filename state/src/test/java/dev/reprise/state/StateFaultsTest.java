@@ -16,7 +16,9 @@ import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Run;
+import dev.reprise.store.manifest.RunNames;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -148,6 +150,43 @@ class StateFaultsTest {
       await(() -> engine.memoryBytes() == 0);
       assertThat(cached().stream().mapToLong(file -> file.toFile().length()).sum())
           .isLessThanOrEqualTo(3 * MIB);
+    }
+  }
+
+  /** A pipe that nobody reads stands for the run's file on a disk that has all but stopped. */
+  @Test
+  @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aSnapshotDoesNotWaitForItsCopyInTheCache() throws Exception {
+    String name = RunNames.unique("run");
+    var spec =
+        new StateSpec(
+            StateRig.KEY_GROUPS,
+            0,
+            StateRig.KEY_GROUPS - 1,
+            List.of(),
+            StateRig.uploadsTo(objects),
+            _ -> name);
+    try (var engine = new StateEngine(objects, cache, 16 * MIB, MIB);
+        var state = engine.open(spec)) {
+      fill(state, 10);
+      state.snapshot(1).join();
+      await(() -> cache.toFile().list().length > 0);
+    }
+    Path slow = Files.createDirectory(cache.resolve("slow"));
+    Path file =
+        slow.resolve(
+            cached().stream().filter(Files::isRegularFile).findAny().orElseThrow().getFileName());
+
+    try (var engine = new StateEngine(objects, slow, 16 * MIB, MIB);
+        var state = engine.open(spec)) {
+      assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor()).isZero();
+      fill(state, 10);
+      assertThat(state.snapshot(1).join()).hasSize(1);
+
+      try (var pipe = Files.newInputStream(file)) {
+        assertThat(pipe.transferTo(OutputStream.nullOutputStream()))
+            .isEqualTo(objects.read(name).length);
+      }
     }
   }
 

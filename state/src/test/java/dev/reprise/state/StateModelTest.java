@@ -64,7 +64,7 @@ class StateModelTest {
   }
 
   /** The hash multiplies by zero when these eight bytes equal one of its constants. */
-  private static byte[] collidingKey(int number) {
+  static byte[] collidingKey(int number) {
     var key = new byte[16];
     LittleEndian.putInt(key, 0, 0xe7037ed1);
     LittleEndian.putInt(key, 8, 0xa0b428db);
@@ -176,7 +176,7 @@ class StateModelTest {
     byte[] key() {
       int number = random.nextInt(1 + random.nextInt(keys));
       return switch (number % 97) {
-        case 0 -> collidingKey(number % 5);
+        case 0 -> collidingKey(number % 41);
         case 1 -> new byte[number % 3 == 1 ? 0 : number % 300];
         case 2 -> ("a long key, longer than two words " + number).getBytes(UTF_8);
         default -> ("k" + number * 7919L).getBytes(UTF_8);

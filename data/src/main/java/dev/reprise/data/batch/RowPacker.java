@@ -49,6 +49,8 @@ public final class RowPacker {
   /** Each column tries every form once in so many batches, and keeps to the best in between. */
   private static final int TRIAL_PERIOD = 64;
 
+  private static final byte[] NO_PIECES = {};
+
   private final ByteWriter out = new ByteWriter(0);
   private final ByteWriter gathered = new ByteWriter(0);
   private final ByteWriter distinct = new ByteWriter(0);
@@ -56,7 +58,7 @@ public final class RowPacker {
   private final byte[] forms = new byte[RowLayout.MAX_COLUMNS];
   private final int[] twins = new int[RowLayout.MAX_COLUMNS];
   private int[] slots = {};
-  private byte[] pieces = {};
+  private byte[] pieces = NO_PIECES;
   private int untilTrial;
 
   /** The least and the greatest of the numbers that were last written. */
@@ -96,7 +98,10 @@ public final class RowPacker {
       }
     }
     rows.clear();
-    return Bytes.of(out);
+    pieces = NO_PIECES;
+    Bytes batch = Bytes.of(out);
+    out.release();
+    return batch;
   }
 
   /** An earlier column that is the same in every row, or -1. */

@@ -25,6 +25,9 @@ public final class RowWriter extends Rows {
   /** Where the pieces of the last whole row end. */
   private int piecesEnd;
 
+  /** A task has many routes, so each keeps room for little more than a full batch. */
+  private long keptBytes = ByteWriter.ORDINARY_BYTES;
+
   private int pieceStart;
 
   /** Kept here too, because a load from the new row would wait for its cache line. */
@@ -91,6 +94,7 @@ public final class RowWriter extends Rows {
     count++;
     at += stride;
     piecesEnd = pieces.size();
+    keptBytes = Math.min(fullBytes, ByteWriter.ORDINARY_BYTES) * 3 / 2;
     reserve(at + stride);
     if (at + stride >= fetched) {
       fetchAhead();
@@ -126,7 +130,7 @@ public final class RowWriter extends Rows {
   }
 
   void clear() {
-    pieces.clear();
+    pieces.release(keptBytes);
     piecesEnd = 0;
     count = 0;
     at = 0;

@@ -69,7 +69,8 @@ public sealed class Rows permits RowWriter {
 
   /** Takes the records of a batch, which is packed or canonical. */
   public final void load(Bytes batch) {
-    pieces.clear();
+    pieces.release();
+    joined.release();
     if (RowUnpacker.isPacked(batch)) {
       new RowUnpacker(batch, this).unpack();
     } else {
@@ -179,7 +180,7 @@ public sealed class Rows permits RowWriter {
     if (isWhole()) {
       return piece(VALUE);
     }
-    joined.clear();
+    joined.release();
     appendValue(joined);
     return reader.reset(joined.reserve(ByteReader.LOOK_AHEAD), 0, joined.size());
   }

@@ -4,11 +4,18 @@ import java.util.Arrays;
 
 /** A growing array that is written at its end. A write may overwrite bytes beyond the new end. */
 public final class ByteWriter {
+  /**
+   * What a task's buffer may keep between uses. One large record must not cost its size for ever.
+   */
+  public static final int ORDINARY_BYTES = 256 << 10;
+
+  private static final int FIRST_BYTES = 64;
+
   private byte[] array;
   private int size;
 
   public ByteWriter() {
-    this(64);
+    this(FIRST_BYTES);
   }
 
   public ByteWriter(int capacity) {
@@ -30,6 +37,19 @@ public final class ByteWriter {
   }
 
   public void clear() {
+    size = 0;
+  }
+
+  /** Clears, and gives up the array if it held more than {@link #ORDINARY_BYTES}. */
+  public void release() {
+    release(ORDINARY_BYTES);
+  }
+
+  /** Clears, and gives up the array if it held more than {@code mostBytes}. */
+  public void release(long mostBytes) {
+    if (size > mostBytes) {
+      array = new byte[FIRST_BYTES];
+    }
     size = 0;
   }
 

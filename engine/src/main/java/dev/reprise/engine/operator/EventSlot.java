@@ -225,6 +225,9 @@ public final class EventSlot {
     }
     outbox.endEvent();
     commit();
+    if (stored.limit() > ByteWriter.ORDINARY_BYTES) {
+      stored.reset(keyBytes, 0, 0);
+    }
   }
 
   private void trace(TraceWriter trace, long event) {
@@ -274,6 +277,7 @@ public final class EventSlot {
     if (wake != storedWake) {
       state.wake(wake);
     }
+    written.release();
   }
 
   /** The key's state before this event. */

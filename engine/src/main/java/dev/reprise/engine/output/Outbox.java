@@ -75,7 +75,7 @@ public final class Outbox {
       return edge.packer.pack(edge.rows);
     }
     Bytes records = Bytes.of(buffer(route));
-    buffers[route].clear();
+    buffers[route].release(2L * fullBytes);
     return records;
   }
 

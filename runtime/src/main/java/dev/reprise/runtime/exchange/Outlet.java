@@ -52,6 +52,11 @@ public final class Outlet {
     peer.deliver(consumer, channel, batch);
   }
 
+  /** What is in flight beyond the channel's credit. */
+  public int overdraft() {
+    return Math.max(0, -(credit.get() + earned.bytes()));
+  }
+
   /** Says that the producer has input, unless the consumer knows. */
   public void sayAwake() {
     if (!spoken || sentIdleness != Idleness.AWAKE) {

@@ -7,6 +7,7 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.state.memory.Page.Phase;
 import dev.reprise.state.run.HashRange;
 import dev.reprise.state.run.StoredCell;
+import java.lang.foreign.Arena;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
@@ -30,7 +31,11 @@ public final class CellTable {
   /** So few entries are soon back in the processor's cache, though other tasks ran in between. */
   private static final int CACHED_ENTRIES = 128;
 
+  /** The place of a key that may be in the overflow. It matches no key, and denies none. */
+  private static final long UNKNOWN = MemoryEntry.nobody(Arena.global().allocate(64, 8).address());
+
   private final SlotIndex index;
+  private final Overflow overflow = new Overflow();
   private final EntryLog log;
   private final ArrayDeque<Page> sparse = new ArrayDeque<>();
   private byte[] scratch = new byte[64];
@@ -50,7 +55,7 @@ public final class CellTable {
   }
 
   public int entries() {
-    return index.size();
+    return index.size() + overflow.size();
   }
 
   public long dirtyBytes() {
@@ -102,7 +107,30 @@ public final class CellTable {
   }
 
   private long placeOf(long hash) {
-    return log.locate(index.first((int) hash));
+    int first = index.first((int) hash);
+    return first == NONE && overflow.size() > 0 && overflow.firstToWake(hash) != NONE
+        ? UNKNOWN
+        : log.locate(first);
+  }
+
+  private void enter(long hash, int reference) {
+    if (!index.add((int) hash, reference)) {
+      overflow.add(log.address(reference), reference);
+    }
+  }
+
+  private void replace(long entry, int reference, int replacement) {
+    if (overflow.remove(entry)) {
+      overflow.add(log.address(replacement), replacement);
+    } else {
+      index.replace((int) MemoryEntry.hash(entry), reference, replacement);
+    }
+  }
+
+  private void drop(long entry, int reference) {
+    if (!overflow.remove(entry)) {
+      index.remove((int) MemoryEntry.hash(entry), reference);
+    }
   }
 
   public int find(byte[] key, int offset, int length, long hash) {
@@ -118,12 +146,14 @@ public final class CellTable {
         }
       }
     }
-    return NONE;
+    return overflow.size() == 0
+        ? NONE
+        : overflow.find(hash, Arrays.copyOfRange(key, offset, offset + length));
   }
 
   /** Of the entries with this hash, the first to wake, or the lowest key among those. */
   public int firstToWake(long hash) {
-    int first = NONE;
+    int first = overflow.size() == 0 ? NONE : overflow.firstToWake(hash);
     long slot;
     for (int at = index.home((int) hash); (slot = index.get(at)) != 0; at = index.next(at)) {
       if (SlotIndex.tag(slot) == (int) hash
@@ -146,7 +176,8 @@ public final class CellTable {
 
   /** Gives the key of an entry whose timer is about to fire, and notes where that entry is. */
   public void takeDue(int reference, ByteWriter out) {
-    prefetched.due = log.locate(reference);
+    // An entry of the overflow must not have its wake time changed in place.
+    prefetched.due = overflow.size() == 0 ? log.locate(reference) : EntryLog.NOWHERE;
     MemoryEntry.appendKey(log.address(reference), out);
   }
 
@@ -170,11 +201,14 @@ public final class CellTable {
     if (length < 0) {
       return false;
     }
-    if (length + 32 > scratch.length) {
-      scratch = new byte[length + 32 + length / 4];
+    byte[] into = scratch;
+    if (length > ByteWriter.ORDINARY_BYTES) {
+      into = new byte[length + 32];
+    } else if (length + 32 > into.length) {
+      scratch = into = new byte[length + 32 + length / 4];
     }
-    MemoryEntry.readValue(entry, layout, scratch);
-    value.reset(scratch, 0, length);
+    MemoryEntry.readValue(entry, layout, into);
+    value.reset(into, 0, length);
     return true;
   }
 
@@ -202,7 +236,7 @@ public final class CellTable {
         bytes,
         offset + keyLength,
         Math.max(valueLength, 0));
-    index.add((int) hash, reference);
+    enter(hash, reference);
     return reference;
   }
 
@@ -215,7 +249,7 @@ public final class CellTable {
     int reference =
         append(hash, length, -1, valueBytes, NO_WAKE, fresh ? MemoryEntry.FRESH : 0, true);
     Native.writeWords(log.address(reference) + MemoryEntry.HEADER_BYTES, key, offset, length);
-    index.add((int) hash, reference);
+    enter(hash, reference);
     return reference;
   }
 
@@ -225,7 +259,7 @@ public final class CellTable {
     long entry = log.address(reference);
     Native.writeWords(entry + MemoryEntry.HEADER_BYTES, key, offset, length);
     Native.writeWords(entry + MemoryEntry.valueOffset(length), value.array(), 0, value.size());
-    index.add((int) hash, reference);
+    enter(hash, reference);
     return reference;
   }
 
@@ -272,7 +306,12 @@ public final class CellTable {
           copyToTail(
               reference, MemoryEntry.valueLength(MemoryEntry.layout(log.address(reference))), 0);
     }
-    MemoryEntry.wake(log.address(current), time);
+    long entry = log.address(current);
+    boolean overflowed = overflow.remove(entry);
+    MemoryEntry.wake(entry, time);
+    if (overflowed) {
+      overflow.add(entry, current);
+    }
     return current;
   }
 
@@ -292,7 +331,7 @@ public final class CellTable {
         MemoryEntry.valueOffset(keyLength) - MemoryEntry.HEADER_BYTES + Math.max(valueLength, 0);
     Native.copyWords(
         old + MemoryEntry.HEADER_BYTES, log.address(copy) + MemoryEntry.HEADER_BYTES, bytes);
-    index.replace((int) hash, reference, copy);
+    replace(old, reference, copy);
     kill(reference, old, layout);
     return copy;
   }
@@ -317,7 +356,7 @@ public final class CellTable {
       return reference;
     }
     if (complete && MemoryEntry.has(layout, MemoryEntry.FRESH)) {
-      index.remove((int) MemoryEntry.hash(entry), reference);
+      drop(entry, reference);
       kill(reference, entry, layout);
       return NONE;
     }
@@ -392,7 +431,7 @@ public final class CellTable {
           if (empty ? keepEmpty : keep) {
             move(page, offset, MemoryEntry.size(layout), empty);
           } else {
-            index.remove((int) MemoryEntry.hash(entry), page.reference(offset));
+            drop(entry, page.reference(offset));
           }
         }
         offset += MemoryEntry.size(layout);
@@ -418,7 +457,7 @@ public final class CellTable {
   private void move(Page page, int offset, int size, boolean empty) {
     int moved = log.append(size, page.phase == Phase.DIRTY);
     Native.copyWords(page.address + offset, log.address(moved), size);
-    index.replace((int) MemoryEntry.hash(page.address + offset), page.reference(offset), moved);
+    replace(page.address + offset, page.reference(offset), moved);
     log.page(moved).emptyBytes += empty ? size : 0;
   }
 

@@ -3,6 +3,7 @@ package dev.reprise.state.memory;
 import dev.reprise.data.host.Background;
 import dev.reprise.state.run.CellCursor;
 import dev.reprise.state.run.RadixSort;
+import dev.reprise.state.run.RunWriter;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -26,10 +27,12 @@ public final class Generation {
   }
 
   /**
-   * The heap that {@link #sorted} takes: two arrays of a word an entry, each a quarter too long.
+   * The heap that {@link #sorted} takes: two arrays of a word an entry, each a quarter too long,
+   * and copies of the largest value as it is written.
    */
   public long sortBytes() {
-    return 20 * entries();
+    return 20 * entries()
+        + RunWriter.heapFor(pages.stream().mapToLong(page -> page.size).max().orElse(0));
   }
 
   private long entries() {

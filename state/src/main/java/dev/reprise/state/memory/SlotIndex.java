@@ -13,6 +13,12 @@ final class SlotIndex {
   private static final int PAGE_SHIFT = 13;
   private static final int PAGE_SLOTS = 1 << PAGE_SHIFT;
 
+  /** Hashes that are spread evenly never come near this. */
+  private static final int MOST_PROBES = 512;
+
+  /** A slot with the same tag has its entry read and compared. */
+  private static final int PROBES_FOR_AN_ENTRY = 64;
+
   /** Stands in for the pages of an index that has never held anything. */
   private static final long[] NO_PAGES = {Arena.global().allocate(8, 8).address()};
 
@@ -84,12 +90,22 @@ final class SlotIndex {
     return (long) tag << 32 | (reference & 0xFFFFFFFFL);
   }
 
-  void add(int tag, int reference) {
+  /** Returns false, and adds nothing, if finding the entry would take long. */
+  boolean add(int tag, int reference) {
     if (size >= (mask >>> 3) * 5) {
       resize(Math.max(PAGE_SLOTS, (mask + 1) * 2));
     }
-    Native.putLong(address(find(tag, 0)), slot(tag, reference));
+    int at = home(tag);
+    int probes = 0;
+    for (long slot; (slot = get(at)) != 0; at = next(at)) {
+      probes += tag(slot) == tag ? PROBES_FOR_AN_ENTRY : 1;
+      if (probes >= MOST_PROBES) {
+        return false;
+      }
+    }
+    Native.putLong(address(at), slot(tag, reference));
     size++;
+    return true;
   }
 
   void replace(int tag, int reference, int replacement) {

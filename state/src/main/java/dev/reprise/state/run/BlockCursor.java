@@ -4,19 +4,32 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.record.Keys;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The cells of one verified block. */
 final class BlockCursor extends CellCursor {
   private final ByteReader in = new ByteReader(bytes);
 
+  private int blockStart;
+
+  /** Where the cells of a long block start, once a key has been sought in it. */
+  private int @Nullable [] starts;
+
   BlockCursor reset(byte[] array, int from, int blockBytes) {
     bytes = array;
+    blockStart = from;
+    starts = null;
     in.reset(array, from, from + blockBytes - RunFormat.CHECK_BYTES);
     return this;
   }
 
   /** Moves to a key's cell, if the block has one. */
   boolean seek(long wanted, byte[] key, int keyOffset, int length) {
+    in.position(blockStart);
+    if (in.remaining() > RunWriter.PARTITION_BYTES) {
+      return search(wanted, key, keyOffset, length);
+    }
     // Passes over small cells without decoding them.
     int at = in.position();
     while (at + 10 <= in.limit()
@@ -33,6 +46,35 @@ final class BlockCursor extends CellCursor {
       }
     }
     return false;
+  }
+
+  /** The cells of one hash share a block, however many they are. */
+  private boolean search(long wanted, byte[] key, int keyOffset, int length) {
+    if (starts == null) {
+      IntStream.Builder all = IntStream.builder();
+      for (int at = blockStart; next(); at = in.position()) {
+        all.add(at);
+      }
+      starts = all.build().toArray();
+    }
+    for (int low = 0, high = starts.length - 1; low <= high; ) {
+      int middle = (low + high) >>> 1;
+      in.position(starts[middle]);
+      next();
+      int order = compareTo(wanted, key, keyOffset, length);
+      if (order == 0) {
+        return true;
+      } else if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return false;
+  }
+
+  boolean isAtLast() {
+    return in.remaining() == 0;
   }
 
   @Override

@@ -2,10 +2,12 @@ package dev.reprise.state.run;
 
 import java.io.IOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cells in order of unsigned hash and then unsigned key. The fields hold the current cell until the
- * next move. Its key is at {@link #offset} of {@link #bytes}, and its value follows directly.
+ * next move. Its key is at {@link #offset} of {@link #bytes}, and its value follows directly once
+ * the cell is {@link #whole}.
  */
 public abstract class CellCursor {
   public long hash;
@@ -16,6 +18,19 @@ public abstract class CellCursor {
 
   /** -1 if there is no value. */
   public int valueLength;
+
+  /** Reads a cell again. */
+  interface Source {
+    CellCursor read() throws IOException;
+  }
+
+  /** Where the cell is to be had, if its value is so large that only its key is in the array. */
+  @Nullable Source elsewhere;
+
+  /** The current cell with its value, which a cursor over runs may have left in its run. */
+  public final CellCursor whole() throws IOException {
+    return elsewhere == null ? this : elsewhere.read();
+  }
 
   /** Moves to the next cell, if there is one. */
   public abstract boolean next() throws IOException;
@@ -39,6 +54,7 @@ public abstract class CellCursor {
 
   public final void pointAt(CellCursor other) {
     hash = other.hash;
+    elsewhere = other.elsewhere;
     wake = other.wake;
     bytes = other.bytes;
     offset = other.offset;
@@ -46,6 +62,7 @@ public abstract class CellCursor {
     valueLength = other.valueLength;
   }
 
+  /** Copies a cell that is {@link #whole}. */
   public final StoredCell copy() {
     byte[] copied = Arrays.copyOfRange(bytes, offset, offset + length());
     return new StoredCell(hash, copied, keyLength, valueLength, wake);

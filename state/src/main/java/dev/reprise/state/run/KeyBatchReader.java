@@ -19,7 +19,15 @@ public final class KeyBatchReader {
   /** Copying this many unwanted bytes costs less than another read. */
   private static final int MAX_GAP_BYTES = 6 * 1024;
 
+  /** Every task of a node may be reading a batch's cells onto the heap at once. */
+  private static final long MOST_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 256, 1 << 20, 16 << 20);
+
+  /** Stands for the cell of a key that was left out. */
+  private static final StoredCell UNREAD = new StoredCell(0, new byte[0], 0, -1, 0);
+
   private final Reads reads;
+  private long bytesRead;
   private int count;
 
   // What is known of each key.
@@ -114,9 +122,13 @@ public final class KeyBatchReader {
     void take(byte[] key, int offset, int length, long hash, @Nullable StoredCell cell);
   }
 
+  /** Gives the keys that were settled. A key that was added alone always is. */
+  @SuppressWarnings("ReferenceEquality")
   public void forEach(Result result) {
     for (int k = 0; k < count; k++) {
-      result.take(keys[k], offsets[k], lengths[k], hashes[k], found(k));
+      if (found[k] != UNREAD) {
+        result.take(keys[k], offsets[k], lengths[k], hashes[k], found(k));
+      }
     }
   }
 
@@ -125,7 +137,9 @@ public final class KeyBatchReader {
     return cell == null || cell.isEmpty() ? null : cell;
   }
 
+  /** Leaves out the keys whose blocks would take it beyond a few megabytes. */
   public void run(Layers layers) throws IOException {
+    bytesRead = 0;
     List<Layer> list = layers.list();
     for (int k = 0; k < count; k++) {
       pending[k] = k;
@@ -137,6 +151,8 @@ public final class KeyBatchReader {
         int size = locate(list.get(depth), select(unsettled, depth));
         passes = filter(size, passes);
       }
+      findBlocks(passes);
+      passes = keepAffordable(passes);
       readBlocks(passes);
       unsettled = 0;
       for (int i = 0; i < passes; i++) {
@@ -259,7 +275,7 @@ public final class KeyBatchReader {
     return passes;
   }
 
-  private void readBlocks(int passes) throws IOException {
+  private void findBlocks(int passes) {
     for (int i = 0; i < passes; i++) {
       int k = passed[i];
       blocks[k] =
@@ -274,6 +290,29 @@ public final class KeyBatchReader {
       int k = passed[i];
       blocks[k] = PartitionIndex.blockOf(indexes[k], hashes[k], blocks[k]);
     }
+  }
+
+  private int keepAffordable(int passes) {
+    int kept = 0;
+    for (int i = 0; i < passes; i++) {
+      int k = passed[i];
+      boolean shared = kept > 0 && sameBlock(k, passed[kept - 1]);
+      int bytes = shared ? 0 : distance(k, 0) - distance(k, 1);
+      if (shared || count == 1 || bytesRead == 0 || bytesRead + bytes <= MOST_BYTES) {
+        bytesRead += bytes;
+        passed[kept++] = k;
+      } else {
+        found[k] = UNREAD;
+      }
+    }
+    return kept;
+  }
+
+  private boolean sameBlock(int k, int other) {
+    return samePartition(k, other) && blocks[k] == blocks[other];
+  }
+
+  private void readBlocks(int passes) throws IOException {
     int readCount = 0;
     for (int i = 0; i < passes; i++) {
       if (i == 0 || !follows(passed[i], passed[i - 1])) {
@@ -305,7 +344,7 @@ public final class KeyBatchReader {
     long start = run.directory.indexStart(partitions[first]) - distance;
     run.source.read(
         start,
-        scratch.reserve(length),
+        length > ByteWriter.ORDINARY_BYTES ? new byte[length] : scratch.reserve(length),
         length,
         bytes -> {
           var cells = new BlockCursor();
@@ -315,8 +354,8 @@ public final class KeyBatchReader {
             int blockBytes = distance(k, 0) - distance(k, 1);
             if (i == from || blocks[k] != blocks[passed[i - 1]]) {
               RunFormat.verify(bytes, at, blockBytes, start + at);
+              cells.reset(bytes, at, blockBytes);
             }
-            cells.reset(bytes, at, blockBytes);
             found[k] = cells.seek(hashes[k], keys[k], offsets[k], lengths[k]) ? cells.copy() : null;
           }
           return bytes;

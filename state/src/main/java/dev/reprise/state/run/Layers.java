@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 
 /** State as runs hold it: layers, newest first, of which the first to have a key decides. */
 public record Layers(List<Layer> list) {
-  private static final int MAX_READ_BYTES = 512 * 1024;
+  static final int MAX_READ_BYTES = 512 * 1024;
 
   private static final int SAMPLE_BYTES = 2 << 20;
 
@@ -100,7 +100,7 @@ public record Layers(List<Layer> list) {
       }
     }
     for (var cells = new Layers(holding).cells(PartKeys.range(ownerHash), false); cells.next(); ) {
-      StoredCell cell = cells.copy();
+      StoredCell cell = cells.whole().copy();
       if (PartKeys.isPart(cell) && !more.test(cell)) {
         return;
       }
@@ -121,6 +121,17 @@ public record Layers(List<Layer> list) {
   /** About how much such a cursor holds, which is at least a partition of each layer. */
   public long bufferBytes(long room) {
     return list.stream().mapToLong(layer -> Math.min(layer.bytes(), readBytes(room))).sum();
+  }
+
+  /**
+   * What copying their largest cell to a new run takes of the heap for a moment, if that is much.
+   */
+  public long copyBytes() throws IOException {
+    long largest = 0;
+    for (RunReader run : runs()) {
+      largest = Math.max(largest, run.largestPartition());
+    }
+    return RunWriter.heapFor(largest);
   }
 
   private int readBytes(long room) {

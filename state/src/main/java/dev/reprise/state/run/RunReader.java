@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The part of one run that a snapshot uses, read lazily and by ranges. Thread-safe. */
@@ -117,10 +118,33 @@ public final class RunReader {
     return new Cells(open(), range.intersect(wanted), maxReadBytes);
   }
 
+  /** The bytes of the largest partition, which holds the largest cell. */
+  long largestPartition() throws IOException {
+    RunDirectory directory = open().directory;
+    return IntStream.range(0, directory.partitions())
+        .mapToLong(partition -> directory.end(partition) - directory.start(partition))
+        .max()
+        .orElse(0);
+  }
+
+  private CellCursor lastCellOfBlock(long start, int length) throws IOException {
+    return source.read(
+        start,
+        length,
+        bytes -> {
+          RunFormat.verify(bytes, 0, length, start);
+          var cells = new BlockCursor().reset(bytes, 0, length);
+          while (!cells.isAtLast()) {
+            cells.next();
+          }
+          return cells;
+        });
+  }
+
   private final class Cells extends CellCursor {
     private final RunDirectory directory;
     private final HashRange wanted;
-    private final BlockCursor block = new BlockCursor();
+    private BlockCursor block = new BlockCursor();
     private final int lastPartition;
     private final int maxReadBytes;
     private int nextPartition;
@@ -129,6 +153,7 @@ public final class RunReader {
     /** The bytes last read, and the start and length of each cell block in them. */
     private byte[] buffer = new byte[0];
 
+    private long bufferStart;
     private List<int[]> blocks = List.of();
     private int nextBlock;
 
@@ -191,6 +216,7 @@ public final class RunReader {
 
     private List<int[]> verify(byte[] index, int first, int end, long indexStart, long readStart) {
       var found = new ArrayList<int[]>();
+      bufferStart = readStart;
       for (int i = first; i < end; i++) {
         long start = indexStart - PartitionIndex.distance(index, i);
         int length = PartitionIndex.distance(index, i) - PartitionIndex.distance(index, i + 1);
@@ -200,12 +226,28 @@ public final class RunReader {
       return found;
     }
 
+    /** A merge stands at a cell of every layer, and can't hold a large value of each. */
+    private void dropValue() {
+      int[] place = blocks.getLast();
+      long start = bufferStart + place[0];
+      elsewhere = () -> lastCellOfBlock(start, place[1]);
+      bytes = Arrays.copyOfRange(bytes, offset, offset + keyLength);
+      offset = 0;
+      buffer = new byte[0];
+      block = new BlockCursor();
+    }
+
     @Override
     public boolean next() throws IOException {
       while (true) {
         if (block.next()) {
           if (wanted.contains(block.hash)) {
             pointAt(block);
+            if (valueLength > Layers.MAX_READ_BYTES
+                && block.isAtLast()
+                && nextBlock == blocks.size()) {
+              dropValue();
+            }
             return true;
           }
         } else if (nextBlock < blocks.size()) {

@@ -91,6 +91,11 @@ public final class RunWriter {
     this.keyGroups = keyGroups;
   }
 
+  /** What is on the heap while a large cell is read and added. Small ones count as nothing. */
+  public static long heapFor(long cellBytes) {
+    return cellBytes > Layers.MAX_READ_BYTES ? 4 * cellBytes : 0;
+  }
+
   /** About how long the run would be if it were finished now. */
   public long bytes() {
     return flushed + buffer.size() + timers.size() / 2;
