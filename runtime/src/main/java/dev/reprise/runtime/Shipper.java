@@ -1,5 +1,7 @@
 package dev.reprise.runtime;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.Mark;
 import dev.reprise.data.bytes.Bytes;
@@ -14,6 +16,7 @@ import dev.reprise.runtime.exchange.Idleness;
 import dev.reprise.runtime.exchange.Outlet;
 import dev.reprise.runtime.exchange.Peer;
 import dev.reprise.runtime.sink.AtLeastOnceSender;
+import dev.reprise.runtime.sink.Interleaving;
 import dev.reprise.runtime.sink.Stager;
 import dev.reprise.runtime.sink.TaskOutput;
 import dev.reprise.store.manifest.Layout;
@@ -65,7 +68,7 @@ final class Shipper {
 
   private record Edge(int route, int port, String consumer, Outlet outlet) implements Exit {}
 
-  private record Sink(int route, Stager stager, @Nullable AtLeastOnceSender sender)
+  private record Sink(int route, Plan.Port port, Stager stager, @Nullable AtLeastOnceSender sender)
       implements Exit {}
 
   Shipper(TaskRunner runner, Task task) throws IOException {
@@ -92,7 +95,7 @@ final class Shipper {
       int number = exits.size();
       if (consumer == null) {
         Plan.Port port = runner.self.operator().ports().get(route.port());
-        sinks.add(new Sink(number, output.stager(number, port), sender(port)));
+        sinks.add(new Sink(number, port, output.stager(number, port), sender(port)));
         exits.add(sinks.getLast());
       } else {
         int count = channels.computeIfAbsent(route.target(), _ -> plan.channels(consumer).size());
@@ -102,12 +105,30 @@ final class Shipper {
         exits.add(edges.getLast());
       }
     }
+    sinks.stream().collect(groupingBy(sink -> sink.port.target())).forEach(this::keepInOrder);
     this.lingerNanos = Math.clamp(edges.size() * LINGER_NANOS_A_CHANNEL, 1_000_000, 25_000_000);
     int edgeBytes = Math.clamp(room * allEdgesBytes() / (edges.size() + 1), 2 << 10, BATCH_BYTES);
     outbox.whenFull(edgeBytes, BATCH_BYTES, this::empty);
     if (task instanceof SourceTask source) {
       source.compareNewPartitionsWith(
           () -> Math.max(runner.lastWatermark(), consumersWatermark.get()));
+    }
+  }
+
+  /** Records that take one encoding to an output share a route, and others need this. */
+  private void keepInOrder(String target, List<Sink> ways) {
+    if (ways.stream().map(Sink::port).distinct().count() == 1) {
+      return;
+    }
+    for (Sink sink : ways) {
+      if (sink.sender == null) {
+        Interleaving order = output.interleaving(target);
+        outbox.afterEachLine(sink.route, () -> order.add(sink.route));
+      } else {
+        List<Sink> others = ways.stream().filter(it -> it.route != sink.route).toList();
+        outbox.afterEachLine(
+            sink.route, () -> others.stream().filter(this::isUrgent).forEach(this::stage));
+      }
     }
   }
 
@@ -132,6 +153,11 @@ final class Shipper {
       return null;
     }
     try {
+      for (Sink earlier : sinks) {
+        if (earlier.sender != null && earlier.port.target().equals(output)) {
+          return new AtLeastOnceSender(earlier.sender, port.encoding());
+        }
+      }
       return new AtLeastOnceSender(runner.owner.connectors().sink(output, url), port.encoding());
     } catch (IOException | RuntimeException e) {
       discard();

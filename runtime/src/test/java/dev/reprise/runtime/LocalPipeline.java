@@ -35,6 +35,8 @@ final class LocalPipeline implements AutoCloseable {
   List<TaskSnapshot> snapshots = List.of();
   long late;
   String input;
+  String output = "unused";
+  Plan plan;
   final Map<String, String> otherInputs = new HashMap<>();
   Interlude oncePlanned = () -> {};
   Interlude onceInjected = () -> {};
@@ -68,10 +70,10 @@ final class LocalPipeline implements AutoCloseable {
     Dataflow.of(definition, Map.of()).plan(1, Map.of()).operators().stream()
         .flatMap(operator -> operator.ports().stream())
         .filter(Plan.Port::sink)
-        .forEach(port -> outputs.put(port.target(), "unused"));
+        .forEach(port -> outputs.put(port.target(), output));
     Map<String, String> inputs = new HashMap<>(otherInputs);
     inputs.put("in", input);
-    Plan plan = Planner.plan(() -> definition, Map.of(), inputs, outputs, parallelism);
+    plan = Planner.plan(() -> definition, Map.of(), inputs, outputs, parallelism);
     oncePlanned.run();
     var code = new StoredObject("none", 0, 0);
     var submission = new Submission("test", code, Map.of(), inputs, outputs, 1, List.of(captured));

@@ -33,6 +33,7 @@ public final class Outbox {
   private int fullLineBytes = Integer.MAX_VALUE;
   private IntConsumer onFull = route -> {};
 
+  private final @Nullable Runnable[] onLine;
   private @Nullable Thread handler;
   private volatile boolean strayed;
 
@@ -45,6 +46,7 @@ public final class Outbox {
     this.trace = new TraceWriter(routes.size(), start);
     this.routes = routes;
     this.edges = new Edge[routes.size()];
+    this.onLine = new Runnable[routes.size()];
     this.outputs = new long[routes.size()];
     this.buffers = routes.stream().map(route -> new ByteWriter()).toArray(ByteWriter[]::new);
   }
@@ -105,6 +107,11 @@ public final class Outbox {
     fullBytes = edgeBytes;
     fullLineBytes = sinkBytes;
     onFull = empty;
+  }
+
+  /** Has an action follow each line on a sink's route, before the route can be emptied. */
+  public void afterEachLine(int route, Runnable action) {
+    onLine[route] = action;
   }
 
   /** Resets the counts and the digest, and says whether to trace from here on. */
@@ -202,6 +209,10 @@ public final class Outbox {
   public void wroteLine(int route) {
     if (trace.on()) {
       trace.line(route, buffers[route].size());
+    }
+    Runnable action = onLine[route];
+    if (action != null) {
+      action.run();
     }
     count(route, buffers[route].size() >= fullLineBytes);
   }

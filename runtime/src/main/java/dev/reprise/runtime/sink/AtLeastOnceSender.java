@@ -17,7 +17,9 @@ import org.slf4j.LoggerFactory;
  * ends only once they are durable there, so a failure repeats records but loses none.
  */
 public final class AtLeastOnceSender {
-  private final Sink sink;
+  /** Null if another sender closes it. */
+  private final @Nullable Sink sink;
+
   private final Sink.Writer writer;
   private final Sink.Receiver finishing;
   private long sent;
@@ -33,6 +35,14 @@ public final class AtLeastOnceSender {
       sink.close();
       throw e;
     }
+  }
+
+  /** For another route to the same output. It shares the writer, which keeps their order. */
+  public AtLeastOnceSender(AtLeastOnceSender first, @Nullable Encoding encoding)
+      throws IOException {
+    this.sink = null;
+    this.writer = first.writer;
+    this.finishing = OutgoingValues.before(writer, encoding);
   }
 
   /** Passes on each line with its id, and returns the count that follows the last. */
@@ -90,7 +100,9 @@ public final class AtLeastOnceSender {
   public void discard() {
     try {
       Thread.interrupted();
-      sink.close();
+      if (sink != null) {
+        sink.close();
+      }
     } catch (IOException e) {
       LoggerFactory.getLogger(AtLeastOnceSender.class).warn("A sink did not close", e);
     }

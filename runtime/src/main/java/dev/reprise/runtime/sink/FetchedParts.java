@@ -49,8 +49,8 @@ final class FetchedParts implements Closeable {
   void fetch(List<OutgoingPart> parts, Path folder, Runnable progress) throws IOException {
     var buffer = new ByteWriter();
     long end = 0;
-    for (OutgoingPart part : parts) {
-      Bytes bytes = read(part.object(), buffer);
+    for (StoredObject object : OutgoingPart.objects(parts)) {
+      Bytes bytes = read(object, buffer);
       try {
         if (file == null) {
           Path name = Files.createTempFile(folder, "parts-", "");
@@ -63,7 +63,7 @@ final class FetchedParts implements Closeable {
         LOG.warn("A sink reads from the store, as {} can't hold its parts: {}", folder, "" + e);
         return;
       }
-      offsets.put(part.object(), end);
+      offsets.put(object, end);
       end += bytes.length();
       progress.run();
     }

@@ -16,9 +16,11 @@ import dev.reprise.store.manifest.TaskSnapshot;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +38,20 @@ public record OutgoingPart(
     long records,
     String ids,
     long first,
-    @Nullable Encoding encoding) {
+    @Nullable Encoding encoding,
+    Interleaving.@Nullable Place interleaved) {
+  public OutgoingPart(
+      StoredObject object,
+      String name,
+      int task,
+      int share,
+      long records,
+      String ids,
+      long first,
+      @Nullable Encoding encoding) {
+    this(object, name, task, share, records, ids, first, encoding, null);
+  }
+
   /** Each output's parts, in the order of the commit. */
   public static Map<String, List<OutgoingPart>> of(
       String pipeline, Plan plan, Epoch epoch, List<TaskSnapshot> snapshots) {
@@ -68,7 +83,10 @@ public record OutgoingPart(
                         epoch.number(),
                         part.route()),
                     counts.merge(part.route(), part.lines(), Long::sum) - part.lines(),
-                    encoding));
+                    encoding,
+                    part.order() == null
+                        ? null
+                        : new Interleaving.Place(part.order(), part.route())));
       }
     }
     return outputs;
@@ -111,7 +129,28 @@ public record OutgoingPart(
       return this;
     }
     var moved = own.movedTo(registry.url(), registry.subject());
-    return new OutgoingPart(object, name, task, share, records, ids, first, moved);
+    return new OutgoingPart(object, name, task, share, records, ids, first, moved, interleaved);
+  }
+
+  /** What a sink is given as one part: each of these, but those that share an order together. */
+  static List<List<OutgoingPart>> inGroups(List<OutgoingPart> parts) {
+    Map<StoredObject, List<OutgoingPart>> groups = new LinkedHashMap<>();
+    for (OutgoingPart part : parts) {
+      StoredObject key = part.interleaved == null ? part.object : part.interleaved.order();
+      groups.computeIfAbsent(key, _ -> new ArrayList<>()).add(part);
+    }
+    return List.copyOf(groups.values());
+  }
+
+  /** The objects that reading these parts needs. */
+  static List<StoredObject> objects(List<OutgoingPart> parts) {
+    return parts.stream()
+        .flatMap(it ->
+            it.interleaved == null
+                ? Stream.of(it.object)
+                : Stream.of(it.object, it.interleaved.order()))
+        .distinct()
+        .toList();
   }
 
   /** Passes on the records in its staged lines. */

@@ -28,6 +28,10 @@ public final class StagedOutput implements Sink.Part {
   private static final long BUFFER_PATIENCE_MILLIS = 1_000;
 
   private final FetchedParts bytes;
+
+  /** One, unless they are {@linkplain Interleaving interleaved}. */
+  private final List<OutgoingPart> group;
+
   private final OutgoingPart part;
 
   /** Shared by the epoch's parts, which bounds the heap that publishing takes. */
@@ -39,14 +43,15 @@ public final class StagedOutput implements Sink.Part {
 
   private StagedOutput(
       FetchedParts bytes,
-      OutgoingPart part,
+      List<OutgoingPart> group,
       BlockingQueue<ByteWriter> buffers,
       Receipt receipt,
       GivenNote given,
       Runnable progress) {
     this.given = given;
     this.bytes = bytes;
-    this.part = part;
+    this.group = group;
+    this.part = group.getFirst();
     this.buffers = buffers;
     this.receipt = receipt;
     this.progress = progress;
@@ -58,8 +63,8 @@ public final class StagedOutput implements Sink.Part {
     var given = new GivenNote(bytes.store, parts);
     BlockingQueue<ByteWriter> buffers =
         new LinkedBlockingQueue<>(Stream.generate(ByteWriter::new).limit(READ_AT_ONCE).toList());
-    return parts.parts().stream()
-        .<Sink.Part>map(part -> new StagedOutput(bytes, part, buffers, receipt, given, progress))
+    return OutgoingPart.inGroups(parts.parts()).stream()
+        .<Sink.Part>map(group -> new StagedOutput(bytes, group, buffers, receipt, given, progress))
         .toList();
   }
 
@@ -81,16 +86,27 @@ public final class StagedOutput implements Sink.Part {
   @Override
   public long records() {
     try {
-      receipt.touch(part, given);
+      touch();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return part.records();
+    return group.stream().mapToLong(OutgoingPart::records).sum();
+  }
+
+  private void touch() throws IOException {
+    for (OutgoingPart each : group) {
+      receipt.touch(each, given);
+    }
   }
 
   @Override
   public void readInto(Sink.Receiver receiver) throws IOException {
-    receipt.touch(part, given);
+    touch();
+    if (part.interleaved() != null) {
+      Bytes order = bytes.read(part.interleaved().order(), new ByteWriter());
+      Interleaving.pass(order, group, bytes, receiver, progress);
+      return;
+    }
     ByteWriter buffer;
     try {
       buffer = buffers.poll(BUFFER_PATIENCE_MILLIS, TimeUnit.MILLISECONDS);

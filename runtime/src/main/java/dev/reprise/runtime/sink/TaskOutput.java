@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * One task's parts of the open epoch, over all its routes. They are numbered as they are cut, so
@@ -64,6 +65,7 @@ public final class TaskOutput {
   private final Supplier<String> names;
   private final List<CompletableFuture<StagedPart>> parts = new ArrayList<>();
   private final List<EarlyCopy> copies = new ArrayList<>();
+  private final Map<String, Interleaving> interleavings = new HashMap<>();
   private long epoch;
 
   /** {@code names} gives a fresh object name in the task's current epoch. */
@@ -76,6 +78,11 @@ public final class TaskOutput {
 
   public Stager stager(int route, Plan.Port port) {
     return new Stager(shared.memory, cut -> stage(route, port, cut));
+  }
+
+  /** Must be told of every line of an output that has several routes in use. */
+  public Interleaving interleaving(String output) {
+    return interleavings.computeIfAbsent(output, _ -> new Interleaving());
   }
 
   private void stage(int route, Plan.Port port, Stager.Cut cut) {
@@ -124,9 +131,24 @@ public final class TaskOutput {
     parts.clear();
     copies.forEach(EarlyCopy::epochEnded);
     copies.clear();
+    Map<String, CompletableFuture<StoredObject>> orders = new HashMap<>();
+    interleavings.forEach((output, interleaving) -> {
+      ByteBuffer order = interleaving.endEpoch();
+      if (order != null) {
+        orders.put(output, shared.uploads.put(Priority.CHECKPOINT, names.get(), order));
+      }
+    });
     epoch++;
-    return CompletableFuture.allOf(ended.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> ended.stream().map(CompletableFuture::join).toList());
+    return CompletableFuture.allOf(
+            Stream.concat(ended.stream(), orders.values().stream())
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> ended.stream().map(part -> withOrder(part.join(), orders)).toList());
+  }
+
+  private static StagedPart withOrder(
+      StagedPart part, Map<String, CompletableFuture<StoredObject>> orders) {
+    CompletableFuture<StoredObject> order = orders.get(part.output());
+    return order == null ? part : part.orderedBy(order.join());
   }
 
   /** The open epoch will never commit. */

@@ -1,5 +1,6 @@
 package dev.reprise.store.manifest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.reprise.store.StoredObject;
 import org.jspecify.annotations.Nullable;
 
@@ -8,10 +9,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param share the group that it is published in. The leader sets it in the commit; release 0.2.0
  *     did not
+ * @param order in which the task wrote to the output's routes in this epoch, if it wrote to several
+ *     by turns. All their parts name the same object
  */
 public record StagedPart(
-    String output, int route, StoredObject object, long lines, @Nullable Integer share) {
+    String output,
+    int route,
+    StoredObject object,
+    long lines,
+    @Nullable Integer share,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StoredObject order) {
   public StagedPart(String output, int route, StoredObject object, long lines) {
-    this(output, route, object, lines, null);
+    this(output, route, object, lines, null, null);
+  }
+
+  public StagedPart inShare(int number) {
+    return new StagedPart(output, route, object, lines, number, order);
+  }
+
+  public StagedPart orderedBy(@Nullable StoredObject turns) {
+    return new StagedPart(output, route, object, lines, share, turns);
   }
 }

@@ -89,11 +89,7 @@ public record TaskSnapshot(
 
   /** The same, with its staged output in one of so many shares. */
   public TaskSnapshot sharedAmong(int shares) {
-    List<StagedPart> parts =
-        staged.stream()
-            .map(it ->
-                new StagedPart(it.output(), it.route(), it.object(), it.lines(), index % shares))
-            .toList();
+    List<StagedPart> parts = staged.stream().map(it -> it.inShare(index % shares)).toList();
     return new TaskSnapshot(
         operator,
         index,
