@@ -70,6 +70,7 @@ class LargeValuesTest {
   }
 
   @Test
+  @SuppressWarnings({"UndefinedEquals", "ByteBufferBackingArray"}) // It counts the arrays themselves.
   void aMergeDoesNotHoldAValueOfEachLayer() throws Exception {
     Set<byte[]> buffers = Collections.newSetFromMap(new WeakHashMap<>());
     var mostHeld = new AtomicInteger();
@@ -89,9 +90,10 @@ class LargeValuesTest {
         StateRig.put(state, cell(epoch, 0));
         state.snapshot(epoch).join();
       }
-      while ((runs = state.snapshot(7).join()).size() == 6) {
+      while (state.snapshot(7).join().size() == 6) {
         Thread.sleep(5);
       }
+      runs = state.snapshot(8).join();
     }
 
     assertThat(mostHeld).hasValueBetween(1, 2);

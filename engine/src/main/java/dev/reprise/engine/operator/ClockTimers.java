@@ -48,6 +48,7 @@ public sealed class ClockTimers permits CountedClockTimers {
   final Outbox outbox;
   final Runnable onTimer;
   private long indexed;
+  private boolean firing;
 
   ClockTimers(List<TimerSet<?>> sets, EventSlot slot, Outbox outbox, Runnable onTimer) {
     this.sets = sets;
@@ -135,8 +136,18 @@ public sealed class ClockTimers permits CountedClockTimers {
         watermark == Long.MIN_VALUE
             ? due.timer.eventTime()
             : Math.min(watermark + 1, Logic.MAX_TIME));
-    due.set.fire(due.timer.id(), onTimer);
+    firing = true;
+    try {
+      due.set.fire(due.timer.id(), onTimer);
+    } finally {
+      firing = false;
+    }
     outbox.time(eventTime);
+  }
+
+  /** Whether the function that is running is a clock timer's. */
+  final boolean firing() {
+    return firing;
   }
 
   /** Fires each that is now set, whatever the clock says, unless an earlier one cancels it. */

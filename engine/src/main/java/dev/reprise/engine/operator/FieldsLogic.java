@@ -450,6 +450,6 @@ public final class FieldsLogic<K, T, S, R> implements KeyedLogic, KeyState<S> {
 
   @Override
   public long watermark() {
-    return timerChain.watermark();
+    return clockTimers != null && clockTimers.firing() ? slot.watermark : timerChain.watermark();
   }
 }
