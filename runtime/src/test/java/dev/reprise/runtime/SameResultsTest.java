@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -61,6 +62,19 @@ class SameResultsTest {
       tick("ticks", events.keyBy(Event::key).reading(table));
       tick("merged", events.union(kept).keyBy(Event::key).inTimeOrder("late"));
       flush(pipeline, events.keyBy(Event::key));
+      gather(events, kept);
+      see(
+          "looked",
+          events
+              .keyBy(Event::key)
+              .reading(table)
+              .inTimeOrder("late")
+              .process(
+                  "looked",
+                  Long.class,
+                  Event.class,
+                  (event, _, out) ->
+                      out.emit(new Event(event.key(), event.time() + table.get("a").time()))));
       if (chained) {
         watch("second", alerts.operator("between").keyBy(it -> "" + it.time() % 3));
         watch("afterExpiry", kept.keyBy(it -> "" + it.time() % 3));
@@ -127,6 +141,31 @@ class SameResultsTest {
                   state.wakeAt(state.time() + 3 * span);
                 }
               }));
+    }
+
+    /** Windows over a union of records and of results, and sessions. */
+    private void gather(Flow<Event> events, Flow<Event> kept) {
+      see(
+          "sliding",
+          events
+              .union(kept)
+              .keyBy(Event::key)
+              .window(Windows.sliding(ofMillis(4 * span), ofMillis(span)))
+              .aggregate(
+                  "sliding",
+                  Event.class,
+                  Aggregate.sum(Event::time),
+                  (key, window, sum) -> new Event(key, window.start() + sum)));
+      see(
+          "sessions",
+          events
+              .keyBy(Event::key)
+              .sessions(ofMillis(span))
+              .aggregate(
+                  "sessions",
+                  Event.class,
+                  Aggregate.count(),
+                  (key, window, count) -> new Event(key, 1000 * window.start() + count)));
     }
 
     /** The clock timers fire only at the end of input. */
@@ -246,6 +285,42 @@ class SameResultsTest {
               .count();
       boolean still = run.snapshots.stream().allMatch(it -> it.events() == 0);
       quiet = read == lines && marks == 1 && still ? quiet + 1 : 0;
+    }
+  }
+
+  /** The last attempt reads the folder as a bounded one, so that the input ends. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void inputInPiecesWithQuietSpellsRestartsAndRescalesBeforeItsEnd(long seed) throws Exception {
+    var random = new Random(~seed * 0x9E3779B97F4A7C15L);
+    Code code = code(random, seed % 2 == 0);
+    List<String> lines = lines(random);
+    Map<String, List<String>> expected;
+    try (var run = pipeline(code, write("whole", lines).toString()).start(1).finish()) {
+      expected = byKey(run);
+    }
+
+    Path in = write("in", lines.subList(0, 1));
+    IntSupplier width = () -> code.chained ? 1 : 1 + random.nextInt(4);
+    try (var run = pipeline(code, in + "?follow=true&idle=20ms").start(width.getAsInt())) {
+      for (int written = 1; written < RECORDS; ) {
+        switch (random.nextInt(4)) {
+          case 0 -> run.start(width.getAsInt());
+          case 1 -> run.commit();
+          default -> {
+            settle(run, written);
+            if (random.nextBoolean()) {
+              run.start(width.getAsInt());
+            }
+          }
+        }
+        int next = Math.min(RECORDS, written + 1 + random.nextInt(RECORDS / 2));
+        write("in", lines.subList(written, next));
+        written = next;
+        Thread.sleep(random.nextInt(30));
+      }
+      run.input = in.toString();
+      assertSame(byKey(run.start(width.getAsInt()).finish()), expected);
     }
   }
 
