@@ -70,7 +70,10 @@ class LargeValuesTest {
   }
 
   @Test
-  @SuppressWarnings({"UndefinedEquals", "ByteBufferBackingArray"}) // It counts the arrays themselves.
+  @SuppressWarnings({
+    "UndefinedEquals",
+    "ByteBufferBackingArray"
+  }) // It counts the arrays themselves.
   void aMergeDoesNotHoldAValueOfEachLayer() throws Exception {
     Set<byte[]> buffers = Collections.newSetFromMap(new WeakHashMap<>());
     var mostHeld = new AtomicInteger();

@@ -231,6 +231,11 @@ final class Attempt {
     return false;
   }
 
+  /** Has the open epoch's barrier sent once it has lasted this long. */
+  void endEpochWithin(long millis) {
+    barrierDue = Math.min(barrierDue, openedAt + millis);
+  }
+
   /** Says which operator is stuck, who is holding up a barrier, or which input is held up. */
   @Nullable String delay() {
     for (OperatorGauge gauge : phase == Phase.RUNNING ? gauges() : List.<OperatorGauge>of()) {

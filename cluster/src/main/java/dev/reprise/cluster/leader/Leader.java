@@ -61,6 +61,7 @@ public final class Leader {
   private final Shedding shedding = new Shedding();
   private final Backlog backlog;
   private final RestartPolicy restarts;
+  private final OverfullEpoch overfull;
   private @Nullable History history;
   private List<Epoch> pending = List.of();
   private long wroteAt;
@@ -90,6 +91,7 @@ public final class Leader {
     clients = new WaitingRequests(context, publisher, housekeeper, () -> attempt);
     movePolicy = new MovePolicy(context, pipeline);
     backlog = new Backlog(context);
+    overfull = new OverfullEpoch(context, pipeline, this::step);
     restarts = new RestartPolicy(context, pipeline, this::step);
   }
 
@@ -309,6 +311,7 @@ public final class Leader {
     if (publisher.stalled(now)) {
       current.close(Outcome.ended("its output could not be published"));
     }
+    overfull.step(current, now);
     current.step(now, !publisher.backlogFull(now));
     restarts.observe(current);
   }

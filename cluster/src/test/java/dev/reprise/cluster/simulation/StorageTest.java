@@ -105,6 +105,27 @@ class StorageTest {
   }
 
   @Test
+  void anEpochWhoseOwnOutputFillsTheStoreRunsAgainInShorterOnes() throws Exception {
+    rig.status(World.submission("p", 3, Rig.ENDLESS, 30_000, World.OPERATORS, Retention.DEFAULT));
+    Ledger ledger = world.ledger("p");
+    rig.time.run(8_000);
+    String staged = Layout.data("p", 1, 1, Layout.Kind.OUTPUT, "early");
+    world.shared.put(staged, new byte[20 << 20]);
+    world.everFull = true;
+    world.shared.capacityBytes = world.shared.usedBytes();
+
+    rig.timeUntil(() -> ledger.history().lastEpoch() >= 2);
+
+    assertThat(world.shared.has(staged)).isFalse();
+    assertThat(ledger.history().epochs())
+        .allSatisfy(it -> assertThat(it.commitMillis() - it.startMillis()).isLessThan(10_000));
+    rig.time.run(1_500_000);
+    Epoch last = ledger.history().epochs().getLast();
+    assertThat(last.commitMillis() - last.startMillis()).isGreaterThan(25_000);
+    assertThat(last.attempt()).isEqualTo(2);
+  }
+
+  @Test
   void aClusterThatIsRestartedOnAFullStoreMakesRoom() {
     Ledger ledger = rig.start("p", 3);
     rig.time.run(100_000);

@@ -1,0 +1,15 @@
+# One epoch of a backlog filled the store, and the job never ended
+
+**Found by** the project's own journal, which had admitted runs that never ended on small disks.
+
+**How it showed.** A job with 120 MB of output, on a store of 64 MB, stood still with no epoch committed. With `--epoch 1s` it finished.
+
+**Cause.** Epochs end by work and time alone. Staged output is freed only after its commit, and the barrier waited behind tasks that waited for room.
+
+**Fix.** While the store is full, the leader lists the open epoch's output every 10 s. If that is 8 MiB or more and has stopped growing, it ends the attempt, deletes that output, and shortens the next epochs. It does so only if some node has yet to report its checkpoint, so no commit of those parts can land.
+
+**Test.** `StorageTest.anEpochWhoseOwnOutputFillsTheStoreRunsAgainInShorterOnes`, in the simulation. Before the fix, no epoch had committed after 300 s.
+
+**What was set aside.** A barrier as soon as the store is full comes too late, since the parts before it can't land. A fixed bound on an epoch's bytes would need the store's size, which S3 does not tell.
+
+**Cost.** The epoch's work is done again, after a wait of 10 to 20 s in which neighbours may wait too. A new leader starts with the usual length, and may have to learn again. State that fills the store within one epoch is not counted. Not measured.
