@@ -31,7 +31,7 @@ The third design compared each result with a copy of the whole state. The next t
 blind to what the function stores after it emits (`later-step-changes-state.sh`). It now goes by the state's classes. The first tester's
 `copy-runs-the-types-code-again.sh` and `bytes-in-a-record-slow-every-step.sh` went with the copies between steps.
 
-**Limits.** A record's `List`, `Set` or `Map` counts as unchangeable, as it is once decoded. An object of the JDK's that is no array, collection,
+**Limits,** of which [a later fix](fork-still-shares-a-list.md) removed some. A record's `List`, `Set` or `Map` counts as unchangeable, as it is once decoded. An object of the JDK's that is no array, collection,
 buffer, builder or counter, and has no public `clone`, is shared, and so is a view of a set or a map that holds nothing changeable.
 
 **Cost.** A fork of a plain class makes a reflective copy of each record, and of all that it refers to. Records with no arrays pay nothing. It was not measured.

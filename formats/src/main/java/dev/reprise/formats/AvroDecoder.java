@@ -1,5 +1,6 @@
 package dev.reprise.formats;
 
+import dev.reprise.data.json.FieldDefaults;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.data.bytes.ByteReader;
@@ -37,6 +38,7 @@ final class AvroDecoder<T> implements Decoder<T> {
   private final Codec<T> codec;
   private final Schema own;
   private final Shape shape;
+  private final FieldDefaults initial;
   private final boolean generated;
   private final boolean registry;
   private final int rules;
@@ -54,6 +56,7 @@ final class AvroDecoder<T> implements Decoder<T> {
     this.own = generatedFrom == null ? codec.schema() : lenientParser().parse(generatedFrom);
     this.shape = Shape.of(codec.schema());
     this.registry = registry;
+    this.initial = FieldDefaults.of(type, rules);
   }
 
   /** As Avro's own file reader does, it takes any name, and defaults that don't fit. */
@@ -119,7 +122,7 @@ final class AvroDecoder<T> implements Decoder<T> {
             written,
             shape,
             rules,
-            exact && generated ? new AvroDefaults(shape, own) : AvroDefaults.NONE);
+            exact && generated ? new AvroDefaults(shape, own) : AvroDefaults.NONE, initial);
     return exact && registry && isBare(written) ? withLength(step) : step;
   }
 

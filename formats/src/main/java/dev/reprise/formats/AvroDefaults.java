@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class AvroDefaults {
   static final AvroDefaults NONE = new AvroDefaults();
 
-  private final Map<Shape, Schema> records = new HashMap<>();
+  private final Map<Shape, Schema> declared = new HashMap<>();
 
   private AvroDefaults() {}
 
@@ -34,14 +34,16 @@ final class AvroDefaults {
       add(own.element(), schema.getElementType());
     } else if (own.kind() == Kind.MAP) {
       add(own.element(), schema.getValueType());
-    } else if (own.kind() == Kind.RECORD && records.putIfAbsent(own, schema) == null) {
+    } else if (own.kind() == Kind.RECORD && declared.putIfAbsent(own, schema) == null) {
       schema.getFields().forEach(field -> add(own.member(field.pos()).shape(), field.schema()));
+    } else if (own.kind().isScalar()) {
+      declared.put(own, schema);
     }
   }
 
-  /** The schema that a record was generated from, if it was. */
+  /** The schema that a record or a scalar was generated from, if it was. */
   @Nullable Schema declared(Shape record) {
-    return records.get(record);
+    return declared.get(record);
   }
 
   /**
@@ -49,7 +51,7 @@ final class AvroDefaults {
    * writer's record of the same name, so for any other there are none.
    */
   List<Schema.Field> fieldsFor(Schema written, Shape record) {
-    Schema own = records.get(record);
+    Schema own = declared.get(record);
     return own != null
             && (own.getName().equals(written.getName())
                 || own.getAliases().contains(written.getFullName()))

@@ -1,5 +1,6 @@
 package dev.reprise.formats;
 
+import dev.reprise.data.json.FieldDefaults;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Utf8;
@@ -29,22 +30,22 @@ final class CsvColumn {
 
   private final boolean exact;
 
-  private CsvColumn(Shape.Member field, int rules) {
+  private CsvColumn(Shape.Member field, int rules, FieldDefaults defaults) {
     this.exact = Rule.DECODING.isIn(rules);
     this.field = field;
     this.held = nullable() ? field.shape().element() : field.shape();
-    this.text = new AsText(held, !Rule.FOREIGN_FIELDS.isIn(rules));
+    this.text = new AsText(held, rules, defaults);
     for (int i = 0; held.kind() == Kind.ENUM && i < held.memberCount(); i++) {
       constants.put(held.member(i).jsonName(), i);
     }
   }
 
-  static List<CsvColumn> of(Codec<?> codec, int rules) {
+  static List<CsvColumn> of(Codec<?> codec, int rules, FieldDefaults defaults) {
     Shape shape = Shape.of(codec.schema());
     if (shape.kind() != Kind.RECORD || shape.memberCount() == 0) {
       throw new IllegalArgumentException("CSV needs a record with fields, not " + shape);
     }
-    return shape.members().stream().map(field -> new CsvColumn(field, rules)).toList();
+    return shape.members().stream().map(field -> new CsvColumn(field, rules, defaults)).toList();
   }
 
   boolean nullable() {

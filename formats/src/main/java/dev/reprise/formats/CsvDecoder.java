@@ -1,5 +1,7 @@
 package dev.reprise.formats;
 
+import dev.reprise.data.json.FieldDefaults;
+import dev.reprise.data.codec.Codecs;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.reprise.api.Format;
@@ -25,6 +27,8 @@ final class CsvDecoder<T> implements Decoder<T> {
   private static final int ABSENT = -1;
 
   private final Codec<T> codec;
+  private final Shape shape;
+  private final FieldDefaults defaults;
   private final List<CsvColumn> columns;
   private final boolean exact;
   private final boolean mayAllBeEmpty;
@@ -42,9 +46,11 @@ final class CsvDecoder<T> implements Decoder<T> {
   private int[] starts = {};
   private @Nullable String header;
 
-  CsvDecoder(Format.Csv format, Codec<T> codec, int rules) {
-    this.codec = codec;
-    this.columns = CsvColumn.of(codec, rules);
+  CsvDecoder(Format.Csv format, Class<T> type, int rules) {
+    this.codec = Codecs.of(type);
+    this.shape = Shape.of(codec.schema());
+    this.defaults = FieldDefaults.of(type, rules);
+    this.columns = CsvColumn.of(codec, rules, defaults);
     this.exact = Rule.DECODING.isIn(rules);
     this.mayAllBeEmpty = columns.stream().allMatch(CsvColumn::mayBeEmpty);
     this.mayAllBeNull = columns.stream().allMatch(CsvColumn::nullable);
@@ -79,7 +85,8 @@ final class CsvDecoder<T> implements Decoder<T> {
     if (exact && cellOf == null && !isPassedOver(byteWise(bytes))) {
       cellOf = readHeader();
     }
-    T plain = cellOf == null ? null : decodePlain(bytes, cellOf);
+    // A row is read only once if a default may run a constructor.
+    T plain = cellOf == null || !defaults.isEmpty() ? null : decodePlain(bytes, cellOf);
     return plain != null ? plain : decodeAny(bytes, inFile);
   }
 
@@ -158,8 +165,12 @@ final class CsvDecoder<T> implements Decoder<T> {
     }
     encoded.clear();
     for (int i = 0; i < cellOf.length; i++) {
+      if (cellOf[i] == ABSENT) {
+        defaults.writeAbsent(shape, i, shape.member(i).jsonName(), encoded);
+        continue;
+      }
       try {
-        String cell = cellOf[i] == ABSENT ? null : cells.get(cellOf[i]);
+        String cell = cells.get(cellOf[i]);
         columns.get(i).parse(cell == null ? null : text(cell), encoded);
       } catch (BadLine e) {
         throw e.inField(columns.get(i).field.jsonName());
@@ -187,7 +198,7 @@ final class CsvDecoder<T> implements Decoder<T> {
     int[] found = columns.stream().mapToInt(column -> find(column.field, names)).toArray();
     boolean none = Arrays.stream(found).allMatch(cell -> cell == ABSENT);
     for (int i = 0; i < found.length; i++) {
-      if (found[i] == ABSENT && (none || !columns.get(i).nullable())) {
+      if (found[i] == ABSENT && (none || !(columns.get(i).nullable() || defaults.mayHave(shape, i)))) {
         throw new BadLine(
             "the header has no column %s, only %.300s%s"
                 .formatted(

@@ -1,5 +1,7 @@
 package dev.reprise.formats;
 
+import dev.reprise.data.json.FieldDefaults;
+import dev.reprise.data.record.Rule;
 import dev.reprise.api.Format;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
@@ -23,7 +25,7 @@ final class CsvEncoder<T> implements Encoder<T> {
     this.exact = Rule.ENCODING.isIn(rules);
     this.codec = codec;
     this.separator = format.separator();
-    this.columns = CsvColumn.of(codec, rules);
+    this.columns = CsvColumn.of(codec, rules, FieldDefaults.NONE);
   }
 
   String header() {

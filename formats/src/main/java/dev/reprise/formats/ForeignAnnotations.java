@@ -1,5 +1,11 @@
 package dev.reprise.formats;
 
+import java.util.Collections;
+import java.lang.classfile.AnnotationValue;
+import dev.reprise.types.JacksonNaming;
+import dev.reprise.api.JsonName;
+import dev.reprise.data.json.FieldSpelling;
+import dev.reprise.data.json.JsonLines;
 import static dev.reprise.types.Annotations.nameOf;
 
 import dev.reprise.api.Format;
@@ -27,6 +33,13 @@ public final class ForeignAnnotations {
           "JsonIgnore JsonIgnoreType JsonIncludeProperties JsonView JsonFilter JsonBackReference"
               + " JsonSerialize JsonValue JsonAdapter JsonbTransient JsonbTypeSerializer"
               + " JsonbTypeAdapter JsonbVisibility AvroIgnore CsvIgnore");
+
+  /** These keep a value from being read. */
+  private static final Set<String> IGNORING =
+      names("JsonIgnore JsonIgnoreType JsonBackReference JsonbTransient AvroIgnore CsvIgnore");
+
+  /** These put a value's parts among those of the object around it. */
+  private static final Set<String> FLATTENING = names("JsonUnwrapped JsonAnyGetter");
 
   /** These decide where a value is read from, or how. */
   private static final Set<String> REDIRECTING =
@@ -58,28 +71,155 @@ public final class ForeignAnnotations {
       case Format.Messages<?, ?> it -> refuse(it.value(), it.valueType(), output, name);
       case Format.Enveloped<?> it -> refuse(it.value(), type, output, name);
       case Format.Text _, Format.Protobuf _, Format.RegistryProtobuf _, Format.Custom<?> _ -> {}
-      default -> new ForeignAnnotations(output, name).visit(type);
+      default -> new ForeignAnnotations(output, name)
+            .visit(type, format instanceof Format.Json || format instanceof Format.Csv);
     }
   }
 
-  private void visit(Class<?> root) {
+  /** Only text has the names of cases, and Avro's fields go by their Java names. */
+  private void visit(Class<?> root, boolean text) {
     for (NamedType type : new TypeGraph(root).namedTypes()) {
       var annotations = new Annotations(type.type());
       String name = type.type().getSimpleName();
-      annotations.onClass().forEach(it -> check(it, name, null, ""));
-      annotations.onMethods().stream()
+      List<Annotation> onClass = withBundled(annotations, annotations.onClass().stream());
+      onClass.forEach(it -> check(it, name, null, ""));
+      withBundled(annotations, annotations.onMethods().stream()).stream()
           .filter(it -> nameOf(it).equals("JsonValue"))
           .forEach(it -> check(it, name, null, ""));
       Map<String, List<Annotation>> onParameters = annotations.onParameters();
       for (NamedType.Member member : type.members()) {
         String usual = type.type().isEnum() ? member.name() : Schemas.snakeCase(member.name());
         String jsonName = Objects.requireNonNullElse(member.jsonName(), usual);
-        Stream.concat(
-                annotations.on(member.name()).stream(),
-                onParameters.getOrDefault(member.name(), List.of()).stream())
-            .forEach(it -> check(it, name + "." + member.name(), member, jsonName));
+        String place = name + "." + member.name();
+        List<Annotation> own =
+            withBundled(
+                annotations,
+                Stream.concat(
+                    annotations.on(member.name()).stream(),
+                    onParameters.getOrDefault(member.name(), List.of()).stream()));
+        own.forEach(it -> check(it, place, member, jsonName));
+        if (!output && !member.hasJsonName()) {
+          checkSettable(onClass, own, annotations.onField(member.name()), place, List.of(member.name(), jsonName));
+        }
+        if (text && member.jsonName() == null && !type.type().isEnum() && !isNamed(own)) {
+          checkStrategy(onClass, type, member.name(), jsonName);
+        }
+      }
+      if (text && output) {
+        type.cases().forEach(option -> checkCase(onClass, name, option));
       }
     }
+  }
+
+  private static List<Annotation> withBundled(Annotations annotations, Stream<Annotation> some) {
+    return some.flatMap(it -> annotations.withBundled(it).stream()).toList();
+  }
+
+  private static boolean isNamed(List<Annotation> own) {
+    return own.stream().anyMatch(it -> NAMING.contains(nameOf(it)) && has(it, "value"));
+  }
+
+  /** Refuses a field that the other library would not let the input set. */
+  private void checkSettable(
+      List<Annotation> onClass, List<Annotation> own, List<Annotation> onField, String place, List<String> names) {
+    // An ignored getter beside a marked setter is how a field is made write-only.
+    boolean marked = isMarked(own) && !(isMarked(onField) && onField.stream().anyMatch(ForeignAnnotations::ignores));
+    Stream.concat(
+            own.stream().filter(it -> isUnread(it) || (!marked && ignores(it))),
+            onClass.stream().filter(it -> ignores(it) || leavesOut(it, names)))
+        .findFirst()
+        .ifPresent(it -> {
+          throw refusal(
+              nameOf(it),
+              place,
+              "would set it all the same. Read a record without it, or give it @JsonName if it may");
+        });
+  }
+
+  private static boolean isMarked(List<Annotation> some) {
+    return some.stream().anyMatch(it -> nameOf(it).matches("JsonProperty|JsonSetter"));
+  }
+
+  private static boolean ignores(Annotation annotation) {
+    return IGNORING.contains(nameOf(annotation))
+        && !"false".equals(Annotations.valueOf(annotation, "value"));
+  }
+
+  private static boolean isUnread(Annotation annotation) {
+    return NAMING.contains(nameOf(annotation))
+        && ("READ_ONLY".equals(Annotations.valueOf(annotation, "access"))
+            || "false".equals(Annotations.valueOf(annotation, "deserialize"))
+            || "true".equals(Annotations.valueOf(annotation, "ignore")));
+  }
+
+  private static boolean leavesOut(Annotation annotation, List<String> names) {
+    boolean listed = !Collections.disjoint(names, strings(annotation, "value"));
+    return switch (nameOf(annotation)) {
+      case "JsonIgnoreProperties" ->
+          listed && !"true".equals(Annotations.valueOf(annotation, "allowSetters"));
+      case "JsonIncludeProperties" -> !listed && has(annotation, "value");
+      default -> false;
+    };
+  }
+
+  private static List<String> strings(Annotation annotation, String element) {
+    return Annotations.itemsOf(annotation, element).stream()
+        .map(it -> it instanceof AnnotationValue.OfString text ? text.stringValue() : "")
+        .toList();
+  }
+
+  private void checkStrategy(List<Annotation> onClass, NamedType type, String field, String ours) {
+    for (Annotation annotation : onClass) {
+      if (nameOf(annotation).equals("JsonNaming")
+          && Annotations.valueOf(annotation, "value") instanceof String strategy) {
+        String theirs = JacksonNaming.byStrategy(strategy, field, type.type());
+        if (output
+            ? !theirs.equals(ours)
+            : !FieldSpelling.plain(theirs).equals(FieldSpelling.plain(ours))) {
+          throw otherName("JsonNaming", type.type().getSimpleName(), ours);
+        }
+      }
+    }
+  }
+
+  /** An input that names its cases otherwise is a bad record, but an output would go unnoticed. */
+  private void checkCase(List<Annotation> onSealed, String sealed, NamedType option) {
+    String place = option.type().getSimpleName();
+    String ours = Objects.requireNonNullElse(option.jsonName(), place);
+    if (option.type().isAnnotationPresent(JsonName.class)) {
+      return;
+    }
+    var annotations = new Annotations(option.type());
+    for (Annotation it : withBundled(annotations, annotations.onClass().stream())) {
+      if (nameOf(it).equals("JsonTypeName") && differs(it, "value", ours)) {
+        throw otherName("JsonTypeName", place, ours);
+      }
+    }
+    for (Annotation it : onSealed) {
+      if (nameOf(it).equals("JsonSubTypes")
+          && Annotations.itemsOf(it, "value").stream()
+              .anyMatch(item ->
+                  item instanceof AnnotationValue.OfAnnotation entry
+                      && place.equals(Annotations.valueOf(entry.annotation(), "value"))
+                      && differs(entry.annotation(), "name", ours))) {
+        throw otherName("JsonSubTypes", sealed, ours);
+      }
+      if (nameOf(it).equals("JsonTypeInfo")
+          && (differs(it, "property", JsonLines.CASE_FIELD)
+              || differs(it, "include", "PROPERTY")
+              || !String.valueOf(Annotations.valueOf(it, "use")).endsWith("NAME"))) {
+        throw refusal(
+            "JsonTypeInfo",
+            sealed,
+            "would have \"@type\":\"%s\". Map to a record that has what you publish, or give each case @JsonName"
+                .formatted(ours));
+      }
+    }
+  }
+
+  private static boolean differs(Annotation annotation, String element, String ours) {
+    String theirs = Annotations.valueOf(annotation, element);
+    return theirs != null && !theirs.isEmpty() && !theirs.equals(ours);
   }
 
   private void check(
@@ -91,6 +231,9 @@ public final class ForeignAnnotations {
     if (member == null || member.hasJsonName()) {
       return;
     }
+    if (output && FLATTENING.contains(name) && !"false".equals(Annotations.valueOf(annotation, "enabled"))) {
+      throw refusal(name, place, "would have it in a field of its own. Map to a flat record");
+    }
     boolean renames =
         NAMING.contains(name)
             && Stream.of("value", "name", "column")
@@ -101,16 +244,20 @@ public final class ForeignAnnotations {
                         && !it.equals(jsonName)
                         && (output || !it.equals(member.name())));
     if (renames || (!output && (REDIRECTING.contains(name) || has(annotation, "alternate")))) {
-      throw refusal(
-          name,
-          place,
-          "would use the name \"%s\". Say which name you mean with @JsonName%s"
-              .formatted(
-                  jsonName,
-                  name.equals("JsonProperty")
-                      ? ", or put @JacksonNames on the class to have Jackson's names obeyed"
-                      : ""));
+      throw otherName(name, place, jsonName);
     }
+  }
+
+  private IllegalArgumentException otherName(String annotation, String place, String ours) {
+    return refusal(
+        annotation,
+        place,
+        "would use the name \"%s\". Say which name you mean with @JsonName%s"
+            .formatted(
+                ours,
+                Set.of("JsonProperty", "JsonNaming", "JsonTypeName").contains(annotation)
+                    ? ", or put @JacksonNames on the class to have Jackson's names obeyed"
+                    : ""));
   }
 
   private static boolean hides(Annotation annotation) {

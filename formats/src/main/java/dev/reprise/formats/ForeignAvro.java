@@ -1,5 +1,7 @@
 package dev.reprise.formats;
 
+import dev.reprise.data.json.FieldDefaults;
+import java.util.BitSet;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.AvroCopier;
@@ -40,15 +42,17 @@ final class ForeignAvro {
   private final int rules;
   private final boolean oldRules;
   private final AvroDefaults defaults;
+  private final FieldDefaults initial;
 
-  private ForeignAvro(int rules, AvroDefaults defaults) {
+  private ForeignAvro(int rules, AvroDefaults defaults, FieldDefaults initial) {
+    this.initial = initial;
     this.rules = rules;
     this.oldRules = !Rule.FOREIGN_FIELDS.isIn(rules);
     this.defaults = defaults;
   }
 
-  static AvroCopier of(Schema written, Shape wanted, int rules, AvroDefaults defaults) {
-    var copier = new ForeignAvro(rules, defaults);
+  static AvroCopier of(Schema written, Shape wanted, int rules, AvroDefaults defaults, FieldDefaults initial) {
+    var copier = new ForeignAvro(rules, defaults, initial);
     AvroCopier whole = copier.step(written, wanted, "value");
     return (in, out, depth) -> {
       copier.weightless = 0;
@@ -126,12 +130,20 @@ final class ForeignAvro {
             && Collections.frequency(names, branch.getName()) == 1);
   }
 
-  private AvroCopier scalar(Schema written, Shape wanted, String field) {
+  /** A generated class says its units in its schema, and any other in its fields' names. */
+  private @Nullable String misreading(Schema written, Shape wanted, String field) {
+    Schema own = defaults.declared(wanted);
+    if (own != null && ForeignUnits.NUMBERS.contains(wanted.kind()) && ForeignUnits.isTime(own)) {
+      return ForeignUnits.otherThanOwn(written, own, field);
+    }
     String misreading = oldRules ? null : ForeignUnits.misreading(written, wanted, field);
-    String why =
-        misreading == null && Rule.DECODING.isIn(rules)
-            ? ForeignUnits.otherUnit(written, wanted, field)
-            : misreading;
+    return misreading == null && Rule.DECODING.isIn(rules)
+        ? ForeignUnits.otherUnit(written, wanted, field)
+        : misreading;
+  }
+
+  private AvroCopier scalar(Schema written, Shape wanted, String field) {
+    String why = misreading(written, wanted, field);
     if (why == null) {
       return ForeignScalars.of(written, wanted, rules);
     }
@@ -189,7 +201,7 @@ final class ForeignAvro {
       if (refusal != null) {
         return refusal;
       }
-      var fields = new Fields(written, wanted, targets);
+      var fields = new Fields(written, wanted, targets, initial);
       known.put(written, fields); // Before its fields, which may hold another.
       for (Schema.Field field : written.getFields()) {
         int index = targets[field.pos()];
@@ -248,7 +260,7 @@ final class ForeignAvro {
   }
 
   /** Refuses a schema that has a field twice, or that is a wrapper around the record. */
-  private static @Nullable AvroCopier refusalOf(Schema written, Shape wanted, int[] targets) {
+  private @Nullable AvroCopier refusalOf(Schema written, Shape wanted, int[] targets) {
     Set<Integer> taken = new HashSet<>();
     for (int target : targets) {
       if (target >= 0 && !taken.add(target)) {
@@ -263,7 +275,32 @@ final class ForeignAvro {
         };
       }
     }
-    return null;
+    BadLine envelope = Rule.DECODING.isIn(rules) ? envelope(written, wanted, targets) : null;
+    return envelope == null ? null : refusal(String.valueOf(envelope.getMessage()));
+  }
+
+  private @Nullable BadLine envelope(Schema written, Shape wanted, int[] targets) {
+    return written.getFields().stream()
+        .filter(outer -> targets[outer.pos()] < 0 && WrapperCheck.isCarrier(outer.name()))
+        .flatMap(outer ->
+            (outer.schema().isUnion() ? outer.schema().getTypes() : List.of(outer.schema()))
+                .stream()
+                .filter(it -> it.getType() == Schema.Type.RECORD)
+                .map(inner ->
+                    WrapperCheck.ofEnvelope(
+                        taken(targets),
+                        outer.name(),
+                        taken(targets(inner, wanted)),
+                        i -> wanted.member(i).name())))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static BitSet taken(int[] targets) {
+    var taken = new BitSet();
+    Arrays.stream(targets).filter(it -> it >= 0).forEach(taken::set);
+    return taken;
   }
 
   private static @Nullable String knownInside(Schema written, Shape wanted, Set<String> visited) {
@@ -305,7 +342,10 @@ final class ForeignAvro {
 
     private final boolean inOrder;
 
-    Fields(Schema written, Shape wanted, int[] targets) {
+    private final FieldDefaults initial;
+
+    Fields(Schema written, Shape wanted, int[] targets, FieldDefaults initial) {
+      this.initial = initial;
       this.written = written;
       this.wanted = wanted;
       sources = new int[wanted.memberCount()];
@@ -346,16 +386,13 @@ final class ForeignAvro {
       byte[] values = Arrays.copyOfRange(out.array(), start, out.size());
       out.size(start);
       for (int i = 0; i < sources.length; i++) {
-        Shape.Member field = wanted.member(i);
         AvroCopier byDefault = defaults.get(i);
         if (sources[i] != ABSENT) {
           out.write(values, bounds[sources[i]], bounds[sources[i] + 1] - bounds[sources[i]]);
         } else if (byDefault != null) {
           byDefault.copy(in, out, depth);
-        } else if (field.shape().kind() == Kind.NULLABLE) {
-          Scalars.writeIndex(field.shape().nullBranch(), out);
         } else {
-          throw BadLine.missing().inField(field.name());
+          initial.writeAbsent(wanted, i, wanted.member(i).name(), out);
         }
       }
     }

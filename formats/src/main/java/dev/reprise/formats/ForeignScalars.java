@@ -37,7 +37,7 @@ final class ForeignScalars {
       };
     }
     if (kind == Kind.ENUM && written.getType() == Schema.Type.ENUM) {
-      return constants(written, wanted);
+      return constants(written, wanted, Rule.DECODING.isIn(rules));
     }
     boolean fractions =
         kind == Kind.FLOAT
@@ -53,7 +53,7 @@ final class ForeignScalars {
     if (written.getType() != Schema.Type.STRING) {
       return ForeignAvro.mismatch(written, wanted);
     }
-    var text = new AsText(wanted, oldRules);
+    var text = new AsText(wanted, rules);
     return (in, out, _) -> text.parse((String) Scalars.read(Kind.STRING, in), out);
   }
 
@@ -88,9 +88,12 @@ final class ForeignScalars {
         };
   }
 
-  private static AvroCopier constants(Schema written, Shape wanted) {
+  private static AvroCopier constants(Schema written, Shape wanted, boolean keywords) {
     int[] indexes =
-        written.getEnumSymbols().stream().mapToInt(it -> ForeignAvro.indexOf(it, wanted)).toArray();
+        written.getEnumSymbols().stream()
+            .map(it -> keywords && ForeignAvro.indexOf(it, wanted) < 0 ? it + "$" : it) // See Shape.symbol.
+            .mapToInt(it -> ForeignAvro.indexOf(it, wanted))
+            .toArray();
     return (in, out, _) -> {
       int symbol = Scalars.readIndex(in, indexes.length);
       if (indexes[symbol] < 0) {

@@ -36,7 +36,7 @@ final class ForeignUnits {
   private static final Pattern NOT_MILLIS =
       suffix("micros|microseconds|usec|nanos|nanoseconds|nsec|days");
 
-  private static final Set<Kind> NUMBERS = Set.of(Kind.INT, Kind.LONG, Kind.FLOAT, Kind.DOUBLE);
+  static final Set<Kind> NUMBERS = Set.of(Kind.INT, Kind.LONG, Kind.FLOAT, Kind.DOUBLE);
 
   private ForeignUnits() {}
 
@@ -135,9 +135,7 @@ final class ForeignUnits {
    */
   static @Nullable String otherUnit(Schema written, Shape wanted, String field) {
     String type = typeOf(written);
-    boolean millis =
-        Stream.of(ofInstant(written), ofTimeOfDay(type), ofLocalTimestamp(type))
-            .anyMatch(ChronoUnit.MILLIS::equals);
+    boolean millis = unitOf(written) == ChronoUnit.MILLIS;
     return millis && NUMBERS.contains(wanted.kind()) && NOT_MILLIS.matcher(field).find()
         ? "field %s: Avro's %s counts milliseconds, and the field's name says otherwise; declare it a type of java.time, or rename it"
             .formatted(field, type)
@@ -157,6 +155,29 @@ final class ForeignUnits {
             unit,
             ofInstant(written) == null ? "" : "declare it an Instant, or ",
             suffix);
+  }
+
+  /** Whether a number of this schema counts time, in a unit that is known. */
+  static boolean isTime(Schema number) {
+    return unitOf(number) != null;
+  }
+
+  private static @Nullable ChronoUnit unitOf(Schema number) {
+    String type = typeOf(number);
+    return type.equals("date") || type.equals(DEBEZIUM + "Date")
+        ? ChronoUnit.DAYS
+        : Stream.of(ofInstant(number), ofTimeOfDay(type), ofLocalTimestamp(type))
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
+  }
+
+  /** Why a time would be misread in a field that was generated from {@code own}, or null. */
+  static @Nullable String otherThanOwn(Schema written, Schema own, String field) {
+    return isTime(written) && unitOf(written) != unitOf(own)
+        ? "field %s: Avro's %s has another unit than the class's %s; generate the class from the input's schema"
+            .formatted(field, typeOf(written), typeOf(own))
+        : null;
   }
 
   static boolean hasUnit(Schema written) {

@@ -33,8 +33,7 @@ public final class Formats {
 
   /** Reads by that version of the rules, so that old captures replay. */
   public static <T> Decoder<T> decoder(Format<? super T> format, Class<T> type, int rules) {
-    boolean oldRules = !Rule.FOREIGN_FIELDS.isIn(rules);
-    return decoders(rules).withJson(format, type, json -> JsonLines.reader(json, oldRules));
+    return decoders(rules).withJson(format, type, json -> JsonLines.reader(json, rules));
   }
 
   public static Decoders decoders(int rules) {
@@ -68,7 +67,7 @@ public final class Formats {
     if (unsigned != null) {
       var encoder =
           encoder((Format<Object>) format, (Class<Object>) unsigned.type(), rules, toFile);
-      return (value, out) -> encoder.encode(unsigned.to(value), out);
+      return (value, out) -> encoder.encode(unsigned.toOutput(value), out);
     }
     Encoder<T> encoder =
         switch ((Format<?>) format) {
@@ -84,7 +83,7 @@ public final class Formats {
             };
           }
           case Format.Text _ -> (value, out) -> out.write(((String) value).getBytes(UTF_8));
-          case Format.Csv csv -> new CsvEncoder<>(csv, Codecs.of(type), rules);
+          case Format.Csv csv -> new CsvEncoder<>(csv, Codecs.forOutput(type), rules);
           case Format.Custom<?> custom -> new CustomFormat<>(custom, type);
           case Format.Messages<?, ?> _, Format.Enveloped<?> _ ->
               throw new IllegalArgumentException(

@@ -22,7 +22,7 @@ record InputFormats(int rules, InputUse use) implements Decoders {
     return switch (format) {
       case Format.Text _ ->
           exact ? TextLines.decoder(type) : bytes -> type.cast(TextLines.line(bytes));
-      case Format.Csv csv -> new CsvDecoder<>(csv, Codecs.of(type), rules);
+      case Format.Csv csv -> new CsvDecoder<>(csv, type, rules);
       case Format.Avro _ -> new AvroDecoder<>(type, false, rules);
       case Format.RegistryAvro _ -> new AvroDecoder<>(type, true, rules);
       case Format.Protobuf _, Format.RegistryProtobuf _ ->

@@ -16,6 +16,15 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.format.Decoder;
 import dev.reprise.data.json.JsonLines;
 import dev.reprise.formats.Formats;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import com.fasterxml.jackson.annotation.JacksonAnnotationsInside;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -114,7 +123,7 @@ class ForeignFieldsTest {
   void oldCapturesAreReadByTheirOwnRules() {
     for (String line : List.of("{\"FIRST_NAME\":\"Ann\"}", "{\"schema\":{},\"payload\":{}}")) {
       var in = new ByteReader(line.getBytes(StandardCharsets.UTF_8));
-      assertThat(JsonLines.reader(Customer.class, true).read(in))
+      assertThat(JsonLines.reader(Customer.class, 0).read(in))
           .isEqualTo(new Customer(null, null));
     }
     Decoder<Timed> decoder = Formats.decoder(Format.avro(), Timed.class, 0);
@@ -231,5 +240,145 @@ class ForeignFieldsTest {
     record Agreed(@JsonProperty("a_b") int aB, @JsonProperty("fn") @JsonName("fn") String name) {}
     assertThat(read(Agreed.class, Format.json(), "{\"a_b\":1,\"fn\":\"Ann\"}"))
         .containsExactly(new Agreed(1, "Ann"));
+  }
+
+
+  @Test
+  void anEnvelopeThatSharesANameWithItsRecordIsNotTakenForIt() throws IOException {
+    String event = "{'specversion':'1.0','id':1,'data':{'id':2,'first_name':'Ann'}}";
+    String line = event.replace('\'', '"') + "\n";
+    try (var test = copying(Customer.class, Format.json(), Format.json())) {
+      assertThat(test.sendLines("in", line.repeat(4000)).lines("out")).isEmpty();
+    }
+    assertThat(errorOf(Customer.class, line)).contains("wrapper", "first_name");
+    record Outer(List<Customer> all) {}
+    assertThat(errorOf(Outer.class, "{\"all\":[" + line.strip() + "]}")).contains("wrapper");
+    assertThat(
+            Formats.decoder(Format.json(), Customer.class, 3)
+                .decode(Bytes.of(line.strip().getBytes(StandardCharsets.UTF_8))))
+        .isEqualTo(new Customer(null, 1));
+
+    String inner = "{'type':'record','name':'V','fields':[{'name':'first_name','type':'string'}]}";
+    String fields = "{'name':'id','type':'int'},{'name':'data','type':" + inner + "}";
+    try (var test = avro(Customer.class, fields, "{'id':1,'data':{'first_name':'Ann'}}")) {
+      assertThat(test.lines("dead")).singleElement().asString().contains("wrapper");
+    }
+  }
+
+  @Test
+  void aRecordMayHoldAnotherThatIsLikeIt() {
+    String lines =
+        """
+        {"id":1,"referrer":{"id":2,"first_name":"Ann"}}
+        {"id":1,"data":{"id":2}}
+        {"id":1,"first_name":null,"data":{"id":2,"first_name":"Ann"}}
+        """;
+    assertThat(read(Customer.class, Format.json(), lines)).containsOnly(new Customer(null, 1));
+  }
+
+  @Retention(RetentionPolicy.RUNTIME)
+  @JacksonAnnotationsInside
+  @JsonIgnore
+  @interface Sensitive {}
+
+  @Retention(RetentionPolicy.RUNTIME)
+  @JacksonAnnotationsInside
+  @Sensitive
+  @interface Pin {}
+
+  private static void refusedAsOutput(Class<?> type, String annotation) {
+    assertThatThrownBy(() -> writing(type).run()).hasMessageContainingAll(annotation, "output out");
+  }
+
+  private static <T> TestPipeline writing(Class<T> type) {
+    return TestPipeline.of(() ->
+        pipeline ->
+            pipeline.read("in", Long.class).untimed().flatMap(type, (_, _) -> {}).writeTo("out"));
+  }
+
+  private static TestPipeline reading(Class<?> type) {
+    return TestPipeline.of(() ->
+        pipeline -> pipeline.read("in", type).untimed().map(Long.class, _ -> 1L).writeTo("out"));
+  }
+
+  @Test
+  void anAnnotationCountsAsThoseThatItBundles() {
+    record Masked(@Pin String pin) {}
+    refusedAsOutput(Masked.class, "@JsonIgnore");
+  }
+
+  sealed interface Renamed {}
+
+  @JsonTypeName("user.joined")
+  record Joined(String name) implements Renamed {}
+
+  @JsonSubTypes(@JsonSubTypes.Type(value = Left.class, name = "user.left"))
+  sealed interface Listing {}
+
+  record Left(String name) implements Listing {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
+  sealed interface Tagged {}
+
+  record Stayed(String name) implements Tagged {}
+
+  @Test
+  void whatJacksonWouldNameOrMoveIsNotPublishedOtherwise() {
+    @JsonNaming(PropertyNamingStrategies.UpperCamelCaseStrategy.class)
+    record Capital(String firstName) {}
+    @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
+    record Snake(String firstName) {}
+    record Flat(@JsonUnwrapped Customer customer) {}
+    refusedAsOutput(Capital.class, "@JsonNaming");
+    refusedAsOutput(Flat.class, "@JsonUnwrapped");
+    refusedAsOutput(Renamed.class, "@JsonTypeName");
+    refusedAsOutput(Listing.class, "@JsonSubTypes");
+    refusedAsOutput(Tagged.class, "@JsonTypeInfo");
+    for (Class<?> agreeing : List.of(Snake.class, Joined.class, Stayed.class)) {
+      writing(agreeing).run().close();
+    }
+    reading(Capital.class).run().close();
+  }
+
+  @Test
+  void anInputSetsNoFieldThatJacksonWouldNotLetItSet() {
+    record Ignored(@JsonIgnore @JsonProperty boolean admin) {}
+    record ReadOnly(@JsonProperty(access = JsonProperty.Access.READ_ONLY) boolean admin) {}
+    @JsonIgnoreProperties("admin")
+    record Listed(boolean admin) {}
+    for (Class<?> type : List.of(Ignored.class, ReadOnly.class, Listed.class)) {
+      assertThatThrownBy(() -> reading(type).run()).hasMessageContainingAll("admin", "input in");
+    }
+    @JsonIgnoreProperties("links")
+    record Unknown(boolean admin) {}
+    record Meant(@JsonIgnore @JsonName("admin") boolean admin) {}
+    record Password(@JsonProperty(access = JsonProperty.Access.WRITE_ONLY) String password) {}
+    for (Class<?> type : List.of(Unknown.class, Meant.class, Password.class)) {
+      reading(type).run().close();
+    }
+  }
+
+  record Sparse(@Nullable Long a, @Nullable Long b, @Nullable Long c, @Nullable Long d, @Nullable Long e, @Nullable Long f, @Nullable Long g, @Nullable Long h, @Nullable Long i, @Nullable Long j, @Nullable Long k, @Nullable Long l, @Nullable Long m, @Nullable Long n, @Nullable Long o, @Nullable Long p, @Nullable Long q) {}
+
+  @Test
+  void aLineThatLeavesOutMillionsOfFieldsIsBadHoweverItIsParsed() {
+    record Many(List<Sparse> items) {}
+    String usual = "{\"items\":[{},{}]}\n";
+    String huge = "{\"items\":[" + "{},".repeat(1_000_000) + "{}]}\n";
+    try (var test =
+        TestPipeline.of(() ->
+            pipeline ->
+                pipeline
+                    .read("in", Many.class)
+                    .deadLettersTo("dead")
+                    .untimed()
+                    .map(Integer.class, it -> it.items.size())
+                    .writeTo("out"))) {
+      test.parallelism(1).sendLines("in", huge + usual.repeat(20_000)).run().sendLines("in", huge + usual);
+      assertThat(test.output("out", Integer.class)).containsOnly(2);
+      assertThat(test.output("dead", DeadLetter.class))
+          .hasSize(2)
+          .allMatch(it -> it.error().contains("leaves out"));
+    }
   }
 }

@@ -23,6 +23,7 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.json.SchemaJson;
+import java.util.Set;
 import java.io.ObjectOutputStream;
 import java.net.URI;
 import java.time.Duration;
@@ -494,5 +495,40 @@ class PlainTypesTest {
                   .output("out", Long.class))
           .containsExactly(1L, 2L);
     }
+  }
+
+
+  static final class Tag {
+    String name;
+  }
+
+  static final class Parcel {
+    Set<Tag> tags;
+    Map<Pair<String, URI>, Long> counts;
+  }
+
+  @Test
+  void setsAndMapsHoldClassesAndGenerics() {
+    Parcel parcel =
+        survives(
+            Parcel.class,
+            "{'tags':[{'name':'a'},{'name':'b'}],'counts':[{'key':{'first':'a','second':'urn:a'},'value':1}]}");
+
+    parcel.tags.forEach(it -> it.name = "same");
+    assertThatThrownBy(() -> canonical(Parcel.class, parcel))
+        .hasMessageContaining("two elements with the same contents");
+  }
+
+  static sealed class Payment permits Card {
+    long cents;
+  }
+
+  static final class Card extends Payment {}
+
+  @Test
+  void aSealedClassThatIsNotAbstractIsRefusedWhereItsSubclassCouldBe() {
+    record Paid(Payment payment) {}
+    assertThatThrownBy(() -> copying(Paid.class, Format.json(), Format.json()).run())
+        .hasMessageContainingAll("Payment", "abstract");
   }
 }

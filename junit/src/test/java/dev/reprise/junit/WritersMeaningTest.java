@@ -20,6 +20,10 @@ import dev.reprise.junit.generated.Other;
 import dev.reprise.junit.generated.Trip;
 import dev.reprise.store.Json;
 import dev.reprise.store.manifest.Encoding;
+import dev.reprise.junit.generated.Ticket;
+import dev.reprise.junit.generated.TicketStatus;
+import java.math.BigInteger;
+import java.time.Instant;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.InetAddress;
@@ -238,5 +242,51 @@ class WritersMeaningTest {
     Decoder<T> decoder = Formats.decoder(format, type);
     decoder.context(new SchemaRegistry(url()).schemasOf(Bytes.of(line), encoding));
     return decoder.decode(Bytes.of(message));
+  }
+
+
+  private static String ticketsSchema() {
+    return Ticket.getClassSchema().toString();
+  }
+
+  @Test
+  void aGeneratedClassTakesTheUnitOfItsOwnSchemaAndNoOther() {
+    assertThat(avro(Ticket.class, ticketsSchema(), "0e02").getCreatedAt()).isEqualTo(7);
+    assertThatThrownBy(
+            () -> avro(Ticket.class, ticketsSchema().replace("MicroTime", "Time"), "0e02"))
+        .hasMessageContainingAll("created_at", "MicroTimestamp");
+  }
+
+  @Test
+  void aConstantThatIsAJavaKeywordGoesByItsSymbol() {
+    var ticket = new Ticket(7L, TicketStatus.new$);
+    String line = "{\"created_at\":7,\"status\":\"new\"}";
+    try (var json = FormatsTest.copying(Ticket.class, Format.json(), Format.json());
+        var csv = FormatsTest.copying(Ticket.class, Format.csv(), Format.csv())) {
+      assertThat(json.sendLines("in", line).lines("out")).containsExactly(line);
+      assertThat(csv.sendLines("in", "created_at,status\n7,new").lines("out")).containsExactly("7,new");
+    }
+    assertThat(avro(Ticket.class, ticketsSchema(), "0e00")).isEqualTo(ticket);
+  }
+
+  @Test
+  void whatWasStagedIsPublishedWhateverTheLimitsOfInput() throws IOException {
+    record Balance(BigDecimal amount, BigInteger count) {}
+    var balance = new Balance(new BigDecimal("1.000137").pow(365), BigInteger.TEN.pow(2000));
+    byte[] bytes = GeneratedTypesTest.published(Format.avro(), Balance.class, balance);
+    assertThat(Formats.decoder(Format.avro(), Balance.class).decode(Bytes.of(bytes)))
+        .isEqualTo(balance);
+  }
+
+  @Test
+  void aMailsDateHasFourDigitsOfYearAndADayThatExists() {
+    record Sent(Instant at) {}
+    for (String date : List.of("Fri, 01 Jan 27", "Fri, 31 Apr 2027")) {
+      byte[] line = "{\"at\":\"%s 10:00:00 GMT\"}".formatted(date).getBytes(UTF_8);
+      assertThatThrownBy(() -> Formats.decoder(Format.json(), Sent.class).decode(Bytes.of(line)))
+          .hasMessageContaining("field at");
+      assertThat(Formats.decoder(Format.json(), Sent.class, RULES_OF_0_3_0).decode(Bytes.of(line)))
+          .isNotNull();
+    }
   }
 }

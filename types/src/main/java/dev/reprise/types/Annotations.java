@@ -1,5 +1,7 @@
 package dev.reprise.types;
 
+import java.util.Set;
+import java.util.HashSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -28,7 +30,10 @@ import org.jspecify.annotations.Nullable;
 public final class Annotations {
   private final List<ClassModel> files = new ArrayList<>();
 
+  private final Class<?> type;
+
   public Annotations(Class<?> type) {
+    this.type = type;
     add(type);
   }
 
@@ -36,14 +41,7 @@ public final class Annotations {
     if (type == null || TypeGraph.isJdks(type)) {
       return;
     }
-    try (InputStream in =
-        type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
-      if (in != null) {
-        files.add(ClassFile.of().parse(in.readAllBytes()));
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    ClassFiles.of(type).ifPresent(files::add);
     add(type.getSuperclass());
     Stream.of(type.getInterfaces()).forEach(this::add);
   }
@@ -54,6 +52,15 @@ public final class Annotations {
 
   public List<Annotation> onMethods() {
     return files.stream().flatMap(it -> it.methods().stream()).flatMap(Annotations::of).toList();
+  }
+
+  /** Those on the field itself. */
+  public List<Annotation> onField(String field) {
+    return files.stream()
+        .flatMap(file -> file.fields().stream())
+        .filter(it -> it.fieldName().equalsString(field))
+        .flatMap(Annotations::of)
+        .toList();
   }
 
   /** Those on a field or a constant, and on its getters and setters. */
@@ -115,6 +122,34 @@ public final class Annotations {
             .flatMap(it -> it.annotations().stream()),
         element.findAttributes(Attributes.runtimeInvisibleAnnotations()).stream()
             .flatMap(it -> it.annotations().stream()));
+  }
+
+  /** The annotation, and all that it bundles by way of {@code @JacksonAnnotationsInside}. */
+  public List<Annotation> withBundled(Annotation annotation) {
+    List<Annotation> all = new ArrayList<>(List.of(annotation));
+    Set<ClassDesc> opened = new HashSet<>();
+    for (int i = 0; i < all.size(); i++) {
+      ClassDesc bundle = all.get(i).classSymbol();
+      List<Annotation> inside =
+          opened.add(bundle)
+              ? ClassFiles.of(bundle, type).stream().flatMap(Annotations::of).toList()
+              : List.of();
+      if (inside.stream().anyMatch(it -> nameOf(it).equals("JacksonAnnotationsInside"))) {
+        all.addAll(inside);
+      }
+    }
+    return all;
+  }
+
+  /** The items of an element that is an array. */
+  public static List<AnnotationValue> itemsOf(Annotation annotation, String name) {
+    return annotation.elements().stream()
+        .filter(it -> it.name().equalsString(name))
+        .flatMap(it ->
+            it.value() instanceof AnnotationValue.OfArray array
+                ? array.values().stream()
+                : Stream.empty())
+        .toList();
   }
 
   public static String nameOf(Annotation annotation) {

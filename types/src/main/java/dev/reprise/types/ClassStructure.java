@@ -1,5 +1,6 @@
 package dev.reprise.types;
 
+import org.jspecify.annotations.Nullable;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.AnnotatedElement;
@@ -17,7 +18,7 @@ import sun.misc.Unsafe;
  * A plain class, as Java, Lombok, Kotlin or Avro's compiler makes it: every field that is not
  * static or transient.
  *
- * <p>No constructor is run. One that draws an id or reads the clock would otherwise do so each time
+ * <p>No constructor is run, but for a default that input lacks. One that draws an id or reads the clock would otherwise do so each time
  * a value is decoded, which production and a replay need not do equally often.
  */
 final class ClassStructure implements Structure {
@@ -113,8 +114,12 @@ final class ClassStructure implements Structure {
 
   @Override
   public MethodHandle getter(int part) throws IllegalAccessException {
-    fields.get(part).setAccessible(true);
-    return Handles.LOOKUP.unreflectGetter(fields.get(part));
+    return Handles.getter(fields.get(part));
+  }
+
+  /** See {@link InitialValue#of}. */
+  @Nullable MethodHandle initialValue(int part) throws ReflectiveOperationException {
+    return InitialValue.of(type, fields.get(part));
   }
 
   @Override
@@ -131,8 +136,7 @@ final class ClassStructure implements Structure {
     for (Field field : type.getDeclaredFields()) {
       // Kotlin compares an object with its only instance.
       if (fields.isEmpty() && field.getName().equals("INSTANCE") && field.getType() == type) {
-        field.setAccessible(true);
-        return Handles.LOOKUP.unreflectGetter(field);
+        return Handles.getter(field);
       }
     }
     MethodHandle allocate = Handles.of(Unsafe.class.getMethod("allocateInstance", Class.class));

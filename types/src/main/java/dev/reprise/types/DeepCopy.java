@@ -1,5 +1,6 @@
 package dev.reprise.types;
 
+import java.util.concurrent.atomic.AtomicReference;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -29,26 +30,32 @@ import org.jspecify.annotations.Nullable;
  * object. What can't change is shared, and so keeps its identity.
  */
 public final class DeepCopy {
-  private static final ClassValue<Boolean> MAY_CHANGE =
-      new ClassValue<>() {
-        @Override
-        protected Boolean computeValue(Class<?> type) {
-          try {
-            return !Enum.class.isAssignableFrom(type) && new TypeGraph(type).mayChange();
-          } catch (RuntimeException | LinkageError _) {
-            return true; // It can't be stored, so only its values can tell.
-          }
-        }
-      };
+  private static final class MayChange extends ClassValue<Boolean> {
+    private final boolean decoded;
 
-  /** The classes that a stored type is made of. */
+    MayChange(boolean decoded) {
+      this.decoded = decoded;
+    }
+
+    @Override
+    protected Boolean computeValue(Class<?> type) {
+      try {
+        return !Enum.class.isAssignableFrom(type) && new TypeGraph(type).mayChange(decoded);
+      } catch (RuntimeException | LinkageError _) {
+        return true; // It can't be stored, so only its values can tell.
+      }
+    }
+  }
+
+  private static final MayChange DECODED = new MayChange(true);
+  private static final MayChange AS_MADE = new MayChange(false);
+
+  /** Whatever can be changed in a value of a stored type is an instance of one of these. */
   private static final ClassValue<Set<Class<?>>> CLASSES =
       new ClassValue<>() {
         @Override
         protected Set<Class<?>> computeValue(Class<?> type) {
-          Set<Class<?>> classes = new HashSet<>(Set.of(type));
-          new TypeGraph(type).namedTypes().forEach(it -> classes.add(it.type()));
-          return classes;
+          return new TypeGraph(type).classes();
         }
       };
 
@@ -111,9 +118,14 @@ public final class DeepCopy {
 
   private DeepCopy() {}
 
-  /** Whether code could change some value that is declared with this type. */
+  /** Whether code could change some value of this type that a codec gave it. */
   public static boolean mayChange(Class<?> type) {
-    return MAY_CHANGE.get(type);
+    return DECODED.get(type);
+  }
+
+  /** The same for one that code made, whose lists, sets and maps may be any. */
+  public static boolean mayChangeAsMade(Class<?> type) {
+    return AS_MADE.get(type);
   }
 
   public static <T extends @Nullable Object> T of(T value) {
@@ -121,29 +133,25 @@ public final class DeepCopy {
   }
 
   /**
-   * The value, or a copy if a change to it could also change a value of the type {@code stored}: if
-   * it holds an object of one of that type's classes, or one that {@code held} holds directly.
+   * The value, or a copy if it holds something changeable that a value of the type {@code stored}
+   * could hold too, at any depth.
    */
   @SuppressWarnings("ReferenceEquality")
-  public static <T extends @Nullable Object> T apartFrom(
-      Class<?> stored, @Nullable Object held, T value) {
+  public static <T extends @Nullable Object> T apartFrom(Class<?> stored, T value) {
     if (isFixed(value)) {
       return value;
     }
     var made = new DeepCopy();
     T copy = made.whole(value);
-    List<Object> changeable =
-        made.copies.keySet().stream().filter(it -> made.copies.get(it) != it).toList();
-    List<@Nullable Object> fields =
-        held == null || FIELDS.get(held.getClass()).isEmpty() ? List.of() : contents(held);
-    boolean shares =
-        changeable.stream().anyMatch(it -> CLASSES.get(stored).contains(it.getClass()))
-            || (fields != null && fields.stream().anyMatch(made.copies::containsKey));
-    return shares ? copy : value;
+    boolean mayShare =
+        made.copies.keySet().stream()
+            .filter(it -> made.copies.get(it) != it)
+            .anyMatch(it -> CLASSES.get(stored).stream().anyMatch(type -> type.isInstance(it)));
+    return mayShare ? copy : value;
   }
 
   private static boolean isFixed(@Nullable Object value) {
-    return value == null || !mayChange(value.getClass());
+    return value == null || !mayChangeAsMade(value.getClass());
   }
 
   @SuppressWarnings({"unchecked", "NullAway"}) // Only null has null for a copy.
@@ -189,6 +197,7 @@ public final class DeepCopy {
           }
         }
         case Optional<?> _ -> {}
+        case AtomicReference<?> it -> held.add(it.get());
         case Collection<?> it -> held.addAll(it);
         case Map<?, ?> it -> {
           held.addAll(it.keySet());
@@ -217,16 +226,15 @@ public final class DeepCopy {
 
   private static boolean areEqual(Object value, Object copy) {
     return switch (value) {
-      case StringBuilder _, Number _ -> value.toString().equals(copy.toString());
       case ByteBuffer it when copy instanceof ByteBuffer its ->
           it.position() == its.position()
               && it.limit() == its.limit()
               && it.duplicate().clear().equals(its.duplicate().clear());
+      case Object _ when Accumulators.copy(value) != null -> value.toString().equals(copy.toString());
       default -> Objects.deepEquals(value, copy);
     };
   }
 
-  @SuppressWarnings("UnnecessaryStringBuilder")
   private Object make(Object value) throws ReflectiveOperationException {
     Class<?> type = value.getClass();
     return switch (value) {
@@ -242,10 +250,14 @@ public final class DeepCopy {
               .put(it.duplicate().clear())
               .limit(it.limit())
               .position(it.position());
-      case StringBuilder it -> new StringBuilder(it);
-      case AtomicLong it -> new AtomicLong(it.get());
-      case AtomicInteger it -> new AtomicInteger(it.get());
-      default -> EmptyLike.cloneOrSame(value);
+      case AtomicReference<?> it when type == AtomicReference.class -> {
+        var made = new AtomicReference<@Nullable Object>();
+        copies.put(value, made);
+        made.set(copy(it.get()));
+        yield made;
+      }
+      default ->
+          Accumulators.copy(value) instanceof Object made ? made : EmptyLike.cloneOrSame(value);
     };
   }
 
@@ -305,16 +317,20 @@ public final class DeepCopy {
     return same ? value : made;
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private Object collection(Collection<?> value) throws ReflectiveOperationException {
     Collection<@Nullable Object> made = EmptyLike.collection(value);
     if (made == null || (value instanceof Set && isBareView(value, value))) {
       return value;
     }
     copies.put(value, made);
+    boolean same = EmptyLike.isFrozen(value);
     for (Object element : value) {
-      made.add(copy(element));
+      Object own = copy(element);
+      made.add(own);
+      same &= own == element;
     }
-    return made;
+    return same ? value : made;
   }
 
   /** A view may hide a comparator, so it is shared unless it holds something that can change. */

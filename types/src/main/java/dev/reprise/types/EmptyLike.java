@@ -1,5 +1,7 @@
 package dev.reprise.types;
 
+import java.util.AbstractList;
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -18,7 +20,24 @@ import org.jspecify.annotations.Nullable;
 /** Makes an empty collection that can stand wherever another does, or null if none is known. */
 @SuppressWarnings({"unchecked", "rawtypes"})
 final class EmptyLike {
+  private static final ClassValue<Boolean> FROZEN =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return type.getName().startsWith("java.util.ImmutableCollections$")
+              || (AbstractList.class.isAssignableFrom(type)
+                  && Stream.of(type.getMethods())
+                      .filter(it -> it.getName().matches("set|add|remove"))
+                      .allMatch(it -> it.getDeclaringClass().isAssignableFrom(AbstractList.class)));
+        }
+      };
+
   private EmptyLike() {}
+
+  /** Whether its class is known to allow no change. */
+  static boolean isFrozen(Collection<?> value) {
+    return FROZEN.get(value.getClass());
+  }
 
   static @Nullable Collection<@Nullable Object> collection(Collection<?> value) {
     if (value instanceof Cloneable

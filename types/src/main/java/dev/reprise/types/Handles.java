@@ -1,5 +1,6 @@
 package dev.reprise.types;
 
+import java.lang.reflect.Field;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -23,6 +24,11 @@ final class Handles {
   static MethodHandle of(Constructor<?> constructor) throws IllegalAccessException {
     constructor.setAccessible(true);
     return LOOKUP.unreflectConstructor(constructor);
+  }
+
+  static MethodHandle getter(Field field) throws IllegalAccessException {
+    field.setAccessible(true);
+    return LOOKUP.unreflectGetter(field);
   }
 
   static MethodHandle of(Transform transform) throws ReflectiveOperationException {

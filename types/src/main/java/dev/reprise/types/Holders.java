@@ -1,5 +1,10 @@
 package dev.reprise.types;
 
+import java.util.PriorityQueue;
+import java.util.Comparator;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.lang.reflect.Field;
+import java.lang.reflect.AnnotatedElement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,6 +37,7 @@ final class Holders {
           LinkedList.class,
           Collection.class,
           Queue.class,
+          PriorityQueue.class,
           Deque.class,
           ArrayDeque.class);
   private static final Set<Class<?>> SETS =
@@ -51,7 +57,29 @@ final class Holders {
         : SETS.contains(declared) ? Set.class : MAPS.contains(declared) ? Map.class : null;
   }
 
-  static Transform toStored(TypeNode.Holder holder, List<Transform> held) {
+  /** A collection can't be stored, since it would come back as one that behaves otherwise. */
+  static final class WouldChange extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    WouldChange(String message) {
+      super(message);
+    }
+  }
+
+  /** Has a field's collection come back as the kind that its class puts there. */
+  static TypeNode asMade(TypeNode node, @Nullable AnnotatedElement declaration) {
+    if (node instanceof TypeNode.Holder it
+        && declaration instanceof Field field
+        && MadeCollections.kindOf(field) instanceof Class<?> kind
+        && it.type().raw().isAssignableFrom(kind)) {
+      return new TypeNode.Holder(
+          it.type(), it.storedAs(), it.held(), it.mutable(), kind, it.field());
+    }
+    return node;
+  }
+
+  /** {@code comesBack} is false for a value that is only written out. */
+  static Transform toStored(TypeNode.Holder holder, List<Transform> held, boolean comesBack) {
     Class<?> declared = holder.type().raw();
     boolean same =
         held.stream().allMatch(Transform.NONE::equals)
@@ -59,20 +87,56 @@ final class Holders {
     Transform copy = same ? Transform.NONE : copy(holder.storedAs(), held, false);
     boolean sorted =
         SortedSet.class.isAssignableFrom(declared) || SortedMap.class.isAssignableFrom(declared);
-    return sorted ? ((Transform) Holders::refuseComparator).then(copy) : copy;
+    if (sorted) {
+      return ((Transform) Holders::refuseComparator).then(copy);
+    }
+    String field = holder.field();
+    return comesBack && field != null && holder.mutable() && !List.class.isAssignableFrom(declared)
+        ? ((Transform) value -> refuseOtherKind(value, holder, field)).then(copy)
+        : copy;
+  }
+
+  private static Object refuseOtherKind(Object value, TypeNode.Holder holder, String field) {
+    boolean heap = value instanceof PriorityQueue || value instanceof PriorityBlockingQueue;
+    boolean ordered = heap || holder.storedAs() != List.class;
+    String problem = null;
+    if (ordered && comparatorOf(value) != null) {
+      problem = "has a comparator, which can't be stored. Make its elements or keys Comparable";
+    } else if (heap && holder.madeAs() != PriorityQueue.class) {
+      problem = "would come back as a list. Declare it a PriorityQueue";
+    } else if (!heap && holder.madeAs() == PriorityQueue.class) {
+      problem = "would come back as a PriorityQueue, which its class puts there";
+    }
+    if (problem != null && RulesInForce.areCurrent()) {
+      throw new WouldChange(
+          "The %s in %s %s.".formatted(value.getClass().getSimpleName(), field, problem));
+    }
+    return value;
+  }
+
+  private static @Nullable Comparator<?> comparatorOf(Object value) {
+    return switch (value) {
+      case SortedSet<?> it -> it.comparator();
+      case SortedMap<?, ?> it -> it.comparator();
+      case PriorityQueue<?> it -> it.comparator();
+      case PriorityBlockingQueue<?> it -> it.comparator();
+      default -> null;
+    };
   }
 
   static Transform fromStored(TypeNode.Holder holder, List<Transform> held) {
-    return !holder.mutable() && held.stream().allMatch(Transform.NONE::equals)
-        ? Transform.NONE
-        : copy(holder.type().raw(), held, !holder.mutable());
+    if (!holder.mutable() && held.stream().allMatch(Transform.NONE::equals)) {
+      return Transform.NONE;
+    }
+    Transform declared = copy(holder.type().raw(), held, !holder.mutable());
+    Transform made = copy(holder.madeAs(), held, false);
+    return holder.madeAs() == holder.type().raw()
+        ? declared
+        : value -> (RulesInForce.areOld() ? declared : made).of(value);
   }
 
   private static Object refuseComparator(Object sorted) {
-    if ((sorted instanceof SortedSet<?> set
-            ? set.comparator()
-            : ((SortedMap<?, ?>) sorted).comparator())
-        != null) {
+    if (comparatorOf(sorted) != null) {
       throw new IllegalArgumentException(
           "A sorted set or map has a comparator, which can't be stored. Use its keys' own order.");
     }
@@ -101,6 +165,11 @@ final class Holders {
       for (Object item : from) {
         copy.add(element.ofNullable(item));
       }
+      if (copy.size() < from.size()
+          && copy.stream()
+              .anyMatch(it -> it != null && it.getClass().getClassLoader() instanceof StandInLoader)) {
+        throw new IllegalArgumentException("A set has two elements with the same contents.");
+      }
       if (!frozen) {
         return copy;
       }
@@ -116,6 +185,9 @@ final class Holders {
       }
       if (SETS.contains(into)) {
         return into.isAssignableFrom(HashSet.class) ? new LinkedHashSet<>() : new TreeSet<>();
+      }
+      if (into == PriorityQueue.class) {
+        return new PriorityQueue<>(); // Adding a heap's elements in its order gives the same heap.
       }
       return into == ArrayDeque.class ? new ArrayDeque<>() : new LinkedList<>();
     }

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The names that Jackson's annotations give one class, and its fields or constants. */
-final class JacksonNaming {
+public final class JacksonNaming {
   private final Class<?> type;
   private final Annotations annotations;
   private final Map<String, List<Annotation>> onParameters;
@@ -30,9 +30,13 @@ final class JacksonNaming {
             annotations.on(member).stream(), onParameters.getOrDefault(member, List.of()).stream());
     String given = valueOf(all, "JsonProperty", "JsonGetter", "JsonSetter");
     String strategy = valueOf(annotations.onClass().stream(), "JsonNaming");
-    if (given != null || strategy == null || type.isEnum()) {
-      return given;
-    }
+    return given != null || strategy == null || type.isEnum()
+        ? given
+        : byStrategy(strategy, member, type);
+  }
+
+  /** The name that {@code @JsonNaming} gives a field of this class. */
+  public static String byStrategy(String strategy, String member, Class<?> type) {
     return switch (strategy) {
       case "LowerCamelCaseStrategy" -> member;
       case "UpperCamelCaseStrategy" ->

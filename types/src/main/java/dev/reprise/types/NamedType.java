@@ -41,6 +41,15 @@ public final class NamedType {
     return List.copyOf(members);
   }
 
+  public List<NamedType> cases() {
+    return List.copyOf(cases);
+  }
+
+  /** The name that an annotation gives it as a case, if one does. */
+  public @Nullable String jsonName() {
+    return jsonName;
+  }
+
   /** It gives the schema the name that a record of this class would have. */
   String standInName() {
     Class<?> type = use.raw();

@@ -1,5 +1,6 @@
 package dev.reprise.types;
 
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.invoke.MethodHandle;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
@@ -39,5 +40,15 @@ final class RecordStructure implements Structure {
   public MethodHandle maker(List<MethodHandle> values) throws ReflectiveOperationException {
     Class<?>[] types = Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
     return Handles.spread(Handles.of(type.getDeclaredConstructor(types)), values);
+  }
+
+  @Override
+  public boolean remakesFields() {
+    return ClassFiles.constructors(type).stream()
+        .filter(it -> it.methodTypeSymbol().parameterCount() == components.length)
+        .flatMap(it -> ClassFiles.instructions(it).stream())
+        .anyMatch(it ->
+            it instanceof InvokeInstruction call
+                && !call.owner().asInternalName().matches("java/(lang/.*|util/Objects)"));
   }
 }

@@ -1,5 +1,7 @@
 package dev.reprise.types;
 
+import java.util.List;
+import java.util.function.Supplier;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +39,17 @@ public final class StandIn {
         }
       };
 
+  /**
+   * What a plain class puts in a field that nobody sets.
+   *
+   * @param record the class's stand-in
+   * @param value gives it anew, as the stand-in has it, or null if there is none
+   */
+  public record Initial(Class<?> record, int field, Supplier<@Nullable Object> value) {}
+
   private final Class<?> type;
   private final Transform to;
+  private final Transform toOutput;
   private final Transform from;
   private final boolean mutable;
 
@@ -49,8 +60,9 @@ public final class StandIn {
         stored instanceof TypeNode.Named named
             ? loader.standIn(named.target())
             : stored.type().raw();
-    to = new TransformMaker(loader, true).of(graph.root);
-    from = new TransformMaker(loader, false).of(graph.root);
+    to = new TransformMaker(loader, TransformMaker.Way.TO_STORE).of(graph.root);
+    toOutput = new TransformMaker(loader, TransformMaker.Way.TO_OUTPUT).of(graph.root);
+    from = new TransformMaker(loader, TransformMaker.Way.BACK).of(graph.root);
     mutable = graph.isMutable();
   }
 
@@ -85,6 +97,13 @@ public final class StandIn {
     return standIn == null ? type : standIn.type;
   }
 
+  /** Those of all the plain classes in a type, or in the one that this class stands in for. */
+  public static List<Initial> initialsOf(Class<?> type) {
+    return typeFor(type).getClassLoader() instanceof StandInLoader loader
+        ? loader.initials()
+        : List.of();
+  }
+
   /** Whether code could change a value that a codec gave it. */
   public static boolean isMutable(Class<?> type) {
     StandIn standIn = of(type);
@@ -97,7 +116,15 @@ public final class StandIn {
     StandIn standIn = of(type);
     return standIn == null || !standIn.mutable
         ? value -> value
-        : value -> (T) standIn.from(standIn.to(value));
+        : value -> (T) standIn.copy(value);
+  }
+
+  private Object copy(Object value) {
+    try {
+      return from(to(value));
+    } catch (Holders.WouldChange _) {
+      return DeepCopy.of(value);
+    }
   }
 
   public Class<?> type() {
@@ -105,11 +132,20 @@ public final class StandIn {
   }
 
   public Object to(@Nullable Object value) {
+    return to.of(present(value));
+  }
+
+  /** As {@link #to}, for a value that is not read back, so that its collections may be any. */
+  public Object toOutput(@Nullable Object value) {
+    return toOutput.of(present(value));
+  }
+
+  private Object present(@Nullable Object value) {
     if (value == null) {
       throw new IllegalArgumentException(
           "A " + type.getSimpleName() + " is null. Give it a value.");
     }
-    return to.of(value);
+    return value;
   }
 
   public Object from(Object standIn) {

@@ -1,5 +1,13 @@
 package dev.reprise.types;
 
+import java.lang.constant.ConstantDesc;
+import java.lang.constant.MethodHandleDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.DynamicCallSiteDesc;
+import java.lang.runtime.ObjectMethods;
+import java.lang.invoke.TypeDescriptor;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
 import static java.lang.classfile.ClassFile.ACC_ABSTRACT;
 import static java.lang.classfile.ClassFile.ACC_ENUM;
 import static java.lang.classfile.ClassFile.ACC_FINAL;
@@ -49,9 +57,23 @@ final class StandInLoader extends ClassLoader {
   private static final int MAX_SLOTS = 240;
 
   private static final ClassDesc RECORD = describe(Record.class);
+  private static final DirectMethodHandleDesc OBJECT_METHODS =
+      MethodHandleDesc.ofMethod(
+          DirectMethodHandleDesc.Kind.STATIC,
+          describe(ObjectMethods.class),
+          "bootstrap",
+          MethodTypeDesc.of(
+              ConstantDescs.CD_Object,
+              ConstantDescs.CD_MethodHandles_Lookup,
+              CD_String,
+              describe(TypeDescriptor.class),
+              ConstantDescs.CD_Class,
+              CD_String,
+              ConstantDescs.CD_MethodHandle.arrayType()));
   private static final Annotation NULLABLE = Annotation.of(describe(Nullable.class));
 
   private final List<NamedType> all;
+  private @Nullable List<StandIn.Initial> initials;
   private final Map<String, byte[]> files = new HashMap<>();
 
   /** The classes that stand-ins refer to. */
@@ -90,6 +112,31 @@ final class StandInLoader extends ClassLoader {
 
   Class<?> standIn(NamedType named) throws ClassNotFoundException {
     return named.replaced ? loadClass(named.standInName()) : named.type();
+  }
+
+  /** Only a type that is read from input is asked. */
+  synchronized List<StandIn.Initial> initials() {
+    if (initials == null) {
+      List<StandIn.Initial> found = new ArrayList<>();
+      var transforms = new TransformMaker(this, TransformMaker.Way.TO_OUTPUT);
+      for (NamedType named : all) {
+        try {
+          for (int i = 0; named.structure instanceof ClassStructure it && i < it.parts().size(); i++) {
+            MethodHandle value = it.initialValue(i);
+            if (value != null) {
+              Transform make = Transform.by(MethodHandles.dropArguments(value, 0, Object.class));
+              Transform store = transforms.of(named.fields.get(i));
+              found.add(
+                  new StandIn.Initial(standIn(named), i, () -> store.ofNullable(make.of(named))));
+            }
+          }
+        } catch (ReflectiveOperationException e) {
+          throw TypeGraph.refusal(named.type().getSimpleName(), e.toString());
+        }
+      }
+      initials = found;
+    }
+    return initials;
   }
 
   private void write(NamedType named, ClassBuilder file) {
@@ -156,6 +203,39 @@ final class StandInLoader extends ClassLoader {
           }
           code.return_();
         });
+    writeObjectMethods(self, components, file);
+  }
+
+  /** Sets and maps need them. They go by the fields, as a compiled record's do. */
+  private static void writeObjectMethods(
+      ClassDesc self, List<RecordComponentInfo> components, ClassBuilder file) {
+    List<ConstantDesc> arguments = new ArrayList<>(List.of(self, ""));
+    components.forEach(it ->
+        arguments.add(
+            MethodHandleDesc.ofField(
+                DirectMethodHandleDesc.Kind.GETTER,
+                self,
+                it.name().stringValue(),
+                it.descriptorSymbol())));
+    for (String name : List.of("equals", "hashCode")) {
+      boolean equals = name.equals("equals");
+      MethodTypeDesc type =
+          equals
+              ? MethodTypeDesc.of(ConstantDescs.CD_boolean, ConstantDescs.CD_Object)
+              : MethodTypeDesc.of(CD_int);
+      var site =
+          DynamicCallSiteDesc.of(
+              OBJECT_METHODS,
+              name,
+              type.insertParameterTypes(0, self),
+              arguments.toArray(ConstantDesc[]::new));
+      file.withMethodBody(
+          name,
+          type,
+          ACC_PUBLIC,
+          code ->
+              (equals ? code.aload(0).aload(1) : code.aload(0)).invokedynamic(site).ireturn());
+    }
   }
 
   /** Gives the stored type as a class file has it, and notes each part that may be null. */

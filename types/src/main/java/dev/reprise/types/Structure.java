@@ -24,6 +24,11 @@ interface Structure {
   /** Gives a new instance. It and each of {@code values} take one Object, which is passed on. */
   MethodHandle maker(List<MethodHandle> values) throws ReflectiveOperationException;
 
+  /** Whether making an instance runs code of the pipeline's that may replace what it is given. */
+  default boolean remakesFields() {
+    return false;
+  }
+
   /** Whether code may change an instance, or its collections. */
   default boolean isMutable() {
     return false;

@@ -8,13 +8,21 @@ import java.util.Map;
 
 /** Makes the code that turns values into their stand-ins, or the code that turns them back. */
 final class TransformMaker {
+  enum Way {
+    TO_STORE,
+    TO_OUTPUT,
+    BACK
+  }
+
   private final StandInLoader loader;
+  private final Way way;
   private final boolean storing;
   private final Map<NamedType, Transform> made = new HashMap<>();
 
-  TransformMaker(StandInLoader loader, boolean storing) {
+  TransformMaker(StandInLoader loader, Way way) {
     this.loader = loader;
-    this.storing = storing;
+    this.storing = way != Way.BACK;
+    this.way = way;
   }
 
   Transform of(TypeNode node) throws ReflectiveOperationException {
@@ -28,7 +36,7 @@ final class TransformMaker {
         for (TypeNode each : holder.held()) {
           held.add(of(each));
         }
-        yield storing ? Holders.toStored(holder, held) : Holders.fromStored(holder, held);
+        yield storing ? Holders.toStored(holder, held, way == Way.TO_STORE) : Holders.fromStored(holder, held);
       }
     };
   }
@@ -67,7 +75,7 @@ final class TransformMaker {
     public Object of(Object value) {
       if (value.getClass() != type) {
         throw new IllegalArgumentException(
-            "A %s is declared as a %s, so its own fields would be lost. Declare a sealed type that permits it."
+            "A %s is declared as a %s, so its own fields would be lost. Declare an abstract sealed type that permits it."
                 .formatted(value.getClass().getName(), type.getSimpleName()));
       }
       return transform.of(value);

@@ -1,5 +1,7 @@
 package dev.reprise.types;
 
+import java.util.HashSet;
+import java.util.function.Predicate;
 import dev.reprise.api.JacksonNames;
 import dev.reprise.api.JsonName;
 import dev.reprise.api.StoredAs;
@@ -44,7 +46,7 @@ public final class TypeGraph {
   /** See {@link StandIn#unsigned}. */
   TypeGraph(Class<?> type, boolean unsigned) {
     this.unsigned = unsigned;
-    root = wrappedIfBare(node(TypeUse.of(type), new Place(type.getSimpleName(), null, false)));
+    root = wrappedIfBare(node(TypeUse.of(type), new Place(type.getSimpleName(), null, false, false)));
     boolean jackson =
         all.stream()
             .anyMatch(it ->
@@ -62,8 +64,9 @@ public final class TypeGraph {
    * A field.
    *
    * @param mutable whether its collections must allow changes
+   * @param remade whether the pipeline's own code makes them again as they are decoded
    */
-  private record Place(String name, @Nullable StoredAs converter, boolean mutable) {}
+  private record Place(String name, @Nullable StoredAs converter, boolean mutable, boolean remade) {}
 
   private TypeNode node(TypeUse use, Place place) {
     Class<?> raw = use.raw();
@@ -74,7 +77,7 @@ public final class TypeGraph {
     Conversion conversion = Conversion.find(use, place.converter, place.name);
     if (conversion != null) {
       // An array's elements may be what the field's converter is for.
-      var inside = new Place(place.name, conversion.isOwn() ? null : place.converter, false);
+      var inside = new Place(place.name, conversion.isOwn() ? null : place.converter, false, place.remade || conversion.isOwn());
       if (conversion.stored().raw() == raw) {
         throw refusal(place.name, "its converter must give another type");
       }
@@ -89,7 +92,7 @@ public final class TypeGraph {
     if (holder != null && !use.arguments().isEmpty()) {
       List<TypeNode> held = use.arguments().stream().map(it -> node(it, place)).toList();
       return new TypeNode.Holder(
-          use, holder, held, holder != Optional.class && (place.mutable || holder != raw));
+          use, holder, held, holder != Optional.class && (place.mutable || holder != raw), raw, place.remade ? null : place.name);
     }
     if (raw == LinkedHashMap.class || raw == LinkedHashSet.class) {
       throw refusal(
@@ -124,12 +127,13 @@ public final class TypeGraph {
     named.replaced =
         !use.arguments().isEmpty() || !(raw.isRecord() || raw.isEnum() || raw.isInterface());
     if (named.structure != null) {
+      boolean remade = named.structure.remakesFields();
       for (Structure.Part part : named.structure.parts()) {
         StoredAs converter =
             part.declaration() == null ? null : part.declaration().getAnnotation(StoredAs.class);
         String name = raw.getSimpleName() + "." + part.name();
-        named.fields.add(
-            node(part.type(), new Place(name, converter, named.structure.isMutable())));
+        var place = new Place(name, converter, named.structure.isMutable(), remade);
+        named.fields.add(Holders.asMade(node(part.type(), place), part.declaration()));
         if (converter != null
             && !named.fields.getLast().has(it -> Conversion.takes(converter, it.type()))) {
           throw refusal(name, converter.value().getSimpleName() + " converts another type");
@@ -245,6 +249,23 @@ public final class TypeGraph {
     return all.stream().filter(it -> it.replaced).count();
   }
 
+  /** The declared classes of all its parts. */
+  Set<Class<?>> classes() {
+    Set<Class<?>> classes = new HashSet<>();
+    Predicate<TypeNode> add =
+        node -> {
+          classes.add(node.type().raw());
+          return false;
+        };
+    root.has(add);
+    for (NamedType named : all) {
+      classes.add(named.type());
+      named.fields.forEach(it -> it.has(add));
+    }
+    classes.remove(Optional.class);
+    return classes;
+  }
+
   boolean isMutable() {
     return root.isMutable()
         || all.stream()
@@ -254,10 +275,10 @@ public final class TypeGraph {
   }
 
   /** Unlike {@link #isMutable}, this counts bytes, and whatever the codecs would refuse. */
-  boolean mayChange() {
+  boolean mayChange(boolean decoded) {
     return isMutable()
-        || root.mayChange()
-        || all.stream().anyMatch(it -> it.fields.stream().anyMatch(TypeNode::mayChange));
+        || root.mayChange(decoded)
+        || all.stream().anyMatch(it -> it.fields.stream().anyMatch(field -> field.mayChange(decoded)));
   }
 
   /**

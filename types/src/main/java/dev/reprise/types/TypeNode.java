@@ -1,5 +1,7 @@
 package dev.reprise.types;
 
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import java.lang.invoke.MethodType;
 import java.util.List;
 import java.util.Set;
@@ -21,8 +23,10 @@ sealed interface TypeNode {
    *
    * @param storedAs Optional, List, Set or Map
    * @param mutable whether it is given back as one that can be changed
+   * @param madeAs what it is given back as: its declared type, or a kind that its class makes
+   * @param field null if the pipeline's own code remakes it as it is decoded
    */
-  record Holder(TypeUse type, Class<?> storedAs, List<TypeNode> held, boolean mutable)
+  record Holder(TypeUse type, Class<?> storedAs, List<TypeNode> held, boolean mutable, Class<?> madeAs, @Nullable String field)
       implements TypeNode {}
 
   /** What is turned into another type, which may itself need a stand-in. */
@@ -55,11 +59,15 @@ sealed interface TypeNode {
         });
   }
 
-  /** Whether it is, or directly holds, something that the JDK does not keep from changing. */
-  default boolean mayChange() {
+  /**
+   * Whether it is, or directly holds, something that the JDK does not keep from changing.
+   *
+   * @param decoded whether a codec made it, which makes no list, set or map that can be changed
+   */
+  default boolean mayChange(boolean decoded) {
     return switch (this) {
       case Known known -> !isFixed(known.type.raw());
-      case Holder holder -> holder.held.stream().anyMatch(TypeNode::mayChange);
+      case Holder holder -> (!decoded && holder.storedAs != Optional.class) || holder.held.stream().anyMatch(it -> it.mayChange(decoded));
       case Named _, Converted _ -> false;
     };
   }

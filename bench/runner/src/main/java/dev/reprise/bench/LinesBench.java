@@ -1,5 +1,6 @@
 package dev.reprise.bench;
 
+import dev.reprise.data.record.Rule;
 import dev.reprise.api.Format;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
@@ -152,7 +153,7 @@ public final class LinesBench implements Callable<Integer> {
 
   private static <T> SourceDecoder<T> decoder(Class<T> as) {
     return new SourceDecoder<>(
-        Format.json(), as, false, it -> SkeletonLearner.of(as, "bench", "in", it), Decoders.NONE);
+        Format.json(), as, Rule.CURRENT, it -> SkeletonLearner.of(as, "bench", "in", it), Decoders.NONE);
   }
 
   private void parse(SourceDecoder<?> decoder, Bytes text) {

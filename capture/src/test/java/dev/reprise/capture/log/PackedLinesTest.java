@@ -1,5 +1,6 @@
 package dev.reprise.capture.log;
 
+import dev.reprise.data.record.Rule;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,7 +28,7 @@ class PackedLinesTest {
         new SourceDecoder<>(
             Format.json(),
             Visit.class,
-            false,
+            Rule.CURRENT,
             type -> SkeletonLearner.of(type, "p", "in", type),
             Decoders.NONE);
     decoder.packer().turn(true);

@@ -18,7 +18,7 @@ public final class Codecs {
         protected Codec<?> computeValue(Class<?> type) {
           StandIn standIn = StandIn.of(type);
           if (standIn != null) {
-            return new Converting(standIn, of(standIn.type()));
+            return new Converting(standIn, standIn::to, of(standIn.type()));
           }
           Schema schema = Schemas.derive(type);
           if (type == String.class) {
@@ -44,6 +44,14 @@ public final class Codecs {
   @SuppressWarnings("unchecked")
   public static <T> Codec<T> of(Class<T> type) {
     return (Codec<T>) CODECS.get(type);
+  }
+
+  /** As {@link #of}, for values that are not read back; see {@link StandIn#toOutput}. */
+  @SuppressWarnings("unchecked")
+  public static <T> Codec<T> forOutput(Class<T> type) {
+    return CODECS.get(type) instanceof Converting it
+        ? (Codec<T>) new Converting(it.standIn, it.standIn::toOutput, it.codec)
+        : of(type);
   }
 
   /** The types' schemas, with names that don't clash when they are parts of one schema. */
@@ -138,7 +146,7 @@ public final class Codecs {
     }
   }
 
-  private record Converting(StandIn standIn, Codec<?> codec) implements Codec<Object> {
+  private record Converting(StandIn standIn, UnaryOperator<Object> to, Codec<?> codec) implements Codec<Object> {
     @Override
     public Schema schema() {
       return codec.schema();
@@ -147,7 +155,7 @@ public final class Codecs {
     @Override
     @SuppressWarnings("unchecked") // It is the stand-in's codec.
     public void write(Object value, ByteWriter out) {
-      ((Codec<Object>) codec).write(standIn.to(value), out);
+      ((Codec<Object>) codec).write(to.apply(value), out);
     }
 
     @Override

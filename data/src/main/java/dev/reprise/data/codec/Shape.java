@@ -1,5 +1,6 @@
 package dev.reprise.data.codec;
 
+import dev.reprise.types.RulesInForce;
 import dev.reprise.data.bytes.Malformed;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,10 +26,12 @@ public final class Shape {
 
   private final Kind kind;
   private final String name;
+  private final String fullName;
   private final List<Member> members = new ArrayList<>();
   private final List<Shape> parts = new ArrayList<>();
 
-  private Shape(Kind kind, String name) {
+  private Shape(Kind kind, String name, String fullName) {
+    this.fullName = fullName;
     this.kind = kind;
     this.name = name;
   }
@@ -39,6 +42,32 @@ public final class Shape {
 
   public Kind kind() {
     return kind;
+  }
+
+  /** A record's, which no other in its schema has. */
+  public String fullName() {
+    return fullName;
+  }
+
+  /**
+   * An enum's constant as text. Avro's compiler puts a dollar after a symbol that is a keyword of
+   * Java's, and earlier releases wrote that too.
+   */
+  public String symbol(int index) {
+    String given = members.get(index).jsonName();
+    return isMarked(index) && !RulesInForce.areOld()
+        ? given.substring(0, given.length() - 1)
+        : given;
+  }
+
+  /** Whether an enum's constant has such a dollar. */
+  public boolean isMarked(int index) {
+    Member constant = members.get(index);
+    if (!constant.jsonName().endsWith("$")) {
+      return false;
+    }
+    String bare = constant.jsonName().substring(0, constant.jsonName().length() - 1);
+    return constant.name().equals(bare + "_") && indexOf(bare, bare) < 0;
   }
 
   public List<Member> members() {
@@ -113,7 +142,7 @@ public final class Shape {
     if (kind == Kind.RECORD && records.containsKey(schema.getFullName())) {
       return records.get(schema.getFullName());
     }
-    var shape = new Shape(kind, Schemas.displayName(schema));
+    var shape = new Shape(kind, Schemas.displayName(schema), kind == Kind.RECORD ? schema.getFullName() : "");
     switch (kind) {
       case RECORD -> {
         records.put(schema.getFullName(), shape);

@@ -1,5 +1,6 @@
 package dev.reprise.data.format;
 
+import dev.reprise.data.record.Rule;
 import dev.reprise.api.Format;
 import dev.reprise.data.batch.RowLayout;
 import dev.reprise.data.bytes.Bytes;
@@ -21,18 +22,18 @@ public final class SourceDecoder<T> {
   /**
    * Refuses a type that the format can't hold.
    *
-   * @param oldRules whether to read as release 0.2.0 did
+   * @param rules the version of the {@link Rule}s to read by
    * @param learner gives the source's learner, for the type that it has as JSON
    */
   public SourceDecoder(
       Format<? super T> format,
       Class<T> type,
-      boolean oldRules,
+      int rules,
       Function<Class<?>, SkeletonLearner> learner,
       Decoders others) {
     Decoder<T> decoder =
-        oldRules
-            ? others.withJson(format, type, it -> JsonLines.reader(it, true))
+        !Rule.FOREIGN_FIELDS.isIn(rules)
+            ? others.withJson(format, type, it -> JsonLines.reader(it, rules))
             : others.withJson(
                 format,
                 type,
@@ -42,11 +43,11 @@ public final class SourceDecoder<T> {
                         known ->
                             json =
                                 new SkeletonReader<>(
-                                    JsonLines.reader(known), learner.apply(known), packer)));
+                                    JsonLines.reader(known, rules), learner.apply(known), packer)));
     any = new RecordLines<>(decoder);
     SkeletonReader<?> made = json;
     if (decoder instanceof JsonDecoder) {
-      plain = made == null ? JsonLines.reader(type, true) : JsonLines.converting(type, _ -> made);
+      plain = made == null ? JsonLines.reader(type, rules) : JsonLines.converting(type, _ -> made);
     } else {
       plain = any;
     }

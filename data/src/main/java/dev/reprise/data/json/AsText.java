@@ -1,5 +1,6 @@
 package dev.reprise.data.json;
 
+import dev.reprise.data.record.Rule;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
@@ -20,19 +21,24 @@ public final class AsText {
   private final JsonInput input;
 
   public AsText(Shape shape) {
-    this(shape, false);
+    this(shape, Rule.CURRENT);
   }
 
-  /** See {@link JsonLines#reader(Class, boolean)} for the old rules. */
-  public AsText(Shape shape, boolean oldRules) {
-    this.input = new JsonInput(oldRules);
+  /** Reads by that version of the {@link Rule}s. */
+  public AsText(Shape shape, int rules) {
+    this(shape, rules, FieldDefaults.NONE);
+  }
+
+  public AsText(Shape shape, int rules, FieldDefaults defaults) {
+    this.input = new JsonInput(rules);
+    this.input.isOwn = true; // Only parseJson reads from it.
     this.shape = shape;
-    this.step = JsonToAvro.of(shape);
+    this.step = JsonToAvro.of(shape, defaults);
   }
 
   /** Throws {@link BadLine} if the text does not fit the shape. */
   public void parse(String text, ByteWriter out) {
-    JsonToAvro.copyText(shape, step, text.replace('\n', '\r'), out, input.hasOldRules());
+    JsonToAvro.copyText(shape, step, text.replace('\n', '\r'), out, input.rules);
   }
 
   /** Encodes a line of JSON that Reprise wrote. */
@@ -53,7 +59,7 @@ public final class AsText {
               JsonOutput.putLong(
                   in.readZigzag(), out.reserve(WriterGenerator.NUMBER_BYTES), out.size()));
       case ENUM ->
-          Utf8.encode(shape.member(Scalars.readIndex(in, shape.memberCount())).jsonName(), out);
+          Utf8.encode(shape.symbol(Scalars.readIndex(in, shape.memberCount())), out);
       case BYTES -> out.write(Base64.getEncoder().encode((byte[]) Scalars.read(Kind.BYTES, in)));
       case RECORD, SEALED, NULLABLE, LIST, SET, MAP -> AvroToJson.print(shape, in, out, 0);
       default -> Utf8.encode(ScalarText.print(Scalars.read(shape.kind(), in)), out);

@@ -25,7 +25,7 @@ final class AvroToJson {
   static void print(Shape shape, ByteReader in, ByteWriter out, int depth) {
     switch (shape.kind()) {
       case RECORD -> printFields(shape, '{', in, out, depth);
-      case ENUM -> writeString(readMember(shape, in).jsonName(), out);
+      case ENUM -> writeString(shape.symbol(Scalars.readIndex(in, shape.memberCount())), out);
       case SEALED -> printCase(readMember(shape, in), in, out, depth);
       case NULLABLE -> {
         if (Scalars.readNull(in, shape.nullBranch(), shape.branches())) {

@@ -1,5 +1,6 @@
 package dev.reprise.data.json;
 
+import dev.reprise.data.record.Rule;
 import static dev.reprise.data.bytes.LittleEndian.lowBytes;
 import static dev.reprise.data.bytes.Unchecked.getLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -40,7 +41,16 @@ final class JsonInput {
   /** Leads by a hash of their first word, for producers that don't. */
   private final @Nullable FieldLeadIn[] byStart = new FieldLeadIn[256];
 
+  final int rules;
   private final boolean oldRules;
+
+  /** Whether Reprise wrote the line, so that the limits of input don't apply. */
+  boolean isOwn;
+
+  /** Where the line's last unknown field that may hold an object has its value. */
+  int lastUnknownObject;
+
+  private int absent;
 
   /** The fields that the object at {@link #surveyed} has by their own names. */
   private final BitSet exact = new BitSet();
@@ -51,9 +61,20 @@ final class JsonInput {
   private int position;
   private char[] chars = new char[64];
 
-  /** See {@link JsonLines#reader(Class, boolean)} for the old rules. */
-  JsonInput(boolean oldRules) {
-    this.oldRules = oldRules;
+  /** Reads by that version of the {@link Rule}s. */
+  JsonInput(int rules) {
+    this.rules = rules;
+    this.oldRules = !Rule.FOREIGN_FIELDS.isIn(rules);
+  }
+
+  boolean follows(Rule rule) {
+    return rule.isIn(rules);
+  }
+
+  void countAbsent() {
+    if (follows(Rule.DECODING) && ++absent > JsonLines.MOST_ABSENT) {
+      throw new BadLine("the line leaves out over " + JsonLines.MOST_ABSENT + " fields");
+    }
   }
 
   boolean hasOldRules() {
@@ -68,6 +89,8 @@ final class JsonInput {
     position = newPosition;
     nextLead = 0;
     surveyed = -1;
+    lastUnknownObject = -1;
+    absent = 0;
   }
 
   /** Moves to a copy of a line, to which it adds the line feed and the padding. */
@@ -342,6 +365,9 @@ final class JsonInput {
 
   /** Skips the value of an unknown field, whose lead begins at {@code start}. */
   private void skipField(int start) {
+    if (peek() == '{' || (array[position] == '"' && array[position + 1] == '{')) {
+      lastUnknownObject = position;
+    }
     try {
       skipValue(0);
     } catch (BadLine e) {

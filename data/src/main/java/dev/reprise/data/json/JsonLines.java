@@ -1,5 +1,6 @@
 package dev.reprise.data.json;
 
+import dev.reprise.data.record.Rule;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Codecs;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class JsonLines {
   /** The field that names the case of a sealed type. */
   public static final String CASE_FIELD = "@type";
+
+  /** How many fields a line may leave out. Each takes memory, though it takes no text. */
+  public static final int MOST_ABSENT = 16_000_000;
 
   static final ClassValue<RecordReader.Parser> PARSERS =
       new ClassValue<>() {
@@ -47,17 +51,20 @@ public final class JsonLines {
 
   /** Returns a new reader, or refuses the type as {@link Codecs#of} does. */
   public static <T> LineReader<T> reader(Class<T> type) {
-    return reader(type, false);
+    return reader(type, Rule.CURRENT);
   }
 
-  /**
-   * As {@link #reader(Class)}, for input that may have been captured by an earlier release.
-   *
-   * @param oldRules whether to read as 0.2.0 did, which knew no other {@link FieldSpelling} of a
-   *     field and refused no {@link WrapperCheck}
-   */
-  public static <T> LineReader<T> reader(Class<T> type, boolean oldRules) {
-    return converting(type, it -> new Reader<>(PARSERS.get(it), oldRules));
+  /** Reads by that version of the {@link Rule}s, so that old captures replay. */
+  public static <T> LineReader<T> reader(Class<T> type, int rules) {
+    return converting(type, it -> new Reader<>(parser(it, FieldDefaults.of(it, rules)), rules));
+  }
+
+  private static RecordReader.Parser parser(Class<?> type, FieldDefaults defaults) {
+    if (defaults.isEmpty()) {
+      return PARSERS.get(type);
+    }
+    Shape shape = Shape.of(Codecs.of(type).schema());
+    return new ViaAvro(shape, viaAvro(type, shape).coder(), JsonToAvro.of(shape, defaults), 0)::read;
   }
 
   /** Reads a type by way of a reader of its {@link StandIn}, if it has one. */
@@ -85,7 +92,7 @@ public final class JsonLines {
     if (standIn != null) {
       @SuppressWarnings("unchecked")
       LineWriter<Object> writer = writer((Class<Object>) standIn.type());
-      return (value, out) -> writer.write(standIn.to(value), out);
+      return (value, out) -> writer.write(standIn.toOutput(value), out);
     }
     RecordWriter.Printer printer = PRINTERS.get(type);
     var scratch = new ByteWriter();
@@ -118,8 +125,8 @@ public final class JsonLines {
     /** Where the input's last line feed with padding after it was. Checked before each use. */
     private int lastFeed = -1;
 
-    Reader(RecordReader.Parser parser, boolean oldRules) {
-      this.json = new JsonInput(oldRules);
+    Reader(RecordReader.Parser parser, int rules) {
+      this.json = new JsonInput(rules);
       this.parser = parser;
     }
 

@@ -92,7 +92,7 @@ final class JsonNumbers {
 
   static BigInteger readBigInteger(JsonInput in) {
     String text = readText(in, "a whole number");
-    BigDecimal number = decimal(text).stripTrailingZeros();
+    BigDecimal number = in.isOwn ? decimal(text) : decimal(text).stripTrailingZeros();
     if (number.scale() > 0 || number.scale() < -MAX_CHARS) {
       throw new BadLine("expected a whole number, but found " + abbreviated(text));
     }
@@ -186,7 +186,7 @@ final class JsonNumbers {
   private static String readBare(JsonInput in, String description) {
     int start = in.position();
     skip(in, description);
-    if (in.position() - start > MAX_CHARS) {
+    if (in.position() - start > MAX_CHARS && !in.isOwn) {
       throw new BadLine("a number is longer than " + MAX_CHARS + " characters");
     }
     return Ascii.string(in.array(), start, in.position() - start);

@@ -1,5 +1,6 @@
 package dev.reprise.data.json;
 
+import dev.reprise.data.record.Rule;
 import static dev.reprise.data.bytes.Ascii.specialInJson;
 import static dev.reprise.data.bytes.Unchecked.getByte;
 import static dev.reprise.data.bytes.Unchecked.getLong;
@@ -67,6 +68,10 @@ final class JsonStrings {
   static int readMember(JsonInput in, MemberNames names) {
     int start = in.position();
     int member = readName(in, names, "a string");
+    if (member == MemberNames.UNKNOWN && in.follows(Rule.DECODING)) {
+      in.position(start);
+      member = names.find(readString(in) + "$"); // See Shape.symbol.
+    }
     if (member == MemberNames.UNKNOWN) {
       in.position(start);
       throw in.expected("one of " + names);

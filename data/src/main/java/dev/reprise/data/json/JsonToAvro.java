@@ -1,5 +1,7 @@
 package dev.reprise.data.json;
 
+import dev.reprise.data.record.Rule;
+import java.util.function.BiConsumer;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Utf8;
 import dev.reprise.data.codec.CollectionWriter;
@@ -29,10 +31,14 @@ final class JsonToAvro {
 
   private final Map<Shape, Step> records = new HashMap<>();
 
-  private JsonToAvro() {}
+  private final FieldDefaults defaults;
 
-  static Step of(Shape shape) {
-    return new JsonToAvro().step(shape);
+  private JsonToAvro(FieldDefaults defaults) {
+    this.defaults = defaults;
+  }
+
+  static Step of(Shape shape, FieldDefaults defaults) {
+    return new JsonToAvro(defaults).step(shape);
   }
 
   static BadLine repeated() {
@@ -73,11 +79,11 @@ final class JsonToAvro {
               "a time such as \"2027-01-31T03:00:00Z\"",
               in.hasOldRules()
                   ? text -> Instant.parse(text.replace(' ', 'T'))
-                  : ScalarText::parseInstant);
+                  : text -> ScalarText.parseInstant(text, in.rules));
       case DURATION -> parse(in, "a duration such as \"PT1M30S\"", Duration::parse);
       case UUID -> parse(in, "a UUID", JsonToAvro::parseUuid);
       case BIG_INTEGER -> JsonNumbers.readBigInteger(in);
-      default -> parse(in, ScalarText.example(kind), text -> ScalarText.parseCalendar(kind, text));
+      default -> parse(in, ScalarText.example(kind), text -> ScalarText.parseCalendar(kind, text, in.rules));
     };
   }
 
@@ -137,10 +143,10 @@ final class JsonToAvro {
     if (known != null) {
       return known;
     }
-    var fields = new Fields(new MemberNames(shape), new ArrayList<>(), new ArrayList<>());
+    var fields = new Fields(new MemberNames(shape), new ArrayList<>(), new ArrayList<>(), (field, out) -> defaults.writeAbsent(shape, field, shape.member(field).jsonName(), out));
     Step step =
         (in, out, depth) -> {
-          if (depth >= Shape.MAX_DEPTH) {
+          if (depth >= Shape.MAX_DEPTH && !in.isOwn) {
             throw new BadLine("records are nested more than " + Shape.MAX_DEPTH + " deep");
           }
           fields.copy(in, out, depth + 1);
@@ -154,11 +160,14 @@ final class JsonToAvro {
   }
 
   private Fields fields(List<String> names, List<Shape> shapes) {
-    return new Fields(new MemberNames(names), shapes, shapes.stream().map(this::step).toList());
+    return new Fields(new MemberNames(names), shapes, shapes.stream().map(this::step).toList(), (field, out) -> FieldDefaults.writeNull(shapes.get(field), names.get(field), out));
   }
 
-  /** An object's fields, which may come in any order but are encoded in one. */
-  private record Fields(MemberNames names, List<Shape> shapes, List<Step> steps) implements Step {
+  /** An object's fields, which may come in any order but are encoded in one.
+   *
+   * @param absent encodes a field that the object lacks
+   */
+  private record Fields(MemberNames names, List<Shape> shapes, List<Step> steps, BiConsumer<Integer, ByteWriter> absent) implements Step {
     @Override
     public void copy(JsonInput in, ByteWriter out, int depth) {
       copyAndFindSecond(in, out, depth);
@@ -192,16 +201,18 @@ final class JsonToAvro {
       if (inOrder == steps.size()) {
         return inOrder == 0 ? start : start + to[0];
       }
+      if (in.lastUnknownObject > object) {
+        WrapperCheck.refuseEnvelope(in, object, names);
+      }
       byte[] values = Arrays.copyOfRange(out.array(), start, out.size());
       out.size(start);
       int second = start;
       for (int i = 0; i < from.length; i++) {
         if (from[i] >= 0) {
           out.write(values, from[i], to[i] - from[i]);
-        } else if (shapes.get(i).kind() == Kind.NULLABLE) {
-          Scalars.writeIndex(shapes.get(i).nullBranch(), out);
         } else {
-          throw BadLine.missing().inField(names.get(i));
+          in.countAbsent();
+          absent.accept(i, out);
         }
         second = i == 0 ? out.size() : second;
       }
@@ -288,7 +299,7 @@ final class JsonToAvro {
         String name = JsonStrings.readString(in);
         try {
           items.beginKey();
-          copyText(map.key(), key, name, out, in.hasOldRules());
+          copyText(map.key(), key, name, out, in.rules);
           items.endKey(out.size());
           in.expect(':', "':'");
           value.copy(in, out, depth);
@@ -309,11 +320,12 @@ final class JsonToAvro {
   }
 
   /** Converts a value that is given as text: a string without its quotes, or any other JSON. */
-  static void copyText(Shape shape, Step step, String text, ByteWriter out, boolean oldRules) {
+  static void copyText(Shape shape, Step step, String text, ByteWriter out, int rules) {
     if (shape.kind() == Kind.STRING) {
       Scalars.write(Kind.STRING, text, out);
       return;
     }
+    boolean oldRules = !Rule.FOREIGN_FIELDS.isIn(rules);
     Kind kind = shape.kind();
     boolean fraction = kind == Kind.DOUBLE || kind == Kind.FLOAT || kind == Kind.DECIMAL;
     String spelt = fraction && !oldRules ? ScalarText.asJsonNumber(text) : text;
@@ -324,7 +336,7 @@ final class JsonToAvro {
       Utf8.encode(spelt, json);
     }
     try {
-      copyAll(step, json, out, oldRules);
+      copyAll(step, json, out, rules);
     } catch (BadLine e) {
       if (fraction && !oldRules && String.valueOf(e.getMessage()).startsWith("expected")) {
         throw new BadLine(
@@ -336,8 +348,8 @@ final class JsonToAvro {
   }
 
   /** Converts a JSON text that must hold one value and nothing else. */
-  static void copyAll(Step step, ByteWriter json, ByteWriter out, boolean oldRules) {
-    var in = new JsonInput(oldRules);
+  static void copyAll(Step step, ByteWriter json, ByteWriter out, int rules) {
+    var in = new JsonInput(rules);
     in.resetToCopy(json.array(), 0, json.size());
     step.copy(in, out, 0);
     if (in.peek() != '\n' || in.position() != json.size()) {

@@ -1,5 +1,6 @@
 package dev.reprise.data.json;
 
+import dev.reprise.data.record.Rule;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Coders;
 import dev.reprise.data.codec.Shape;
@@ -24,7 +25,7 @@ public final class JsonValues {
     }
   }
 
-  private final JsonInput in = new JsonInput(false);
+  private final JsonInput in = new JsonInput(Rule.CURRENT);
   private final ByteWriter scratch = new ByteWriter();
 
   /** Where the value that was last read ends. */
@@ -60,6 +61,12 @@ public final class JsonValues {
   public void refuseWrapper(byte[] line, int from, int to, MemberNames fields) {
     in.reset(line, to);
     WrapperCheck.refuse(in, from, fields);
+  }
+
+  /** Likewise for one that lacks some of them. */
+  public void refuseEnvelope(byte[] line, int from, int to, MemberNames fields) {
+    in.reset(line, to);
+    WrapperCheck.refuseEnvelope(in, from, fields);
   }
 
   /** Finds the first quote, backslash, control character or byte that is not ASCII. */

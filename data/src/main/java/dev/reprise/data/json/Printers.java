@@ -1,5 +1,6 @@
 package dev.reprise.data.json;
 
+import java.util.stream.IntStream;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Coders;
 import dev.reprise.data.codec.Decimals;
@@ -35,7 +36,7 @@ final class Printers {
       case DECIMAL -> new Amounts(any);
       case INSTANT -> new Instants(any);
       case UUID -> new Uuids(any);
-      case ENUM -> new Constants(shape.members().stream().map(Printers::quoted).toList(), any);
+      case ENUM -> IntStream.range(0, shape.memberCount()).anyMatch(shape::isMarked) ? any : new Constants(shape.members().stream().map(Printers::quoted).toList(), any);
       case RECORD, SEALED -> new Present(JsonLines.PRINTERS.get((Class<?>) type), any);
       case LIST ->
           type instanceof Class<?>

@@ -245,6 +245,8 @@ final class RecordReader {
   static void require(JsonInput in, int object, long seen, long required, MemberNames names) {
     if (seen == 0) {
       WrapperCheck.refuse(in, object, names);
+    } else if (in.lastUnknownObject > object) {
+      WrapperCheck.refuseEnvelope(in, object, names);
     }
     if ((required & ~seen) != 0) {
       throw blame(BadLine.missing(), Long.numberOfTrailingZeros(required & ~seen), names);

@@ -1,5 +1,6 @@
 package dev.reprise.data.json;
 
+import dev.reprise.data.record.Rule;
 import static java.time.format.DateTimeFormatter.ISO_LOCAL_DATE;
 import static java.time.format.DateTimeFormatter.ISO_LOCAL_DATE_TIME;
 import static java.time.format.DateTimeFormatter.ISO_LOCAL_TIME;
@@ -49,6 +50,9 @@ public final class ScalarText {
           .toFormatter(Locale.ROOT)
           .withResolverStyle(ResolverStyle.STRICT);
 
+  private static final DateTimeFormatter STRICT_MAIL =
+      DateTimeFormatter.RFC_1123_DATE_TIME.withResolverStyle(ResolverStyle.STRICT);
+
   private ScalarText() {}
 
   /** Has decimals print as release 0.2.0 printed them, so that its captures replay. */
@@ -75,7 +79,7 @@ public final class ScalarText {
     };
   }
 
-  static Instant parseInstant(String text) {
+  static Instant parseInstant(String text, int rules) {
     if (text.length() >= 20
         && text.endsWith("Z")
         && text.charAt(16) == ':'
@@ -84,15 +88,22 @@ public final class ScalarText {
       return Instant.parse(text);
     }
     try {
-      return parseWithOffset(text).toInstant();
+      return parseWithOffset(text, rules).toInstant();
     } catch (DateTimeException _) {
       return Instant.parse(text.replace(' ', 'T')); // It takes leap seconds, and years of any size.
     }
   }
 
-  private static OffsetDateTime parseWithOffset(String text) {
+  private static OffsetDateTime parseWithOffset(String text, int rules) {
     if (!text.isEmpty() && Character.isLetter(text.charAt(0))) {
-      return OffsetDateTime.parse(text, DateTimeFormatter.RFC_1123_DATE_TIME);
+      // The JDK's own takes a year of any length as it stands, and rounds a day down to its month.
+      boolean strict = Rule.DECODING.isIn(rules);
+      OffsetDateTime time =
+          OffsetDateTime.parse(text, strict ? STRICT_MAIL : DateTimeFormatter.RFC_1123_DATE_TIME);
+      if (strict && time.getYear() < 1000) {
+        throw new DateTimeException("its century is unknown");
+      }
+      return time;
     }
     String iso = iso(text);
     boolean named = iso.endsWith("UTC") || iso.endsWith("GMT");
@@ -106,13 +117,13 @@ public final class ScalarText {
     return (spaced ? text.substring(0, 10) + 'T' + text.substring(11) : text).replace(',', '.');
   }
 
-  static Object parseCalendar(Kind kind, String text) {
+  static Object parseCalendar(Kind kind, String text, int rules) {
     return switch (kind) {
-      case OFFSET_DATE_TIME -> parseWithOffset(text);
+      case OFFSET_DATE_TIME -> parseWithOffset(text, rules);
       case ZONED_DATE_TIME ->
           text.endsWith("]")
               ? ZonedDateTime.parse(iso(text))
-              : parseWithOffset(text).toZonedDateTime();
+              : parseWithOffset(text, rules).toZonedDateTime();
       default -> CalendarScalars.parse(kind, iso(text));
     };
   }

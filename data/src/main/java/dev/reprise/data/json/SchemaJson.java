@@ -4,6 +4,7 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Utf8;
 import dev.reprise.data.codec.Shape;
+import dev.reprise.data.record.Rule;
 import java.util.regex.Pattern;
 import org.apache.avro.Schema;
 
@@ -28,15 +29,15 @@ public final class SchemaJson {
    */
   public static byte[] encode(Schema schema, String text) {
     Shape shape = Shape.of(schema);
-    JsonToAvro.Step step = JsonToAvro.of(shape);
+    JsonToAvro.Step step = JsonToAvro.of(shape, FieldDefaults.NONE);
     var out = new ByteWriter();
     try {
       if (JsonToAvro.isText(shape) && !QUOTED.matcher(text).matches()) {
-        JsonToAvro.copyText(shape, step, text, out, false);
+        JsonToAvro.copyText(shape, step, text, out, Rule.CURRENT);
       } else {
         var json = new ByteWriter();
         Utf8.encode(text.replace('\n', '\r'), json); // The same to JSON, but it ends no line.
-        JsonToAvro.copyAll(step, json, out, false);
+        JsonToAvro.copyAll(step, json, out, Rule.CURRENT);
       }
     } catch (BadLine e) {
       throw new IllegalArgumentException(

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ViaAvro(Shape shape, Coder coder, JsonToAvro.Step step, int depth) {
   ViaAvro(Shape shape, Coder coder, int depth) {
-    this(shape, coder, JsonToAvro.of(shape), depth);
+    this(shape, coder, JsonToAvro.of(shape, FieldDefaults.NONE), depth);
   }
 
   @Nullable Object read(JsonInput in, ByteWriter scratch) {

@@ -1,5 +1,6 @@
 package dev.reprise.data.skeleton;
 
+import dev.reprise.types.ClassFiles;
 import dev.reprise.data.codec.Kind;
 import java.io.IOException;
 import java.io.InputStream;
@@ -48,17 +49,14 @@ final class Constructors {
   }
 
   private static boolean onlyComputes(Class<?> record) {
-    String file = "/" + record.getName().replace('.', '/') + ".class";
-    try (InputStream in = record.getResourceAsStream(file)) {
-      return in != null
-          && ClassFile.of().parse(in.readAllBytes()).methods().stream()
-              .filter(method -> method.methodName().equalsString("<init>"))
-              .filter(method -> isCanonical(record, method.methodTypeSymbol().parameterCount()))
-              .flatMap(method -> method.code().orElseThrow().elementStream())
-              .allMatch(Constructors::isHarmless);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return ClassFiles.of(record)
+        .filter(file ->
+            file.methods().stream()
+                .filter(method -> method.methodName().equalsString("<init>"))
+                .filter(method -> isCanonical(record, method.methodTypeSymbol().parameterCount()))
+                .flatMap(method -> method.code().orElseThrow().elementStream())
+                .allMatch(Constructors::isHarmless))
+        .isPresent();
   }
 
   private static boolean isCanonical(Class<?> record, int parameters) {

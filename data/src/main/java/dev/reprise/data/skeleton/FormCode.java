@@ -1,5 +1,6 @@
 package dev.reprise.data.skeleton;
 
+import dev.reprise.data.json.WrapperCheck;
 import static dev.reprise.data.codec.ClassMaker.call;
 import static java.lang.constant.ConstantDescs.CD_int;
 
@@ -236,6 +237,16 @@ final class FormCode {
       code.aload(CURSOR).aload(LINE).iload(START).lload(gathered).loadConstant(required);
       maker.push(code, new MemberNames(made.shape()), MemberNames.class);
       call(code, MakingSteps.class, "require");
+      if (form.series().stream()
+          .flatMap(List::stream)
+          .anyMatch(it -> it.field() < 0 && WrapperCheck.isCarrier(it.name()))) {
+        code.aload(CURSOR).aload(LINE).iload(START).lload(gathered);
+        maker.push(
+            code.loadConstant((1L << values.length) - 1),
+            new MemberNames(made.shape()),
+            MemberNames.class);
+        call(code, MakingSteps.class, "refuseEnvelope");
+      }
       maker.construct(code, made.shape(), i -> code.loadLocal(carrier(i), values[i]));
     }
     code.areturn();

@@ -47,6 +47,9 @@ final class LineCursor {
   /** Takes a line's fields, if the parser makes no record of them. */
   RowWriter row = new RowWriter(Cells.layoutOf(List.of(Kind.STRING)));
 
+  /** Where the line starts. */
+  int start;
+
   /** Where the object or array that was last parsed ends. */
   int end;
 

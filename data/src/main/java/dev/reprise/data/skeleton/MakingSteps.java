@@ -1,5 +1,6 @@
 package dev.reprise.data.skeleton;
 
+import dev.reprise.data.json.JsonLines;
 import static dev.reprise.data.bytes.Unchecked.getLong;
 
 import dev.reprise.data.bytes.Ascii;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class MakingSteps {
   private static final double[] POWERS = DoubleStream.iterate(1, x -> x * 10).limit(19).toArray();
+
+  /** No line of this length leaves out too many fields, since a record has at most 255. */
+  private static final int MOST_BYTES = JsonLines.MOST_ABSENT / 255 * "{}".length();
 
   private MakingSteps() {}
 
@@ -125,11 +129,22 @@ final class MakingSteps {
     return seen | field;
   }
 
+  /** For a form that has an unknown field in which an envelope would have its contents. */
+  static void refuseEnvelope(
+      LineCursor cursor, byte[] line, int from, long seen, long all, MemberNames fields) {
+    if ((all & ~seen) != 0) {
+      cursor.general.refuseEnvelope(line, from, cursor.end, fields);
+    }
+  }
+
   /** The lowest 63 bits stand for fields, and the highest for the name of a case. */
   static void require(
       LineCursor cursor, byte[] line, int from, long seen, long required, MemberNames fields) {
     if ((required & ~seen) != 0) {
       throw BadLine.missing();
+    }
+    if (cursor.end - cursor.start > MOST_BYTES) {
+      throw new BadLine("only the general parser counts the fields that a line leaves out");
     }
     if (seen << 1 == 0) {
       cursor.general.refuseWrapper(line, from, cursor.end, fields);

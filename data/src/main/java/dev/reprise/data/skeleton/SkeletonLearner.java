@@ -1,5 +1,6 @@
 package dev.reprise.data.skeleton;
 
+import dev.reprise.types.StandIn;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.codec.Shape;
 import java.util.ArrayList;
@@ -105,7 +106,9 @@ public final class SkeletonLearner {
   private @Nullable Skeleton learn(List<byte[]> lesson, boolean packs) {
     try {
       var target = new TargetType(type, Shape.of(Codecs.of(type).schema()));
-      Skeleton next = Skeleton.learn(lesson, Constructors.areRepeatable(target) ? target : null);
+      // Only the general parser knows defaults, which may run a constructor.
+      boolean makes = Constructors.areRepeatable(target) && StandIn.initialsOf(type).isEmpty();
+      Skeleton next = Skeleton.learn(lesson, makes ? target : null);
       if (next != null) {
         next.compiled(packs, null);
       }

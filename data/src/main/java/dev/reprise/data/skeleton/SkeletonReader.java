@@ -129,6 +129,7 @@ public final class SkeletonReader<T> implements LineReader<T> {
     if (packs) {
       packer.beginLine(start);
     }
+    cursor.start = start;
     Object made;
     try {
       made = start < padded ? fast.parse(cursor, array, start) : parseCopy(fast, start, in.limit());

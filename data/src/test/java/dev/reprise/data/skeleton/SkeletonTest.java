@@ -1,5 +1,6 @@
 package dev.reprise.data.skeleton;
 
+import dev.reprise.data.record.Rule;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -105,7 +106,7 @@ class SkeletonTest {
 
     Rig(Format<? super T> format, Class<T> type, boolean packs) {
       learner = new SkeletonLearner(type);
-      decoder = new SourceDecoder<>(format, type, false, _ -> learner, AS_BYTES);
+      decoder = new SourceDecoder<>(format, type, Rule.CURRENT, _ -> learner, AS_BYTES);
       general = new RecordLines<>(AS_BYTES.withJson(format, type, JsonLines::reader));
       decoder.packer().turn(packs);
     }

@@ -1,5 +1,6 @@
 package dev.reprise.engine.effects;
 
+import dev.reprise.types.RulesInForce;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.Origin;
 import dev.reprise.capture.log.OutsideReadings.Answer;
@@ -29,6 +30,7 @@ public abstract class Outside {
   private @Nullable ZoneId zone;
   private @Nullable Locale locale;
   private boolean oldRules;
+  private boolean oldValues;
 
   private boolean ownDefaults = true;
   private boolean randomByEvent;
@@ -61,6 +63,7 @@ public abstract class Outside {
     origin = Objects.requireNonNullElse(header.origin(), UNRECORDED);
     environment = header.environment();
     oldRules = header.hasOldRules();
+    oldValues = !header.follows(Rule.STORED_VALUES);
     randomByEvent = header.follows(Rule.RANDOM_BY_EVENT);
     ownDefaults = header.follows(Rule.OWN_DEFAULTS);
     zone = null;
@@ -75,16 +78,19 @@ public abstract class Outside {
 
   public final void enter() {
     CURRENT.set(this);
+    RulesInForce.enter(!oldValues);
   }
 
   public final void leave() {
     CURRENT.set(null);
+    RulesInForce.leave();
   }
 
   /** Leaves the one that this thread has entered, if any, and returns it to be entered again. */
   public static @Nullable Outside stepOut() {
     Outside entered = CURRENT.get();
     CURRENT.set(null);
+    RulesInForce.leave();
     return entered;
   }
 

@@ -21,7 +21,7 @@ record Branch<T>(DataflowBuilder builder, Class<T> type, List<Point> points) imp
   record Point(Stage stage, Class<?> type, List<FusedStep> steps) {
     /** Adds a step, which sees nothing that the functions of earlier ones do to a record. */
     void add(FusedStep step) {
-      if (!DeepCopy.mayChange(type)
+      if (!DeepCopy.mayChangeAsMade(type)
           || steps.stream().allMatch(FusedStep.ToSink.class::isInstance)) {
         steps.add(step);
         return;

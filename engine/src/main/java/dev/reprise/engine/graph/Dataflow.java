@@ -62,16 +62,7 @@ public final class Dataflow {
    */
   public void checkAsNew() {
     PipelineChoice.find(chosen, List.of(definedBy));
-    for (Stage stage : stages) {
-      if (stage.logic() instanceof Logic.Source<?> source) {
-        ForeignAnnotations.refuse(source.format(), source.inputType(), false, stage.name());
-      }
-      for (FusedStep step : FusedStep.leaves(stage.steps())) {
-        if (step instanceof FusedStep.ToSink<?> it) {
-          ForeignAnnotations.refuse(it.format(), it.type(), true, stage.target(it.port()));
-        }
-      }
-    }
+    stages.forEach(TypeChecks::check);
     RevisionCheck.check(this);
     Plan plan = plan(1, Map.of());
     for (Stage stage : stages) {

@@ -1,5 +1,6 @@
 package dev.reprise.engine.graph;
 
+import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Emitter;
 import dev.reprise.api.KeyState;
@@ -58,19 +59,21 @@ record GuardedLogic(LogHeader start) {
         (record, state, out) ->
             call.accept(
                 state,
-                () -> it.onRecord().handle(record, state, apart(it.stateType(), state, out))),
+                () -> it.onRecord().handle(record, state, apart(it.stateType(), out))),
         it.hasTimerFunction()
             ? (key, state, out) ->
                 call.accept(
-                    state, () -> it.onTimer().handle(key, state, apart(it.stateType(), state, out)))
+                    state, () -> it.onTimer().handle(key, state, apart(it.stateType(), out)))
             : it.onTimer(),
-        it.onEnd());
+        it.onEnd() instanceof KeyedFlow.OnTimer<K, S, R> onEnd
+            ? (key, state, out) -> onEnd.handle(key, state, apart(it.stateType(), out))
+            : null);
   }
 
   /** The steps behind an operator must not reach its state through what it emits. */
-  private <R> Emitter<R> apart(Class<?> type, KeyState<?> state, Emitter<R> out) {
+  private <R> Emitter<R> apart(Class<?> type, Emitter<R> out) {
     return start.follows(Rule.COPIES)
-        ? result -> out.emit(DeepCopy.apartFrom(type, state.get(), result))
+        ? result -> out.emit(DeepCopy.apartFrom(type, result))
         : out;
   }
 

@@ -127,7 +127,7 @@ public final class SourceTask implements Task {
     return new SourceDecoder<>(
         source.format(),
         source.inputType(),
-        start.hasOldRules(),
+        start.rules(),
         type -> SkeletonLearner.of(dataflow.definedBy(), start.pipeline(), start.operator(), type),
         Formats.decoders(start.rules(), InputUses.of(dataflow, operator)));
   }

@@ -10,6 +10,10 @@ import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.Windows;
 import dev.reprise.junit.TestPipeline;
+import java.util.ArrayList;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -398,5 +402,78 @@ class SharedObjectsTest {
                 .expireAfter(ofMillis(50))
                 .process("op", Cell.class, Seen.class, onRecord),
         LongStream.range(0, 10).map(it -> it * 20).toArray());
+  }
+
+
+  record Cart(List<Long> items) {}
+
+  static final class Totals {
+    final LongSummaryStatistics prices = new LongSummaryStatistics();
+    final AtomicBoolean seen = new AtomicBoolean();
+    final AtomicReference<Cell> last = new AtomicReference<>(new Cell(0));
+
+    long change() {
+      prices.accept(1);
+      return prices.getCount() + (seen.getAndSet(true) ? 10 : 0) + last.get().add(100);
+    }
+  }
+
+  @Test
+  void noBranchChangesAnothersListInARecordOrItsObjectsOfTheJdk() {
+    assertThat(
+            run(
+                events -> {
+                  var carts = events.map(Cart.class, _ -> new Cart(new ArrayList<>()));
+                  carts.filter(it -> it.items.add(1L));
+                  return carts.map(Seen.class, it -> new Seen(it.items.size()));
+                },
+                1))
+        .containsExactly(0L);
+    assertThat(
+            run(
+                events -> {
+                  var totals = events.map(Totals.class, _ -> new Totals());
+                  totals.map(Long.class, Totals::change);
+                  return totals.map(Seen.class, it -> new Seen(it.change()));
+                },
+                1))
+        .containsExactly(101L);
+  }
+
+  static final class Shops {
+    Map<String, long[]> totals = new TreeMap<>();
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record Report(long[] totals) {}
+
+  @Test
+  void noLaterStepReachesAnArrayDeepInStateEvenAtTheEnd() {
+    KeyedFlow.OnTimer<String, Shops, Report> twice =
+        (_, state, out) -> {
+          out.emit(new Report(state.get().totals.get("k")));
+          out.emit(new Report(state.get().totals.get("k")));
+        };
+    assertThat(
+            run(
+                events ->
+                    events
+                        .keyBy(Event::key)
+                        .process(
+                            "sum",
+                            Shops.class,
+                            Report.class,
+                            (event, state, out) -> {
+                              Shops shops = state.set(state.orElse(new Shops()));
+                              long[] totals = shops.totals.computeIfAbsent("k", _ -> new long[1]);
+                              totals[0] += event.n;
+                              out.emit(new Report(totals));
+                            },
+                            (_, _, _) -> {},
+                            twice)
+                        .map(Seen.class, it -> new Seen(it.totals[0] /= 100)),
+                1,
+                2))
+        .containsExactly(1L, 2L, 2L, 2L);
   }
 }

@@ -1,0 +1,57 @@
+package dev.reprise.engine.graph;
+
+import dev.reprise.api.Format;
+import dev.reprise.api.Aggregate;
+import dev.reprise.api.StateField;
+import dev.reprise.formats.ForeignAnnotations;
+import dev.reprise.types.NewTypeCheck;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Refuses the types of a stage that new code may not have. */
+final class TypeChecks {
+  private TypeChecks() {}
+
+  static void check(Stage stage) {
+    for (FusedStep step : FusedStep.leaves(stage.steps())) {
+      if (step instanceof FusedStep.ToSink<?> it) {
+        ForeignAnnotations.refuse(it.format(), it.type(), true, stage.target(it.port()));
+        Format<?> format = it.format() instanceof Format.Enveloped<?> outer ? outer.value() : it.format();
+        if (!(format instanceof Format.Custom)) {
+          NewTypeCheck.asEncoded(it.type());
+        }
+      }
+    }
+    if (stage.logic() instanceof Logic.Source<?> source) {
+      ForeignAnnotations.refuse(source.format(), source.inputType(), false, stage.name());
+    } else if (stage.logic() instanceof Logic.Keyed keyed) {
+      NewTypeCheck.asEncoded(keyed.keyType());
+      keyed.input().classes().forEach(NewTypeCheck::asEncoded);
+      stateTypes(keyed).forEach(NewTypeCheck::asState);
+    }
+  }
+
+  private static Stream<Class<?>> stateTypes(Logic.Keyed logic) {
+    return switch (logic) {
+      case Logic.Processed<?, ?, ?, ?> it ->
+          Stream.concat(Stream.of(it.stateType()), it.fields().stream().map(TypeChecks::typeOf));
+      case Logic.Windowed<?, ?, ?> it -> typesOf(it.aggregates());
+      case Sessions<?, ?, ?> it -> typesOf(it.aggregates());
+      case BroadcastTable<?, ?, ?> it -> Stream.of(it.valueType());
+      case Joined<?, ?, ?, ?> _ -> Stream.empty();
+    };
+  }
+
+  private static Stream<Class<?>> typesOf(List<? extends Aggregate<?, ?>> aggregates) {
+    return aggregates.stream().map(Aggregate::type);
+  }
+
+  private static Class<?> typeOf(StateField<?> field) {
+    return switch (field) {
+      case StateField.OfList<?> it -> it.elementType();
+      case StateField.OfMap<?, ?> it -> it.valueType();
+      case StateField.OfTotal<?, ?> it -> it.aggregate().type();
+      case StateField.OfTimers<?> it -> it.idType();
+    };
+  }
+}

@@ -1,0 +1,244 @@
+package dev.reprise.junit;
+
+import dev.reprise.types.RulesInForce;
+import dev.reprise.data.codec.Codecs;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
+import static dev.reprise.junit.FormatsTest.copying;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.reprise.api.Format;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.format.Decoder;
+import dev.reprise.formats.Formats;
+import java.math.BigDecimal;
+import java.time.DayOfWeek;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.NullUnmarked;
+import org.junit.jupiter.api.Test;
+
+/** What a class's initializers say of its fields holds: their defaults, and their collections. */
+@SuppressWarnings({"UnusedVariable", "UnusedMethod", "NonApiType"})
+@NullUnmarked
+class InitializersTest {
+  private static final int RULES_OF_0_3_0 = 3;
+
+  static class Priced {
+    String currency = "EUR";
+  }
+
+  static final class Order extends Priced {
+    long cents;
+    int tries = 3;
+    String note;
+    List<Priced> parts = new ArrayList<>();
+  }
+
+  private static List<String> copied(Class<?> type, Format<Object> format, String quoted) {
+    try (var test = copying(type, format, Format.json()).parallelism(1)) {
+      test.sendFile("in", quoted.replace('\'', '"').getBytes(UTF_8));
+      List<String> lines = new ArrayList<>(test.lines("out"));
+      lines.addAll(test.lines("dead"));
+      return lines.stream().map(it -> it.replace('"', '\'')).toList();
+    }
+  }
+
+  @Test
+  void aFieldThatTheInputLacksHasItsDefaultButANullStays() {
+    String plain = "{'currency':'EUR','cents':1,'tries':3,'note':null,'parts':[]}";
+    assertThat(copied(Order.class, Format.json(), "{'cents':1}\n".repeat(4000)))
+        .hasSize(4000)
+        .containsOnly(plain);
+    assertThat(copied(Order.class, Format.csv(), "cents\n1\n1\n")).containsExactly(plain, plain);
+    assertThat(copied(Order.class, Format.json(), "{'cents':1,'currency':null,'parts':[{}]}"))
+        .containsExactly(
+            "{'currency':null,'cents':1,'tries':3,'note':null,'parts':[{'currency':'EUR'}]}");
+    assertThat(copied(Order.class, Format.json(), "{}").getFirst())
+        .contains("field cents: it is missing");
+
+    Decoder<Order> avro = Formats.decoder(Format.avro(), Order.class);
+    String schema = "{'type':'record','name':'R','fields':[{'name':'cents','type':'long'}]}";
+    avro.context(Bytes.of(schema.replace('\'', '"').getBytes(UTF_8)));
+    assertThat(avro.decode(Bytes.of(new byte[] {2})).currency).isEqualTo("EUR");
+  }
+
+  @Test
+  void oldCapturesHaveNoDefaults() {
+    assertThat(
+            Formats.decoder(Format.json(), Priced.class, RULES_OF_0_3_0)
+                .decode(Bytes.of("{}".getBytes(UTF_8)))
+                .currency)
+        .isNull();
+  }
+
+  static final class Delegating {
+    final String currency;
+
+    Delegating() {
+      this("EUR");
+    }
+
+    Delegating(String currency) {
+      this.currency = currency;
+    }
+  }
+
+  static final class WithArguments {
+    final String name;
+    boolean open = true;
+    Long limit = 5L;
+    BigDecimal fee = new BigDecimal("0.50");
+    DayOfWeek day = DayOfWeek.MONDAY;
+    List<String> tags = new ArrayList<>();
+    UUID id = UUID.randomUUID();
+
+    WithArguments(String name) {
+      this.name = name.trim();
+      tags.add(name);
+    }
+  }
+
+  @Test
+  void aDefaultNeedsNoConstructorIfItIsAConstant() {
+    assertThat(copied(Delegating.class, Format.json(), "{}")).containsExactly("{'currency':'EUR'}");
+    assertThat(copied(WithArguments.class, Format.json(), "{'id':null}"))
+        .containsExactly(
+            "{'name':null,'open':true,'limit':5,'fee':0.50,'day':'MONDAY','tags':[],'id':null}");
+    assertThat(copied(WithArguments.class, Format.json(), "{}").getFirst())
+        .contains("field id: it is missing", "constructor without parameters");
+  }
+
+  /** What the step says of its state after the last of the numbers. */
+  private static <S> String kept(
+      Class<S> type, Supplier<S> empty, BiFunction<S, Long, Object> step, Long... numbers) {
+    try (var test =
+        TestPipeline.of(() ->
+            pipeline ->
+                pipeline
+                    .read("in", Long.class)
+                    .untimed()
+                    .keyBy(_ -> "k")
+                    .process(
+                        "keep",
+                        type,
+                        String.class,
+                        (number, state, out) -> {
+                          S value = state.orElse(empty.get());
+                          out.emit(step.apply(value, number).toString());
+                          state.set(value);
+                        })
+                    .writeTo("out"))) {
+      for (Long number : numbers) {
+        test.send("in", number).run();
+      }
+      return test.output("out", String.class).getLast();
+    }
+  }
+
+  static final class Kinds {
+    Queue<Long> least = new PriorityQueue<>();
+    Map<Long, Long> sorted = new TreeMap<>();
+    Collection<Long> distinct = new HashSet<>();
+    Set<Long> late;
+
+    List<Object> add(long number) {
+      if (late == null) {
+        late = new TreeSet<>();
+      }
+      least.add(number);
+      sorted.put(number, 0L);
+      distinct.add(number % 2);
+      late.add(number);
+      return List.of(least.peek(), sorted.keySet(), distinct.size(), late);
+    }
+  }
+
+  private static Object leastAfter(Queue<Long> queue, long number) {
+    queue.add(number);
+    return queue.peek();
+  }
+
+  @Test
+  void aCollectionComesBackAsTheKindThatItsClassMakes() {
+    record Declared(PriorityQueue<Long> least) {}
+    assertThat(kept(Kinds.class, Kinds::new, Kinds::add, 9L, 7L, 3L))
+        .isEqualTo("[3, [3, 7, 9], 1, [3, 7, 9]]");
+    assertThat(
+            kept(
+                Declared.class,
+                () -> new Declared(new PriorityQueue<>()),
+                (it, number) -> leastAfter(it.least, number),
+                9L,
+                3L))
+        .isEqualTo("3");
+  }
+
+  static final class Reversed {
+    Set<Long> best = new TreeSet<>(Comparator.reverseOrder());
+  }
+
+  static final class Recent {
+    Set<Long> seen = new LinkedHashSet<>();
+  }
+
+  @Test
+  void aCollectionThatWouldComeBackAsAnotherIsNotStored() {
+    record Given(Queue<Long> least) {}
+    assertThatThrownBy(() ->
+            kept(
+                Given.class,
+                () -> new Given(new PriorityQueue<>()),
+                (it, number) -> leastAfter(it.least, number),
+                9L))
+        .hasMessageContainingAll("Given.least", "PriorityQueue");
+    assertThatThrownBy(() -> kept(Reversed.class, Reversed::new, (it, n) -> it.best.add(n), 9L))
+        .hasMessageContainingAll("Reversed.best", "comparator");
+    assertThatThrownBy(() -> kept(Recent.class, Recent::new, (it, n) -> it.seen.add(n), 9L))
+        .hasMessageContainingAll("Recent.seen", "LinkedHashSet");
+  }
+
+  @Test
+  void anOutputTakesAnyCollection() {
+    for (Format<Object> format : List.of(Format.json(), Format.csv())) {
+      try (var test =
+          TestPipeline.of(() ->
+              pipeline -> {
+                var in = pipeline.read("in", Long.class).untimed();
+                in.map(Reversed.class, _ -> new Reversed()).writeTo("reversed", format);
+                in.map(Recent.class, _ -> new Recent()).writeTo("recent", format);
+              })) {
+        assertThat(test.send("in", 1L).lines("reversed")).singleElement().asString().contains("[]");
+      }
+    }
+  }
+
+  @Test
+  void anOldCaptureGetsListsAndTakesAnyCollection() {
+    var bytes = new ByteWriter();
+    Codecs.of(Kinds.class).write(new Kinds(), bytes);
+    RulesInForce.enter(false);
+    try {
+      assertThat(Codecs.of(Kinds.class).read(new ByteReader(bytes.toArray())).least)
+          .isInstanceOf(List.class);
+      Codecs.of(Reversed.class).write(new Reversed(), bytes);
+    } finally {
+      RulesInForce.leave();
+    }
+  }
+}

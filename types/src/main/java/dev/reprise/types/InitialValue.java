@@ -1,0 +1,210 @@
+package dev.reprise.types;
+
+import java.lang.reflect.Array;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.constant.ConstantDescs;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds what a plain class puts in a field that nobody sets. That is asked of its constructor
+ * without parameters. Where it has none, no arguments are made up for another: an initializer that
+ * is a constant is worked out from the class file.
+ */
+final class InitialValue {
+  /** They read no clock and draw no random value, which only the pipeline's own code records. */
+  private static final Pattern CONSTANT_CALLS =
+      Pattern.compile(
+          "java/util/(\\w*(List|Set|Map|Queue|Deque)|Optional|Collections|Arrays|Currency)\\..*"
+              + "|java/(lang|math|time)/\\w+\\.(valueOf|of\\w*)|java/math/\\w+\\.<init>");
+
+  private InitialValue() {}
+
+  /** A handle that takes nothing and gives the value, or null if the class gives the field none. */
+  static @Nullable MethodHandle of(Class<?> type, Field field) throws ReflectiveOperationException {
+    List<List<Instruction>> initializers = initializers(field);
+    Constructor<?> bare =
+        Stream.of(type.getDeclaredConstructors())
+            .filter(it -> it.getParameterCount() == 0)
+            .findAny()
+            .orElse(null);
+    if (bare != null) {
+      // A primitive's zero is a default only if the class says so.
+      return initializers.isEmpty() && !maySet(type, field)
+          ? null
+          : unlessZero(
+              Handles.then(Handles.of(bare), Handles.getter(field)), initializers.isEmpty());
+    }
+    Class<?> owner = field.getDeclaringClass();
+    // What only some constructors set is theirs, and no default.
+    long undelegated =
+        ClassFiles.constructors(owner).stream().filter(it -> !delegates(it, owner)).count();
+    if (initializers.isEmpty() || initializers.size() < undelegated) {
+      return null;
+    }
+    MethodHandle constant = constant(initializers.getFirst(), field);
+    return constant != null
+        ? constant
+        : MethodHandles.throwException(Object.class, IllegalArgumentException.class)
+            .bindTo(
+                new IllegalArgumentException(
+                    "its default is no constant, and %s has no constructor without parameters"
+                        .formatted(type.getSimpleName())));
+  }
+
+  private static MethodHandle unlessZero(MethodHandle value, boolean zeroIsNone)
+      throws ReflectiveOperationException {
+    Class<?> type = value.type().returnType();
+    if (!type.isPrimitive() || !zeroIsNone) {
+      return value;
+    }
+    Object zero = Array.get(Array.newInstance(type, 1), 0);
+    MethodHandle filter =
+        Handles.of(InitialValue.class.getDeclaredMethod("unless", Object.class, Object.class));
+    return Handles.then(value, filter.bindTo(zero));
+  }
+
+  @SuppressWarnings("UnusedMethod")
+  private static @Nullable Object unless(Object zero, Object value) {
+    return zero.equals(value) ? null : value;
+  }
+
+  /** Whether constructing the class without arguments may set the field in some other way. */
+  private static boolean maySet(Class<?> type, Field field) {
+    return Stream.<Class<?>>iterate(type, it -> !TypeGraph.isJdks(it), Class::getSuperclass)
+        .anyMatch(owner ->
+            ClassFiles.constructors(owner).stream()
+                .filter(it -> it.methodTypeSymbol().parameterCount() == 0)
+                .flatMap(it -> ClassFiles.instructions(it).stream())
+                .anyMatch(it -> sets(it, field) || passesOn(it, owner)));
+  }
+
+  /** Whether it calls the class's own code, or gives its superclass arguments. */
+  private static boolean passesOn(Instruction instruction, Class<?> owner) {
+    return instruction instanceof InvokeInstruction call
+        && call.opcode() != Opcode.INVOKESTATIC
+        && (isOf(call, owner)
+            || (isOf(call, owner.getSuperclass()) && !call.type().equalsString("()V")));
+  }
+
+  private static boolean delegates(MethodModel constructor, Class<?> owner) {
+    return ClassFiles.instructions(constructor).stream()
+        .anyMatch(it ->
+            it instanceof InvokeInstruction call
+                && call.name().equalsString("<init>")
+                && isOf(call, owner));
+  }
+
+  private static boolean isOf(InvokeInstruction call, Class<?> owner) {
+    return call.owner().asSymbol().descriptorString().equals(owner.descriptorString());
+  }
+
+  /** For each constructor that first sets the field with no use of its parameters, that code. */
+  private static List<List<Instruction>> initializers(Field field) {
+    List<List<Instruction>> found = new ArrayList<>();
+    for (MethodModel constructor : ClassFiles.constructors(field.getDeclaringClass())) {
+      List<Instruction> code = ClassFiles.instructions(constructor);
+      int end = 0;
+      while (end < code.size() && !sets(code.get(end), field)) {
+        end++;
+      }
+      int start = end;
+      while (start > 0 && !(code.get(start - 1) instanceof LoadInstruction)) {
+        start--;
+      }
+      boolean alone =
+          end < code.size()
+              && start > 0
+              && code.get(start - 1) instanceof LoadInstruction load
+              && load.slot() == 0;
+      if (alone && (start < 2 || endsStatement(code.get(start - 2)))) {
+        found.add(code.subList(start, end));
+      }
+    }
+    return found;
+  }
+
+  private static boolean sets(Instruction instruction, Field field) {
+    return instruction instanceof FieldInstruction put
+        && put.opcode() == Opcode.PUTFIELD
+        && put.name().equalsString(field.getName());
+  }
+
+  private static boolean endsStatement(Instruction instruction) {
+    return instruction.opcode() == Opcode.PUTFIELD
+        || instruction.opcode() == Opcode.POP
+        || (instruction instanceof InvokeInstruction call
+            && call.typeSymbol().returnType().equals(ConstantDescs.CD_void));
+  }
+
+  /** Null if the code does more than make a constant. */
+  private static @Nullable MethodHandle constant(List<Instruction> code, Field field)
+      throws ReflectiveOperationException {
+    Class<?> owner = field.getDeclaringClass();
+    List<MethodHandle> stack = new ArrayList<>();
+    for (Instruction instruction : code) {
+      switch (instruction) {
+        case ConstantInstruction it ->
+            stack.add(
+                MethodHandles.constant(
+                    Object.class, it.opcode() == Opcode.ACONST_NULL ? null : it.constantValue()));
+        case FieldInstruction it when it.opcode() == Opcode.GETSTATIC -> {
+          Class<?> holder = load(it.owner().asInternalName(), owner);
+          Field constant =
+              Stream.<Class<?>>iterate(holder, at -> at != null, Class::getSuperclass)
+                  .flatMap(at ->
+                      Stream.concat(Stream.of(at.getDeclaredFields()), Stream.of(at.getFields())))
+                  .filter(each -> it.name().equalsString(each.getName()))
+                  .findFirst()
+                  .orElseThrow(NoSuchFieldException::new);
+          stack.add(Handles.getter(constant));
+        }
+        case InvokeInstruction it when CONSTANT_CALLS.matcher(it.owner().asInternalName() + "." + it.name()).matches()
+            && (it.opcode() == Opcode.INVOKESTATIC || it.name().equalsString("<init>")) -> {
+          Class<?> holder = load(it.owner().asInternalName(), owner);
+          var signature = MethodType.fromMethodDescriptorString(it.type().stringValue(), null);
+          MethodHandle call =
+              it.opcode() == Opcode.INVOKESTATIC
+                  ? Handles.LOOKUP.findStatic(holder, it.name().stringValue(), signature)
+                  : Handles.LOOKUP.findConstructor(holder, signature);
+          for (int i = signature.parameterCount() - 1; i >= 0; i--) {
+            call =
+                MethodHandles.collectArguments(
+                    call, i, giving(signature.parameterType(i), stack.removeLast()));
+          }
+          stack.add(call);
+        }
+        case NewObjectInstruction _ -> {}
+        case Instruction it when it.opcode() == Opcode.DUP -> {}
+        default -> {
+          return null;
+        }
+      }
+    }
+    return stack.size() == 1 ? giving(field.getType(), stack.getFirst()) : null;
+  }
+
+  /** A class file has an int for each narrower primitive. */
+  private static MethodHandle giving(Class<?> type, MethodHandle value) {
+    return MethodHandles.explicitCastArguments(value, MethodType.methodType(type));
+  }
+
+  private static Class<?> load(String internalName, Class<?> user) throws ClassNotFoundException {
+    return Class.forName(internalName.replace('/', '.'), false, user.getClassLoader());
+  }
+}

@@ -1,0 +1,114 @@
+package dev.reprise.types;
+
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which collections a class, or one nested with it, constructs and puts in a field, as in {@code
+ * Queue<Long> best = new PriorityQueue<>()}. The stored bytes don't say.
+ */
+final class MadeCollections {
+  /** Those that behave otherwise than a list or a linked table, and what is like each. */
+  private static final Map<String, Class<?>> KINDS =
+      Map.of(
+          "PriorityQueue", PriorityQueue.class,
+          "PriorityBlockingQueue", PriorityQueue.class,
+          "TreeSet", TreeSet.class,
+          "ConcurrentSkipListSet", TreeSet.class,
+          "TreeMap", TreeMap.class,
+          "ConcurrentSkipListMap", TreeMap.class,
+          "HashSet", HashSet.class);
+
+  private static final Set<String> NOT_BY_KEYS =
+      Set.of("LinkedHashMap", "LinkedHashSet", "IdentityHashMap");
+
+  /** For a nest's host, the constructors that its code calls for each field. */
+  private static final ClassValue<Map<String, List<InvokeInstruction>>> CALLS =
+      new ClassValue<>() {
+        @Override
+        protected Map<String, List<InvokeInstruction>> computeValue(Class<?> host) {
+          Map<String, List<InvokeInstruction>> calls = new HashMap<>();
+          Stream.of(host.getNestMembers())
+              .flatMap(it -> ClassFiles.of(it).stream())
+              .flatMap(file -> file.methods().stream())
+              .forEach(method -> addCalls(ClassFiles.instructions(method), calls));
+          return calls;
+        }
+      };
+
+  private MadeCollections() {}
+
+  private static void addCalls(List<Instruction> code, Map<String, List<InvokeInstruction>> calls) {
+    for (int i = 1; i < code.size(); i++) {
+      if (code.get(i) instanceof FieldInstruction put
+          && put.opcode() == Opcode.PUTFIELD
+          && code.get(i - 1) instanceof InvokeInstruction call
+          && call.name().equalsString("<init>")) {
+        String field = put.owner().asSymbol().descriptorString() + put.name();
+        calls.computeIfAbsent(field, _ -> new ArrayList<>()).add(call);
+      }
+    }
+  }
+
+  private static List<InvokeInstruction> callsFor(Field field) {
+    Class<?> owner = field.getDeclaringClass();
+    return CALLS
+        .get(owner.getNestHost())
+        .getOrDefault(owner.descriptorString() + field.getName(), List.of());
+  }
+
+  /** The one kind that the field is given, or null. One with a comparator can't be made again. */
+  static @Nullable Class<?> kindOf(Field field) {
+    List<Class<?>> kinds =
+        callsFor(field).stream()
+            .<Class<?>>map(call ->
+                call.type().stringValue().matches(".*(Comparator|Sorted).*")
+                    ? Object.class
+                    : KINDS.getOrDefault(jdkName(call.owner().asSymbol()), Object.class))
+            .distinct()
+            .toList();
+    return kinds.size() == 1 && field.getType().isAssignableFrom(kinds.getFirst())
+        ? kinds.getFirst()
+        : null;
+  }
+
+  /** The name of a class that the field is given and that goes by more than its keys, or null. */
+  static @Nullable String notByKeys(Field field) {
+    Class<?> owner = field.getDeclaringClass();
+    if (new Annotations(owner)
+        .onClass().stream().anyMatch(it -> it.className().equalsString("Lkotlin/Metadata;"))) {
+      return null; // Kotlin makes linked tables where the code asks for any.
+    }
+    return callsFor(field).stream()
+        .map(call -> call.owner().asSymbol())
+        .map(made ->
+            jdkName(made).isEmpty()
+                ? ClassFiles.of(made, owner)
+                    .flatMap(it -> it.superclass())
+                    .map(it -> jdkName(it.asSymbol()))
+                    .orElse("")
+                : jdkName(made))
+        .filter(NOT_BY_KEYS::contains)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static String jdkName(ClassDesc type) {
+    return type.packageName().startsWith("java.util") ? type.displayName() : "";
+  }
+}

@@ -1,0 +1,44 @@
+package dev.reprise.types;
+
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+
+/** Refuses types in new code that the codecs take, but that would fail or misbehave later. */
+public final class NewTypeCheck {
+  private NewTypeCheck() {}
+
+  /** For a type whose values the pipeline's code makes, and Reprise encodes. */
+  public static void asEncoded(Class<?> root) {
+    for (NamedType named : new TypeGraph(root).namedTypes()) {
+      Class<?> type = named.type();
+      if (type.isSealed() && !type.isEnum() && !Modifier.isAbstract(type.getModifiers())) {
+        throw TypeGraph.refusal(
+            type.getSimpleName(),
+            "it is sealed, but only an abstract class has cases, so its subclasses could not be"
+                + " stored. Make it abstract, with a subclass for its own instances");
+      }
+    }
+  }
+
+  /** For a type that is kept in state, where code goes on with what it made earlier. */
+  public static void asState(Class<?> root) {
+    asEncoded(root);
+    for (NamedType named : new TypeGraph(root).namedTypes()) {
+      for (int i = 0; named.structure instanceof ClassStructure it && i < it.parts().size(); i++) {
+        String made =
+            named.fields.get(i) instanceof TypeNode.Holder
+                    && it.parts().get(i).declaration() instanceof Field field
+                ? MadeCollections.notByKeys(field)
+                : null;
+        if (made != null) {
+          throw TypeGraph.refusal(
+              named.type().getSimpleName() + "." + it.parts().get(i).name(),
+              "it is given a "
+                  + made
+                  + ", but sets and maps come back from state in order of their keys. Use a List,"
+                  + " or a HashSet or HashMap if no order is meant");
+        }
+      }
+    }
+  }
+}
