@@ -1,6 +1,5 @@
 package dev.reprise.formats;
 
-import dev.reprise.data.json.FieldDefaults;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.data.bytes.ByteReader;
@@ -14,6 +13,7 @@ import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.codec.Shape;
 import dev.reprise.data.format.Decoder;
 import dev.reprise.data.json.BadLine;
+import dev.reprise.data.json.FieldDefaults;
 import dev.reprise.data.record.Rule;
 import dev.reprise.types.AvroClasses;
 import java.nio.ByteBuffer;
@@ -122,7 +122,8 @@ final class AvroDecoder<T> implements Decoder<T> {
             written,
             shape,
             rules,
-            exact && generated ? new AvroDefaults(shape, own) : AvroDefaults.NONE, initial);
+            exact && generated ? new AvroDefaults(shape, own) : AvroDefaults.NONE,
+            initial);
     return exact && registry && isBare(written) ? withLength(step) : step;
   }
 

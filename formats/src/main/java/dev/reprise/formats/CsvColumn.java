@@ -1,6 +1,5 @@
 package dev.reprise.formats;
 
-import dev.reprise.data.json.FieldDefaults;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Utf8;
@@ -10,6 +9,7 @@ import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.codec.Shape;
 import dev.reprise.data.json.AsText;
 import dev.reprise.data.json.BadLine;
+import dev.reprise.data.json.FieldDefaults;
 import dev.reprise.data.record.Rule;
 import java.util.HashMap;
 import java.util.List;

@@ -1,7 +1,5 @@
 package dev.reprise.formats;
 
-import dev.reprise.data.json.FieldDefaults;
-import dev.reprise.data.codec.Codecs;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.reprise.api.Format;
@@ -9,9 +7,11 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
 import dev.reprise.data.codec.Codec;
+import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.codec.Shape;
 import dev.reprise.data.format.Decoder;
 import dev.reprise.data.json.BadLine;
+import dev.reprise.data.json.FieldDefaults;
 import dev.reprise.data.record.Rule;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -198,7 +198,8 @@ final class CsvDecoder<T> implements Decoder<T> {
     int[] found = columns.stream().mapToInt(column -> find(column.field, names)).toArray();
     boolean none = Arrays.stream(found).allMatch(cell -> cell == ABSENT);
     for (int i = 0; i < found.length; i++) {
-      if (found[i] == ABSENT && (none || !(columns.get(i).nullable() || defaults.mayHave(shape, i)))) {
+      if (found[i] == ABSENT
+          && (none || !(columns.get(i).nullable() || defaults.mayHave(shape, i)))) {
         throw new BadLine(
             "the header has no column %s, only %.300s%s"
                 .formatted(

@@ -1,13 +1,12 @@
 package dev.reprise.formats;
 
-import dev.reprise.data.json.FieldDefaults;
-import dev.reprise.data.record.Rule;
 import dev.reprise.api.Format;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Utf8;
 import dev.reprise.data.codec.Codec;
+import dev.reprise.data.json.FieldDefaults;
 import dev.reprise.data.record.Rule;
 import java.util.Arrays;
 import java.util.List;

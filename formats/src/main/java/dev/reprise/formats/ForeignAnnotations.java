@@ -1,19 +1,19 @@
 package dev.reprise.formats;
 
-import java.util.Collections;
-import java.lang.classfile.AnnotationValue;
-import dev.reprise.types.JacksonNaming;
-import dev.reprise.api.JsonName;
-import dev.reprise.data.json.FieldSpelling;
-import dev.reprise.data.json.JsonLines;
 import static dev.reprise.types.Annotations.nameOf;
 
 import dev.reprise.api.Format;
+import dev.reprise.api.JsonName;
 import dev.reprise.data.codec.Schemas;
+import dev.reprise.data.json.FieldSpelling;
+import dev.reprise.data.json.JsonLines;
 import dev.reprise.types.Annotations;
+import dev.reprise.types.JacksonNaming;
 import dev.reprise.types.NamedType;
 import dev.reprise.types.TypeGraph;
 import java.lang.classfile.Annotation;
+import java.lang.classfile.AnnotationValue;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -71,8 +71,9 @@ public final class ForeignAnnotations {
       case Format.Messages<?, ?> it -> refuse(it.value(), it.valueType(), output, name);
       case Format.Enveloped<?> it -> refuse(it.value(), type, output, name);
       case Format.Text _, Format.Protobuf _, Format.RegistryProtobuf _, Format.Custom<?> _ -> {}
-      default -> new ForeignAnnotations(output, name)
-            .visit(type, format instanceof Format.Json || format instanceof Format.Csv);
+      default ->
+          new ForeignAnnotations(output, name)
+              .visit(type, format instanceof Format.Json || format instanceof Format.Csv);
     }
   }
 
@@ -99,7 +100,12 @@ public final class ForeignAnnotations {
                     onParameters.getOrDefault(member.name(), List.of()).stream()));
         own.forEach(it -> check(it, place, member, jsonName));
         if (!output && !member.hasJsonName()) {
-          checkSettable(onClass, own, annotations.onField(member.name()), place, List.of(member.name(), jsonName));
+          checkSettable(
+              onClass,
+              own,
+              annotations.onField(member.name()),
+              place,
+              List.of(member.name(), jsonName));
         }
         if (text && member.jsonName() == null && !type.type().isEnum() && !isNamed(own)) {
           checkStrategy(onClass, type, member.name(), jsonName);
@@ -121,9 +127,15 @@ public final class ForeignAnnotations {
 
   /** Refuses a field that the other library would not let the input set. */
   private void checkSettable(
-      List<Annotation> onClass, List<Annotation> own, List<Annotation> onField, String place, List<String> names) {
+      List<Annotation> onClass,
+      List<Annotation> own,
+      List<Annotation> onField,
+      String place,
+      List<String> names) {
     // An ignored getter beside a marked setter is how a field is made write-only.
-    boolean marked = isMarked(own) && !(isMarked(onField) && onField.stream().anyMatch(ForeignAnnotations::ignores));
+    boolean marked =
+        isMarked(own)
+            && !(isMarked(onField) && onField.stream().anyMatch(ForeignAnnotations::ignores));
     Stream.concat(
             own.stream().filter(it -> isUnread(it) || (!marked && ignores(it))),
             onClass.stream().filter(it -> ignores(it) || leavesOut(it, names)))
@@ -132,7 +144,8 @@ public final class ForeignAnnotations {
           throw refusal(
               nameOf(it),
               place,
-              "would set it all the same. Read a record without it, or give it @JsonName if it may");
+              "would set it all the same. Read a record without it, or give it @JsonName if it"
+                  + " may");
         });
   }
 
@@ -170,8 +183,8 @@ public final class ForeignAnnotations {
 
   private void checkStrategy(List<Annotation> onClass, NamedType type, String field, String ours) {
     for (Annotation annotation : onClass) {
-      if (nameOf(annotation).equals("JsonNaming")
-          && Annotations.valueOf(annotation, "value") instanceof String strategy) {
+      String strategy = Annotations.valueOf(annotation, "value");
+      if (nameOf(annotation).equals("JsonNaming") && strategy != null) {
         String theirs = JacksonNaming.byStrategy(strategy, field, type.type());
         if (output
             ? !theirs.equals(ours)
@@ -231,7 +244,9 @@ public final class ForeignAnnotations {
     if (member == null || member.hasJsonName()) {
       return;
     }
-    if (output && FLATTENING.contains(name) && !"false".equals(Annotations.valueOf(annotation, "enabled"))) {
+    if (output
+        && FLATTENING.contains(name)
+        && !"false".equals(Annotations.valueOf(annotation, "enabled"))) {
       throw refusal(name, place, "would have it in a field of its own. Map to a flat record");
     }
     boolean renames =

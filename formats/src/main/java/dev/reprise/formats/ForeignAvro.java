@@ -1,7 +1,5 @@
 package dev.reprise.formats;
 
-import dev.reprise.data.json.FieldDefaults;
-import java.util.BitSet;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.AvroCopier;
@@ -12,12 +10,14 @@ import dev.reprise.data.codec.Schemas;
 import dev.reprise.data.codec.Shape;
 import dev.reprise.data.format.UnreadableLine;
 import dev.reprise.data.json.BadLine;
+import dev.reprise.data.json.FieldDefaults;
 import dev.reprise.data.json.FieldSpelling;
 import dev.reprise.data.json.WrapperCheck;
 import dev.reprise.data.record.Records;
 import dev.reprise.data.record.Rule;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -51,7 +51,8 @@ final class ForeignAvro {
     this.defaults = defaults;
   }
 
-  static AvroCopier of(Schema written, Shape wanted, int rules, AvroDefaults defaults, FieldDefaults initial) {
+  static AvroCopier of(
+      Schema written, Shape wanted, int rules, AvroDefaults defaults, FieldDefaults initial) {
     var copier = new ForeignAvro(rules, defaults, initial);
     AvroCopier whole = copier.step(written, wanted, "value");
     return (in, out, depth) -> {
@@ -285,13 +286,13 @@ final class ForeignAvro {
         .flatMap(outer ->
             (outer.schema().isUnion() ? outer.schema().getTypes() : List.of(outer.schema()))
                 .stream()
-                .filter(it -> it.getType() == Schema.Type.RECORD)
-                .map(inner ->
-                    WrapperCheck.ofEnvelope(
-                        taken(targets),
-                        outer.name(),
-                        taken(targets(inner, wanted)),
-                        i -> wanted.member(i).name())))
+                    .filter(it -> it.getType() == Schema.Type.RECORD)
+                    .map(inner ->
+                        WrapperCheck.ofEnvelope(
+                            taken(targets),
+                            outer.name(),
+                            taken(targets(inner, wanted)),
+                            i -> wanted.member(i).name())))
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);

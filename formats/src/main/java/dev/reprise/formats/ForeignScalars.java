@@ -91,7 +91,10 @@ final class ForeignScalars {
   private static AvroCopier constants(Schema written, Shape wanted, boolean keywords) {
     int[] indexes =
         written.getEnumSymbols().stream()
-            .map(it -> keywords && ForeignAvro.indexOf(it, wanted) < 0 ? it + "$" : it) // See Shape.symbol.
+            .map(it ->
+                keywords && ForeignAvro.indexOf(it, wanted) < 0
+                    ? it + "$"
+                    : it) // See Shape.symbol.
             .mapToInt(it -> ForeignAvro.indexOf(it, wanted))
             .toArray();
     return (in, out, _) -> {

@@ -2,7 +2,6 @@ package dev.reprise.formats;
 
 import dev.reprise.api.Format;
 import dev.reprise.data.bytes.Bytes;
-import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.format.Decoder;
 import dev.reprise.data.format.Decoders;
 import dev.reprise.data.json.BadLine;

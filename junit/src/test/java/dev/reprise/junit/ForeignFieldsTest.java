@@ -4,10 +4,17 @@ import static dev.reprise.junit.FormatsTest.copying;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JacksonAnnotationsInside;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import dev.reprise.api.DeadLetter;
 import dev.reprise.api.Format;
 import dev.reprise.api.JsonName;
@@ -16,17 +23,10 @@ import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.format.Decoder;
 import dev.reprise.data.json.JsonLines;
 import dev.reprise.formats.Formats;
-import java.lang.annotation.Retention;
-import java.lang.annotation.RetentionPolicy;
-import com.fasterxml.jackson.annotation.JacksonAnnotationsInside;
-import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import com.fasterxml.jackson.annotation.JsonTypeName;
-import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
@@ -123,8 +123,7 @@ class ForeignFieldsTest {
   void oldCapturesAreReadByTheirOwnRules() {
     for (String line : List.of("{\"FIRST_NAME\":\"Ann\"}", "{\"schema\":{},\"payload\":{}}")) {
       var in = new ByteReader(line.getBytes(StandardCharsets.UTF_8));
-      assertThat(JsonLines.reader(Customer.class, 0).read(in))
-          .isEqualTo(new Customer(null, null));
+      assertThat(JsonLines.reader(Customer.class, 0).read(in)).isEqualTo(new Customer(null, null));
     }
     Decoder<Timed> decoder = Formats.decoder(Format.avro(), Timed.class, 0);
     String schema = record(time("'logicalType':'timestamp-micros'")).toString();
@@ -242,7 +241,6 @@ class ForeignFieldsTest {
         .containsExactly(new Agreed(1, "Ann"));
   }
 
-
   @Test
   void anEnvelopeThatSharesANameWithItsRecordIsNotTakenForIt() throws IOException {
     String event = "{'specversion':'1.0','id':1,'data':{'id':2,'first_name':'Ann'}}";
@@ -307,10 +305,10 @@ class ForeignFieldsTest {
     refusedAsOutput(Masked.class, "@JsonIgnore");
   }
 
-  sealed interface Renamed {}
+  sealed interface Titled {}
 
   @JsonTypeName("user.joined")
-  record Joined(String name) implements Renamed {}
+  record Joined(String name) implements Titled {}
 
   @JsonSubTypes(@JsonSubTypes.Type(value = Left.class, name = "user.left"))
   sealed interface Listing {}
@@ -331,7 +329,7 @@ class ForeignFieldsTest {
     record Flat(@JsonUnwrapped Customer customer) {}
     refusedAsOutput(Capital.class, "@JsonNaming");
     refusedAsOutput(Flat.class, "@JsonUnwrapped");
-    refusedAsOutput(Renamed.class, "@JsonTypeName");
+    refusedAsOutput(Titled.class, "@JsonTypeName");
     refusedAsOutput(Listing.class, "@JsonSubTypes");
     refusedAsOutput(Tagged.class, "@JsonTypeInfo");
     for (Class<?> agreeing : List.of(Snake.class, Joined.class, Stayed.class)) {
@@ -358,7 +356,24 @@ class ForeignFieldsTest {
     }
   }
 
-  record Sparse(@Nullable Long a, @Nullable Long b, @Nullable Long c, @Nullable Long d, @Nullable Long e, @Nullable Long f, @Nullable Long g, @Nullable Long h, @Nullable Long i, @Nullable Long j, @Nullable Long k, @Nullable Long l, @Nullable Long m, @Nullable Long n, @Nullable Long o, @Nullable Long p, @Nullable Long q) {}
+  record Sparse(
+      @Nullable Long a,
+      @Nullable Long b,
+      @Nullable Long c,
+      @Nullable Long d,
+      @Nullable Long e,
+      @Nullable Long f,
+      @Nullable Long g,
+      @Nullable Long h,
+      @Nullable Long i,
+      @Nullable Long j,
+      @Nullable Long k,
+      @Nullable Long l,
+      @Nullable Long m,
+      @Nullable Long n,
+      @Nullable Long o,
+      @Nullable Long p,
+      @Nullable Long q) {}
 
   @Test
   void aLineThatLeavesOutMillionsOfFieldsIsBadHoweverItIsParsed() {
@@ -374,7 +389,10 @@ class ForeignFieldsTest {
                     .untimed()
                     .map(Integer.class, it -> it.items.size())
                     .writeTo("out"))) {
-      test.parallelism(1).sendLines("in", huge + usual.repeat(20_000)).run().sendLines("in", huge + usual);
+      test.parallelism(1)
+          .sendLines("in", huge + usual.repeat(20_000))
+          .run()
+          .sendLines("in", huge + usual);
       assertThat(test.output("out", Integer.class)).containsOnly(2);
       assertThat(test.output("dead", DeadLetter.class))
           .hasSize(2)

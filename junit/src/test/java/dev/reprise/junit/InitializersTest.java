@@ -1,18 +1,18 @@
 package dev.reprise.junit;
 
-import dev.reprise.types.RulesInForce;
-import dev.reprise.data.codec.Codecs;
-import dev.reprise.data.bytes.ByteReader;
-import dev.reprise.data.bytes.ByteWriter;
 import static dev.reprise.junit.FormatsTest.copying;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.Format;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.format.Decoder;
 import dev.reprise.formats.Formats;
+import dev.reprise.types.RulesInForce;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.util.ArrayList;

@@ -23,7 +23,6 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.json.SchemaJson;
-import java.util.Set;
 import java.io.ObjectOutputStream;
 import java.net.URI;
 import java.time.Duration;
@@ -35,6 +34,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -496,7 +496,6 @@ class PlainTypesTest {
           .containsExactly(1L, 2L);
     }
   }
-
 
   static final class Tag {
     String name;

@@ -17,18 +17,18 @@ import dev.reprise.formats.Formats;
 import dev.reprise.formats.SchemaRegistry;
 import dev.reprise.junit.generated.Address;
 import dev.reprise.junit.generated.Other;
+import dev.reprise.junit.generated.Ticket;
+import dev.reprise.junit.generated.TicketStatus;
 import dev.reprise.junit.generated.Trip;
 import dev.reprise.store.Json;
 import dev.reprise.store.manifest.Encoding;
-import dev.reprise.junit.generated.Ticket;
-import dev.reprise.junit.generated.TicketStatus;
-import java.math.BigInteger;
-import java.time.Instant;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -244,7 +244,6 @@ class WritersMeaningTest {
     return decoder.decode(Bytes.of(message));
   }
 
-
   private static String ticketsSchema() {
     return Ticket.getClassSchema().toString();
   }
@@ -264,7 +263,8 @@ class WritersMeaningTest {
     try (var json = FormatsTest.copying(Ticket.class, Format.json(), Format.json());
         var csv = FormatsTest.copying(Ticket.class, Format.csv(), Format.csv())) {
       assertThat(json.sendLines("in", line).lines("out")).containsExactly(line);
-      assertThat(csv.sendLines("in", "created_at,status\n7,new").lines("out")).containsExactly("7,new");
+      assertThat(csv.sendLines("in", "created_at,status\n7,new").lines("out"))
+          .containsExactly("7,new");
     }
     assertThat(avro(Ticket.class, ticketsSchema(), "0e00")).isEqualTo(ticket);
   }

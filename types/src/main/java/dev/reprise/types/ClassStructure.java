@@ -1,6 +1,5 @@
 package dev.reprise.types;
 
-import org.jspecify.annotations.Nullable;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.AnnotatedElement;
@@ -12,14 +11,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import sun.misc.Unsafe;
 
 /**
  * A plain class, as Java, Lombok, Kotlin or Avro's compiler makes it: every field that is not
  * static or transient.
  *
- * <p>No constructor is run, but for a default that input lacks. One that draws an id or reads the clock would otherwise do so each time
- * a value is decoded, which production and a replay need not do equally often.
+ * <p>No constructor is run, but for a default that input lacks. One that draws an id or reads the
+ * clock would otherwise do so each time a value is decoded, which production and a replay need not
+ * do equally often.
  */
 final class ClassStructure implements Structure {
   private static final Set<String> NOT_NULL = Set.of("NonNull", "NotNull", "Nonnull");

@@ -1,6 +1,5 @@
 package dev.reprise.types;
 
-import java.util.concurrent.atomic.AtomicReference;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -8,26 +7,23 @@ import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Copies all that code could change in a value, whether or not its type can be stored. A copy
  * behaves as the value does: a collection keeps its kind and order, and a transient field its
- * object. What can't change is shared, and so keeps its identity.
+ * object. What can't change is shared, and so keeps its identity. So is a constant.
  */
 public final class DeepCopy {
   private static final class MayChange extends ClassValue<Boolean> {
@@ -59,38 +55,18 @@ public final class DeepCopy {
         }
       };
 
-  /** Empty for a class whose fields can't all be reached. */
-  private static final ClassValue<List<Field>> FIELDS =
-      new ClassValue<>() {
-        @Override
-        protected List<Field> computeValue(Class<?> type) {
-          List<Field> fields = new ArrayList<>();
-          try {
-            for (Class<?> at = type;
-                at != Object.class && at != Record.class;
-                at = at.getSuperclass()) {
-              Stream.of(at.getDeclaredFields())
-                  .filter(it -> !Modifier.isStatic(it.getModifiers()))
-                  .forEach(fields::add);
-              if (TypeGraph.isJdks(at) || at.isHidden()) {
-                return List.of();
-              }
-            }
-          } catch (LinkageError _) {
-            return List.of(); // A library's class may have fields whose classes are not in the jar.
-          }
-          return fields.stream().allMatch(Field::trySetAccessible) ? fields : List.of();
-        }
-      };
+  /** No stored value is deeper. What is, is shared. */
+  private static final int MOST_DEPTH = 500;
 
   /**
-   * No stored value is deeper. What is, such as a catalogue that a record points into, is shared.
+   * An object inside a record that refers to more values than this is taken for reference data, as
+   * a product is that knows its catalogue. To copy it for each record would stall the pipeline.
    */
-  private static final int MOST_DEPTH = 500;
+  private static final int MOST_VALUES = 1000;
 
   /** A value that code is about to be given, and a copy in case the code changes it. */
   public static final class Kept {
-    private final DeepCopy made = new DeepCopy();
+    private final DeepCopy made = new DeepCopy(_ -> true, _ -> true);
     private final Object original;
     private final Object copy;
 
@@ -114,9 +90,21 @@ public final class DeepCopy {
   /** Each says whether one of the objects that were copied is still as it was. */
   private final List<BooleanSupplier> unchanged = new ArrayList<>();
 
+  /** Which objects are copied even if nothing in them is. */
+  private final Predicate<Object> needed;
+
+  /** Which may be reference data, if they are large. */
+  private final Predicate<Object> mayBeShared;
+
   private int depth;
 
-  private DeepCopy() {}
+  /** Whether the object in hand lies within one that was found small. */
+  private boolean small;
+
+  private DeepCopy(Predicate<Object> needed, Predicate<Object> mayBeShared) {
+    this.needed = needed;
+    this.mayBeShared = mayBeShared;
+  }
 
   /** Whether code could change some value of this type that a codec gave it. */
   public static boolean mayChange(Class<?> type) {
@@ -129,25 +117,20 @@ public final class DeepCopy {
   }
 
   public static <T extends @Nullable Object> T of(T value) {
-    return isFixed(value) ? value : new DeepCopy().whole(value);
+    return isFixed(value) ? value : new DeepCopy(_ -> true, _ -> false).whole(value);
   }
 
   /**
-   * The value, or a copy if it holds something changeable that a value of the type {@code stored}
-   * could hold too, at any depth.
+   * The value, with copies of all in it that could change and that a value of the type {@code
+   * stored} could hold too, at any depth.
    */
-  @SuppressWarnings("ReferenceEquality")
   public static <T extends @Nullable Object> T apartFrom(Class<?> stored, T value) {
     if (isFixed(value)) {
       return value;
     }
-    var made = new DeepCopy();
-    T copy = made.whole(value);
-    boolean mayShare =
-        made.copies.keySet().stream()
-            .filter(it -> made.copies.get(it) != it)
-            .anyMatch(it -> CLASSES.get(stored).stream().anyMatch(type -> type.isInstance(it)));
-    return mayShare ? copy : value;
+    Set<Class<?>> classes = CLASSES.get(stored);
+    Predicate<Object> storable = it -> classes.stream().anyMatch(type -> type.isInstance(it));
+    return new DeepCopy(storable, storable.negate()).whole(value);
   }
 
   private static boolean isFixed(@Nullable Object value) {
@@ -172,45 +155,49 @@ public final class DeepCopy {
     if (known != null) {
       return known;
     }
+    boolean wasSmall = small;
+    boolean inner = depth > 0 && !isContainer(value);
+    boolean measured = inner && !small && mayBeShared.test(value);
+    if (Contents.isConstant(value)
+        || (measured
+            && Contents.exceed(MOST_VALUES, value, it -> isFixed(it) || copies.containsKey(it)))) {
+      copies.put(value, value);
+      return value;
+    }
+    small |= measured;
     depth++;
-    Object made = make(value);
+    Object whole = make(value);
+    Object made = whole != value && isNeedless(value) ? value : whole;
     depth--;
+    small = wasSmall;
     copies.put(value, made);
     if (made != value) {
-      List<@Nullable Object> before = contents(value);
+      List<@Nullable Object> before = Contents.of(value);
       unchanged.add(
-          before == null ? () -> areEqual(value, made) : () -> areSame(before, contents(value)));
+          before == null ? () -> areEqual(value, made) : () -> areSame(before, Contents.of(value)));
     }
     return made;
   }
 
-  /** What an object holds directly, or null if it holds no objects. */
-  private static @Nullable List<@Nullable Object> contents(Object value) {
-    List<Field> fields = FIELDS.get(value.getClass());
-    List<@Nullable Object> held = new ArrayList<>();
-    try {
-      switch (value) {
-        case Object[] it -> held.addAll(Arrays.asList(it));
-        case Object _ when !fields.isEmpty() -> {
-          for (Field field : fields) {
-            held.add(Modifier.isTransient(field.getModifiers()) ? null : field.get(value));
-          }
-        }
-        case Optional<?> _ -> {}
-        case AtomicReference<?> it -> held.add(it.get());
-        case Collection<?> it -> held.addAll(it);
-        case Map<?, ?> it -> {
-          held.addAll(it.keySet());
-          held.addAll(it.values());
-        }
-        default -> {
-          return null;
-        }
-      }
-    } catch (IllegalAccessException e) {
-      throw new LinkageError("a field that was opened is closed", e);
+  /** Whether the copy that was just made of an object has nothing that needs it. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isNeedless(Object value) {
+    boolean frozen = value instanceof Collection<?> it && EmptyLike.isFrozen(it);
+    if (!frozen && needed.test(value)) {
+      return false;
     }
-    return held;
+    Collection<?> held =
+        value instanceof Optional<?> it
+            ? it.stream().toList()
+            : frozen ? (Collection<?>) value : Contents.of(value);
+    return held == null || held.stream().allMatch(it -> copies.getOrDefault(it, it) == it);
+  }
+
+  private static boolean isContainer(Object value) {
+    return value instanceof Collection
+        || value instanceof Map
+        || value instanceof Optional
+        || value.getClass().isArray();
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -230,7 +217,8 @@ public final class DeepCopy {
           it.position() == its.position()
               && it.limit() == its.limit()
               && it.duplicate().clear().equals(its.duplicate().clear());
-      case Object _ when Accumulators.copy(value) != null -> value.toString().equals(copy.toString());
+      case Object _ when Accumulators.copy(value) != null ->
+          value.toString().equals(copy.toString());
       default -> Objects.deepEquals(value, copy);
     };
   }
@@ -239,7 +227,7 @@ public final class DeepCopy {
     Class<?> type = value.getClass();
     return switch (value) {
       case Object _ when type.isArray() -> array(value);
-      case Object _ when !FIELDS.get(type).isEmpty() ->
+      case Object _ when !Contents.fields(type).isEmpty() ->
           type.isRecord() ? record(value) : object(value);
       case Optional<?> it -> Optional.ofNullable(copy(it.orElse(null)));
       case Collection<?> it -> collection(it);
@@ -257,7 +245,8 @@ public final class DeepCopy {
         yield made;
       }
       default ->
-          Accumulators.copy(value) instanceof Object made ? made : EmptyLike.cloneOrSame(value);
+          Objects.requireNonNullElseGet(
+              Accumulators.copy(value), () -> EmptyLike.cloneOrSame(value));
     };
   }
 
@@ -281,7 +270,7 @@ public final class DeepCopy {
     boolean same = true;
     for (RecordComponent component : value.getClass().getRecordComponents()) {
       Field field =
-          FIELDS.get(value.getClass()).stream()
+          Contents.fields(value.getClass()).stream()
               .filter(it -> it.getName().equals(component.getName()))
               .findAny()
               .orElseThrow();
@@ -304,7 +293,7 @@ public final class DeepCopy {
     Object made = ClassStructure.unsafe().allocateInstance(value.getClass());
     copies.put(value, made);
     boolean same = true;
-    for (Field field : FIELDS.get(value.getClass())) {
+    for (Field field : Contents.fields(value.getClass())) {
       Object held = field.get(value);
       boolean shared =
           field.getType().isPrimitive()
@@ -317,20 +306,16 @@ public final class DeepCopy {
     return same ? value : made;
   }
 
-  @SuppressWarnings("ReferenceEquality")
   private Object collection(Collection<?> value) throws ReflectiveOperationException {
     Collection<@Nullable Object> made = EmptyLike.collection(value);
     if (made == null || (value instanceof Set && isBareView(value, value))) {
       return value;
     }
     copies.put(value, made);
-    boolean same = EmptyLike.isFrozen(value);
     for (Object element : value) {
-      Object own = copy(element);
-      made.add(own);
-      same &= own == element;
+      made.add(copy(element));
     }
-    return same ? value : made;
+    return made;
   }
 
   /** A view may hide a comparator, so it is shared unless it holds something that can change. */

@@ -1,7 +1,6 @@
 package dev.reprise.types;
 
 import java.util.AbstractList;
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -15,6 +14,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes an empty collection that can stand wherever another does, or null if none is known. */
@@ -86,12 +86,12 @@ final class EmptyLike {
     return clone != value;
   }
 
-  /** A class that nobody else can construct is known only by the JDK's interfaces. */
+  /** A class of the JDK's that nobody else can construct is known only by its interfaces. */
   private static boolean standsFor(@Nullable Object plain, Object value) {
     Class<?> type = value.getClass();
     return plain != null
         && (type == plain.getClass()
-            || (type.getConstructors().length == 0 && TypeGraph.isJdks(type.getSuperclass())));
+            || (type.getConstructors().length == 0 && TypeGraph.isJdks(type)));
   }
 
   private static @Nullable Object constructed(Object value) {

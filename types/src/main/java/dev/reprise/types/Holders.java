@@ -1,14 +1,12 @@
 package dev.reprise.types;
 
-import java.util.PriorityQueue;
-import java.util.Comparator;
-import java.util.concurrent.PriorityBlockingQueue;
-import java.lang.reflect.Field;
 import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Field;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,12 +18,14 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.PriorityBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Copies Optionals, collections and maps, changing what they hold on the way. */
@@ -68,9 +68,12 @@ final class Holders {
 
   /** Has a field's collection come back as the kind that its class puts there. */
   static TypeNode asMade(TypeNode node, @Nullable AnnotatedElement declaration) {
-    if (node instanceof TypeNode.Holder it
-        && declaration instanceof Field field
-        && MadeCollections.kindOf(field) instanceof Class<?> kind
+    Class<?> kind =
+        node instanceof TypeNode.Holder && declaration instanceof Field field
+            ? MadeCollections.kindOf(field)
+            : null;
+    if (kind != null
+        && node instanceof TypeNode.Holder it
         && it.type().raw().isAssignableFrom(kind)) {
       return new TypeNode.Holder(
           it.type(), it.storedAs(), it.held(), it.mutable(), kind, it.field());
@@ -167,7 +170,8 @@ final class Holders {
       }
       if (copy.size() < from.size()
           && copy.stream()
-              .anyMatch(it -> it != null && it.getClass().getClassLoader() instanceof StandInLoader)) {
+              .anyMatch(
+                  it -> it != null && it.getClass().getClassLoader() instanceof StandInLoader)) {
         throw new IllegalArgumentException("A set has two elements with the same contents.");
       }
       if (!frozen) {

@@ -1,6 +1,5 @@
 package dev.reprise.types;
 
-import java.lang.reflect.Array;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
@@ -13,6 +12,7 @@ import java.lang.constant.ConstantDescs;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
@@ -174,8 +174,9 @@ final class InitialValue {
                   .orElseThrow(NoSuchFieldException::new);
           stack.add(Handles.getter(constant));
         }
-        case InvokeInstruction it when CONSTANT_CALLS.matcher(it.owner().asInternalName() + "." + it.name()).matches()
-            && (it.opcode() == Opcode.INVOKESTATIC || it.name().equalsString("<init>")) -> {
+        case InvokeInstruction it
+            when CONSTANT_CALLS.matcher(it.owner().asInternalName() + "." + it.name()).matches()
+                && (it.opcode() == Opcode.INVOKESTATIC || it.name().equalsString("<init>")) -> {
           Class<?> holder = load(it.owner().asInternalName(), owner);
           var signature = MethodType.fromMethodDescriptorString(it.type().stringValue(), null);
           MethodHandle call =

@@ -1,8 +1,8 @@
 package dev.reprise.types;
 
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -114,9 +114,7 @@ public final class StandIn {
   @SuppressWarnings("unchecked")
   public static <T> UnaryOperator<T> copier(Class<T> type) {
     StandIn standIn = of(type);
-    return standIn == null || !standIn.mutable
-        ? value -> value
-        : value -> (T) standIn.copy(value);
+    return standIn == null || !standIn.mutable ? value -> value : value -> (T) standIn.copy(value);
   }
 
   private Object copy(Object value) {

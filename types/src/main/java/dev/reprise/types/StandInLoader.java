@@ -1,13 +1,5 @@
 package dev.reprise.types;
 
-import java.lang.constant.ConstantDesc;
-import java.lang.constant.MethodHandleDesc;
-import java.lang.constant.DirectMethodHandleDesc;
-import java.lang.constant.DynamicCallSiteDesc;
-import java.lang.runtime.ObjectMethods;
-import java.lang.invoke.TypeDescriptor;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
 import static java.lang.classfile.ClassFile.ACC_ABSTRACT;
 import static java.lang.classfile.ClassFile.ACC_ENUM;
 import static java.lang.classfile.ClassFile.ACC_FINAL;
@@ -39,8 +31,16 @@ import java.lang.classfile.attribute.RuntimeVisibleAnnotationsAttribute;
 import java.lang.classfile.attribute.RuntimeVisibleTypeAnnotationsAttribute;
 import java.lang.classfile.attribute.SignatureAttribute;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
 import java.lang.constant.ConstantDescs;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.DynamicCallSiteDesc;
+import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.TypeDescriptor;
+import java.lang.runtime.ObjectMethods;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -121,7 +121,9 @@ final class StandInLoader extends ClassLoader {
       var transforms = new TransformMaker(this, TransformMaker.Way.TO_OUTPUT);
       for (NamedType named : all) {
         try {
-          for (int i = 0; named.structure instanceof ClassStructure it && i < it.parts().size(); i++) {
+          for (int i = 0;
+              named.structure instanceof ClassStructure it && i < it.parts().size();
+              i++) {
             MethodHandle value = it.initialValue(i);
             if (value != null) {
               Transform make = Transform.by(MethodHandles.dropArguments(value, 0, Object.class));
@@ -233,8 +235,7 @@ final class StandInLoader extends ClassLoader {
           name,
           type,
           ACC_PUBLIC,
-          code ->
-              (equals ? code.aload(0).aload(1) : code.aload(0)).invokedynamic(site).ireturn());
+          code -> (equals ? code.aload(0).aload(1) : code.aload(0)).invokedynamic(site).ireturn());
     }
   }
 

@@ -36,7 +36,9 @@ final class TransformMaker {
         for (TypeNode each : holder.held()) {
           held.add(of(each));
         }
-        yield storing ? Holders.toStored(holder, held, way == Way.TO_STORE) : Holders.fromStored(holder, held);
+        yield storing
+            ? Holders.toStored(holder, held, way == Way.TO_STORE)
+            : Holders.fromStored(holder, held);
       }
     };
   }

@@ -1,7 +1,5 @@
 package dev.reprise.types;
 
-import java.util.HashSet;
-import java.util.function.Predicate;
 import dev.reprise.api.JacksonNames;
 import dev.reprise.api.JsonName;
 import dev.reprise.api.StoredAs;
@@ -13,6 +11,7 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,8 @@ public final class TypeGraph {
   /** See {@link StandIn#unsigned}. */
   TypeGraph(Class<?> type, boolean unsigned) {
     this.unsigned = unsigned;
-    root = wrappedIfBare(node(TypeUse.of(type), new Place(type.getSimpleName(), null, false, false)));
+    root =
+        wrappedIfBare(node(TypeUse.of(type), new Place(type.getSimpleName(), null, false, false)));
     boolean jackson =
         all.stream()
             .anyMatch(it ->
@@ -66,7 +67,8 @@ public final class TypeGraph {
    * @param mutable whether its collections must allow changes
    * @param remade whether the pipeline's own code makes them again as they are decoded
    */
-  private record Place(String name, @Nullable StoredAs converter, boolean mutable, boolean remade) {}
+  private record Place(
+      String name, @Nullable StoredAs converter, boolean mutable, boolean remade) {}
 
   private TypeNode node(TypeUse use, Place place) {
     Class<?> raw = use.raw();
@@ -77,7 +79,12 @@ public final class TypeGraph {
     Conversion conversion = Conversion.find(use, place.converter, place.name);
     if (conversion != null) {
       // An array's elements may be what the field's converter is for.
-      var inside = new Place(place.name, conversion.isOwn() ? null : place.converter, false, place.remade || conversion.isOwn());
+      var inside =
+          new Place(
+              place.name,
+              conversion.isOwn() ? null : place.converter,
+              false,
+              place.remade || conversion.isOwn());
       if (conversion.stored().raw() == raw) {
         throw refusal(place.name, "its converter must give another type");
       }
@@ -92,7 +99,12 @@ public final class TypeGraph {
     if (holder != null && !use.arguments().isEmpty()) {
       List<TypeNode> held = use.arguments().stream().map(it -> node(it, place)).toList();
       return new TypeNode.Holder(
-          use, holder, held, holder != Optional.class && (place.mutable || holder != raw), raw, place.remade ? null : place.name);
+          use,
+          holder,
+          held,
+          holder != Optional.class && (place.mutable || holder != raw),
+          raw,
+          place.remade ? null : place.name);
     }
     if (raw == LinkedHashMap.class || raw == LinkedHashSet.class) {
       throw refusal(
@@ -278,7 +290,8 @@ public final class TypeGraph {
   boolean mayChange(boolean decoded) {
     return isMutable()
         || root.mayChange(decoded)
-        || all.stream().anyMatch(it -> it.fields.stream().anyMatch(field -> field.mayChange(decoded)));
+        || all.stream()
+            .anyMatch(it -> it.fields.stream().anyMatch(field -> field.mayChange(decoded)));
   }
 
   /**

@@ -1,12 +1,12 @@
 package dev.reprise.types;
 
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import java.lang.invoke.MethodType;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** One use of a type, in a field or inside a collection, and what it is stored as. */
 sealed interface TypeNode {
@@ -26,7 +26,13 @@ sealed interface TypeNode {
    * @param madeAs what it is given back as: its declared type, or a kind that its class makes
    * @param field null if the pipeline's own code remakes it as it is decoded
    */
-  record Holder(TypeUse type, Class<?> storedAs, List<TypeNode> held, boolean mutable, Class<?> madeAs, @Nullable String field)
+  record Holder(
+      TypeUse type,
+      Class<?> storedAs,
+      List<TypeNode> held,
+      boolean mutable,
+      Class<?> madeAs,
+      @Nullable String field)
       implements TypeNode {}
 
   /** What is turned into another type, which may itself need a stand-in. */
@@ -67,7 +73,9 @@ sealed interface TypeNode {
   default boolean mayChange(boolean decoded) {
     return switch (this) {
       case Known known -> !isFixed(known.type.raw());
-      case Holder holder -> (!decoded && holder.storedAs != Optional.class) || holder.held.stream().anyMatch(it -> it.mayChange(decoded));
+      case Holder holder ->
+          (!decoded && holder.storedAs != Optional.class)
+              || holder.held.stream().anyMatch(it -> it.mayChange(decoded));
       case Named _, Converted _ -> false;
     };
   }

@@ -1,6 +1,5 @@
 package dev.reprise.bench;
 
-import dev.reprise.data.record.Rule;
 import dev.reprise.api.Format;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
@@ -10,6 +9,7 @@ import dev.reprise.data.format.SourceDecoder;
 import dev.reprise.data.json.JsonLines;
 import dev.reprise.data.json.LineReader;
 import dev.reprise.data.json.LineWriter;
+import dev.reprise.data.record.Rule;
 import dev.reprise.data.skeleton.LineUnpacker;
 import dev.reprise.data.skeleton.SkeletonLearner;
 import java.io.IOException;
@@ -153,7 +153,11 @@ public final class LinesBench implements Callable<Integer> {
 
   private static <T> SourceDecoder<T> decoder(Class<T> as) {
     return new SourceDecoder<>(
-        Format.json(), as, Rule.CURRENT, it -> SkeletonLearner.of(as, "bench", "in", it), Decoders.NONE);
+        Format.json(),
+        as,
+        Rule.CURRENT,
+        it -> SkeletonLearner.of(as, "bench", "in", it),
+        Decoders.NONE);
   }
 
   private void parse(SourceDecoder<?> decoder, Bytes text) {

@@ -1,6 +1,5 @@
 package dev.reprise.capture.log;
 
-import dev.reprise.data.record.Rule;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.format.Decoders;
 import dev.reprise.data.format.SourceDecoder;
+import dev.reprise.data.record.Rule;
 import dev.reprise.data.skeleton.SkeletonLearner;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

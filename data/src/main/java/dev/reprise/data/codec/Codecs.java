@@ -146,7 +146,8 @@ public final class Codecs {
     }
   }
 
-  private record Converting(StandIn standIn, UnaryOperator<Object> to, Codec<?> codec) implements Codec<Object> {
+  private record Converting(StandIn standIn, UnaryOperator<Object> to, Codec<?> codec)
+      implements Codec<Object> {
     @Override
     public Schema schema() {
       return codec.schema();

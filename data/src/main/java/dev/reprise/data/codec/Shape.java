@@ -1,7 +1,7 @@
 package dev.reprise.data.codec;
 
-import dev.reprise.types.RulesInForce;
 import dev.reprise.data.bytes.Malformed;
+import dev.reprise.types.RulesInForce;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -142,7 +142,9 @@ public final class Shape {
     if (kind == Kind.RECORD && records.containsKey(schema.getFullName())) {
       return records.get(schema.getFullName());
     }
-    var shape = new Shape(kind, Schemas.displayName(schema), kind == Kind.RECORD ? schema.getFullName() : "");
+    var shape =
+        new Shape(
+            kind, Schemas.displayName(schema), kind == Kind.RECORD ? schema.getFullName() : "");
     switch (kind) {
       case RECORD -> {
         records.put(schema.getFullName(), shape);

@@ -1,11 +1,11 @@
 package dev.reprise.data.format;
 
-import dev.reprise.data.record.Rule;
 import dev.reprise.api.Format;
 import dev.reprise.data.batch.RowLayout;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.json.JsonLines;
 import dev.reprise.data.json.LineReader;
+import dev.reprise.data.record.Rule;
 import dev.reprise.data.skeleton.LinePacker;
 import dev.reprise.data.skeleton.SkeletonLearner;
 import dev.reprise.data.skeleton.SkeletonReader;

@@ -1,6 +1,5 @@
 package dev.reprise.data.json;
 
-import dev.reprise.data.record.Rule;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
@@ -9,6 +8,7 @@ import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.codec.Shape;
 import dev.reprise.data.codec.WriterGenerator;
+import dev.reprise.data.record.Rule;
 import java.util.Base64;
 
 /**
@@ -58,8 +58,7 @@ public final class AsText {
           out.size(
               JsonOutput.putLong(
                   in.readZigzag(), out.reserve(WriterGenerator.NUMBER_BYTES), out.size()));
-      case ENUM ->
-          Utf8.encode(shape.symbol(Scalars.readIndex(in, shape.memberCount())), out);
+      case ENUM -> Utf8.encode(shape.symbol(Scalars.readIndex(in, shape.memberCount())), out);
       case BYTES -> out.write(Base64.getEncoder().encode((byte[]) Scalars.read(Kind.BYTES, in)));
       case RECORD, SEALED, NULLABLE, LIST, SET, MAP -> AvroToJson.print(shape, in, out, 0);
       default -> Utf8.encode(ScalarText.print(Scalars.read(shape.kind(), in)), out);

@@ -1,11 +1,11 @@
 package dev.reprise.data.json;
 
-import dev.reprise.data.codec.Kind;
-import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.codec.Coder;
 import dev.reprise.data.codec.Coders;
+import dev.reprise.data.codec.Kind;
+import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.codec.Shape;
 import dev.reprise.data.record.Rule;
 import dev.reprise.types.StandIn;

@@ -1,11 +1,11 @@
 package dev.reprise.data.json;
 
-import dev.reprise.data.record.Rule;
 import static dev.reprise.data.bytes.LittleEndian.lowBytes;
 import static dev.reprise.data.bytes.Unchecked.getLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.data.bytes.Unchecked;
+import dev.reprise.data.record.Rule;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.regex.Matcher;

@@ -1,12 +1,12 @@
 package dev.reprise.data.json;
 
-import dev.reprise.data.record.Rule;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.codec.Coders;
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Shape;
+import dev.reprise.data.record.Rule;
 import dev.reprise.types.StandIn;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +64,8 @@ public final class JsonLines {
       return PARSERS.get(type);
     }
     Shape shape = Shape.of(Codecs.of(type).schema());
-    return new ViaAvro(shape, viaAvro(type, shape).coder(), JsonToAvro.of(shape, defaults), 0)::read;
+    return new ViaAvro(shape, viaAvro(type, shape).coder(), JsonToAvro.of(shape, defaults), 0)
+        ::read;
   }
 
   /** Reads a type by way of a reader of its {@link StandIn}, if it has one. */

@@ -1,6 +1,5 @@
 package dev.reprise.data.json;
 
-import dev.reprise.data.record.Rule;
 import static dev.reprise.data.bytes.Ascii.specialInJson;
 import static dev.reprise.data.bytes.Unchecked.getByte;
 import static dev.reprise.data.bytes.Unchecked.getLong;
@@ -8,6 +7,7 @@ import static dev.reprise.data.bytes.Unchecked.getLong;
 import dev.reprise.data.bytes.Ascii;
 import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.bytes.Utf8;
+import dev.reprise.data.record.Rule;
 import java.util.HexFormat;
 
 /** Reads JSON's strings. Generated readers call these methods by name. */

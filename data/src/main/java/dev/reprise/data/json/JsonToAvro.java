@@ -1,13 +1,12 @@
 package dev.reprise.data.json;
 
-import dev.reprise.data.record.Rule;
-import java.util.function.BiConsumer;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Utf8;
 import dev.reprise.data.codec.CollectionWriter;
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.codec.Shape;
+import dev.reprise.data.record.Rule;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** Turns JSON into a shape's canonical bytes: the reverse of {@link AvroToJson}. */
@@ -83,7 +83,9 @@ final class JsonToAvro {
       case DURATION -> parse(in, "a duration such as \"PT1M30S\"", Duration::parse);
       case UUID -> parse(in, "a UUID", JsonToAvro::parseUuid);
       case BIG_INTEGER -> JsonNumbers.readBigInteger(in);
-      default -> parse(in, ScalarText.example(kind), text -> ScalarText.parseCalendar(kind, text, in.rules));
+      default ->
+          parse(
+              in, ScalarText.example(kind), text -> ScalarText.parseCalendar(kind, text, in.rules));
     };
   }
 
@@ -143,7 +145,13 @@ final class JsonToAvro {
     if (known != null) {
       return known;
     }
-    var fields = new Fields(new MemberNames(shape), new ArrayList<>(), new ArrayList<>(), (field, out) -> defaults.writeAbsent(shape, field, shape.member(field).jsonName(), out));
+    var fields =
+        new Fields(
+            new MemberNames(shape),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            (field, out) ->
+                defaults.writeAbsent(shape, field, shape.member(field).jsonName(), out));
     Step step =
         (in, out, depth) -> {
           if (depth >= Shape.MAX_DEPTH && !in.isOwn) {
@@ -160,14 +168,24 @@ final class JsonToAvro {
   }
 
   private Fields fields(List<String> names, List<Shape> shapes) {
-    return new Fields(new MemberNames(names), shapes, shapes.stream().map(this::step).toList(), (field, out) -> FieldDefaults.writeNull(shapes.get(field), names.get(field), out));
+    return new Fields(
+        new MemberNames(names),
+        shapes,
+        shapes.stream().map(this::step).toList(),
+        (field, out) -> FieldDefaults.writeNull(shapes.get(field), names.get(field), out));
   }
 
-  /** An object's fields, which may come in any order but are encoded in one.
+  /**
+   * An object's fields, which may come in any order but are encoded in one.
    *
    * @param absent encodes a field that the object lacks
    */
-  private record Fields(MemberNames names, List<Shape> shapes, List<Step> steps, BiConsumer<Integer, ByteWriter> absent) implements Step {
+  private record Fields(
+      MemberNames names,
+      List<Shape> shapes,
+      List<Step> steps,
+      BiConsumer<Integer, ByteWriter> absent)
+      implements Step {
     @Override
     public void copy(JsonInput in, ByteWriter out, int depth) {
       copyAndFindSecond(in, out, depth);

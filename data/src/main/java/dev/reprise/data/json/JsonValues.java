@@ -1,9 +1,9 @@
 package dev.reprise.data.json;
 
-import dev.reprise.data.record.Rule;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Coders;
 import dev.reprise.data.codec.Shape;
+import dev.reprise.data.record.Rule;
 import java.lang.reflect.Type;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package dev.reprise.data.json;
 
-import java.util.stream.IntStream;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Coders;
 import dev.reprise.data.codec.Decimals;
@@ -13,6 +12,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +36,10 @@ final class Printers {
       case DECIMAL -> new Amounts(any);
       case INSTANT -> new Instants(any);
       case UUID -> new Uuids(any);
-      case ENUM -> IntStream.range(0, shape.memberCount()).anyMatch(shape::isMarked) ? any : new Constants(shape.members().stream().map(Printers::quoted).toList(), any);
+      case ENUM ->
+          IntStream.range(0, shape.memberCount()).anyMatch(shape::isMarked)
+              ? any
+              : new Constants(shape.members().stream().map(Printers::quoted).toList(), any);
       case RECORD, SEALED -> new Present(JsonLines.PRINTERS.get((Class<?>) type), any);
       case LIST ->
           type instanceof Class<?>

@@ -1,12 +1,12 @@
 package dev.reprise.data.json;
 
-import dev.reprise.data.record.Rule;
 import static java.time.format.DateTimeFormatter.ISO_LOCAL_DATE;
 import static java.time.format.DateTimeFormatter.ISO_LOCAL_DATE_TIME;
 import static java.time.format.DateTimeFormatter.ISO_LOCAL_TIME;
 
 import dev.reprise.data.codec.CalendarScalars;
 import dev.reprise.data.codec.Kind;
+import dev.reprise.data.record.Rule;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;

@@ -1,22 +1,24 @@
 package dev.reprise.data.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.reprise.data.record.Rule;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.function.IntFunction;
-import java.util.HashSet;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses an object that has few or none of a record's fields, but seems to carry the record inside it, as
- * the envelopes of Kafka Connect, Debezium and SNS do. It would otherwise be a record of nulls.
+ * Refuses an object that has few or none of a record's fields, but seems to carry the record inside
+ * it, as the envelopes of Kafka Connect, Debezium and SNS do. It would otherwise be a record of
+ * nulls.
  */
 public final class WrapperCheck {
   private static final Pattern NAME = Pattern.compile("\"([^\"\\\\]{1,200})\"\\s*+:");
@@ -70,7 +72,8 @@ public final class WrapperCheck {
       } catch (BadLine _) {
         return; // It is text that only starts as JSON does.
       }
-      if (ofEnvelope(own, carrier, carried, names::get) instanceof BadLine problem) {
+      BadLine problem = ofEnvelope(own, carrier, carried, names::get);
+      if (problem != null) {
         throw problem;
       }
     });

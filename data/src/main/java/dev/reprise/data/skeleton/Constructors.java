@@ -1,11 +1,7 @@
 package dev.reprise.data.skeleton;
 
-import dev.reprise.types.ClassFiles;
 import dev.reprise.data.codec.Kind;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.lang.classfile.ClassFile;
+import dev.reprise.types.ClassFiles;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;

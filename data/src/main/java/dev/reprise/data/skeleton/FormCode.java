@@ -1,6 +1,5 @@
 package dev.reprise.data.skeleton;
 
-import dev.reprise.data.json.WrapperCheck;
 import static dev.reprise.data.codec.ClassMaker.call;
 import static java.lang.constant.ConstantDescs.CD_int;
 
@@ -9,6 +8,7 @@ import dev.reprise.data.codec.ClassMaker;
 import dev.reprise.data.codec.DecodedList;
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.json.MemberNames;
+import dev.reprise.data.json.WrapperCheck;
 import dev.reprise.data.skeleton.Form.Item;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;

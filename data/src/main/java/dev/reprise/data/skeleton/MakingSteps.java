@@ -1,12 +1,12 @@
 package dev.reprise.data.skeleton;
 
-import dev.reprise.data.json.JsonLines;
 import static dev.reprise.data.bytes.Unchecked.getLong;
 
 import dev.reprise.data.bytes.Ascii;
 import dev.reprise.data.bytes.Digits;
 import dev.reprise.data.codec.DecodedList;
 import dev.reprise.data.json.BadLine;
+import dev.reprise.data.json.JsonLines;
 import dev.reprise.data.json.JsonValues;
 import dev.reprise.data.json.MemberNames;
 import java.math.BigDecimal;

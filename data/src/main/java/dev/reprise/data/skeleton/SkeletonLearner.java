@@ -1,8 +1,8 @@
 package dev.reprise.data.skeleton;
 
-import dev.reprise.types.StandIn;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.codec.Shape;
+import dev.reprise.types.StandIn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

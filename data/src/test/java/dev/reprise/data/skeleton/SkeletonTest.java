@@ -1,6 +1,5 @@
 package dev.reprise.data.skeleton;
 
-import dev.reprise.data.record.Rule;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +21,7 @@ import dev.reprise.data.json.BadLine;
 import dev.reprise.data.json.JsonLines;
 import dev.reprise.data.json.LineReader;
 import dev.reprise.data.record.MessageLines;
+import dev.reprise.data.record.Rule;
 import dev.reprise.fixtures.Fuzz;
 import dev.reprise.fixtures.Strays;
 import java.math.BigDecimal;

@@ -1,11 +1,11 @@
 package dev.reprise.engine.effects;
 
-import dev.reprise.types.RulesInForce;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.capture.log.Origin;
 import dev.reprise.capture.log.OutsideReadings.Answer;
 import dev.reprise.capture.log.OutsideReadings.Question;
 import dev.reprise.data.record.Rule;
+import dev.reprise.types.RulesInForce;
 import java.nio.charset.Charset;
 import java.time.ZoneId;
 import java.util.List;

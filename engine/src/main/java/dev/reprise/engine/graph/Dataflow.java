@@ -2,7 +2,6 @@ package dev.reprise.engine.graph;
 
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.effects.ContextLoader;
-import dev.reprise.formats.ForeignAnnotations;
 import dev.reprise.store.manifest.Plan;
 import java.util.List;
 import java.util.Map;

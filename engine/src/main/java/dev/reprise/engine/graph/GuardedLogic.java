@@ -1,9 +1,9 @@
 package dev.reprise.engine.graph;
 
-import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.Aggregate;
 import dev.reprise.api.Emitter;
 import dev.reprise.api.KeyState;
+import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.WindowedFlow;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.data.bytes.ByteWriter;
@@ -49,6 +49,7 @@ record GuardedLogic(LogHeader start) {
         it.lifetimeMillis() > 0 && start.follows(Rule.STATE_RENEWAL)
             ? savingChanges(Codecs.of(it.stateType()))
             : GuardedLogic::savingAlways;
+    KeyedFlow.OnTimer<K, S, R> onEnd = it.onEnd();
     return new Logic.Processed<K, T, S, R>(
         it.keyType(),
         it.input(),
@@ -58,23 +59,20 @@ record GuardedLogic(LogHeader start) {
         it.outOfOrder(),
         (record, state, out) ->
             call.accept(
-                state,
-                () -> it.onRecord().handle(record, state, apart(it.stateType(), out))),
+                state, () -> it.onRecord().handle(record, state, apart(it.stateType(), out))),
         it.hasTimerFunction()
             ? (key, state, out) ->
                 call.accept(
                     state, () -> it.onTimer().handle(key, state, apart(it.stateType(), out)))
             : it.onTimer(),
-        it.onEnd() instanceof KeyedFlow.OnTimer<K, S, R> onEnd
+        onEnd != null
             ? (key, state, out) -> onEnd.handle(key, state, apart(it.stateType(), out))
             : null);
   }
 
   /** The steps behind an operator must not reach its state through what it emits. */
   private <R> Emitter<R> apart(Class<?> type, Emitter<R> out) {
-    return start.follows(Rule.COPIES)
-        ? result -> out.emit(DeepCopy.apartFrom(type, result))
-        : out;
+    return start.follows(Rule.COPIES) ? result -> out.emit(DeepCopy.apartFrom(type, result)) : out;
   }
 
   private static <S> void savingAlways(KeyState<S> state, Runnable function) {

@@ -1,7 +1,7 @@
 package dev.reprise.engine.graph;
 
-import dev.reprise.api.Format;
 import dev.reprise.api.Aggregate;
+import dev.reprise.api.Format;
 import dev.reprise.api.StateField;
 import dev.reprise.formats.ForeignAnnotations;
 import dev.reprise.types.NewTypeCheck;
@@ -16,7 +16,8 @@ final class TypeChecks {
     for (FusedStep step : FusedStep.leaves(stage.steps())) {
       if (step instanceof FusedStep.ToSink<?> it) {
         ForeignAnnotations.refuse(it.format(), it.type(), true, stage.target(it.port()));
-        Format<?> format = it.format() instanceof Format.Enveloped<?> outer ? outer.value() : it.format();
+        Format<?> format =
+            it.format() instanceof Format.Enveloped<?> outer ? outer.value() : it.format();
         if (!(format instanceof Format.Custom)) {
           NewTypeCheck.asEncoded(it.type());
         }

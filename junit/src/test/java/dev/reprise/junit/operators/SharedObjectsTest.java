@@ -10,19 +10,20 @@ import dev.reprise.api.Flow;
 import dev.reprise.api.KeyedFlow;
 import dev.reprise.api.Windows;
 import dev.reprise.junit.TestPipeline;
-import java.util.ArrayList;
-import java.util.LongSummaryStatistics;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import java.nio.ByteBuffer;
+import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -404,7 +405,6 @@ class SharedObjectsTest {
         LongStream.range(0, 10).map(it -> it * 20).toArray());
   }
 
-
   record Cart(List<Long> items) {}
 
   static final class Totals {
@@ -475,5 +475,94 @@ class SharedObjectsTest {
                 1,
                 2))
         .containsExactly(1L, 2L, 2L, 2L);
+  }
+
+  static final class Category {
+    final List<Product> products = new ArrayList<>();
+  }
+
+  record Product(long n, Category category) {}
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aCatalogueThatARecordPointsIntoIsNeverCopied() {
+    record Enriched(Product product, Cell count) {}
+    var all = new Category();
+    LongStream.range(0, 2000).forEach(n -> all.products.add(new Product(n, all)));
+    Function<Flow<Event>, Flow<Seen>> steps =
+        events -> {
+          var orders =
+              events.map(Enriched.class, _ -> new Enriched(all.products.get(7), new Cell(0)));
+          orders.filter(it -> it.count.add(1) > 0);
+          return orders.map(
+              Seen.class,
+              it -> new Seen(it.count.n + (all.products.contains(it.product) ? 10 : 0)));
+        };
+    assertThat(run(steps, 1)).containsExactly(10L);
+  }
+
+  @Test
+  void aRecordsOwnLongListIsStillKeptApart() {
+    record Cells(List<Cell> all) {}
+    Function<Flow<Event>, Flow<Seen>> steps =
+        events -> {
+          var cells =
+              events.map(
+                  Cells.class,
+                  _ -> new Cells(LongStream.range(0, 5000).mapToObj(Cell::new).toList()));
+          cells.filter(it -> it.all.getLast().add(1) > 0);
+          return cells.map(Seen.class, it -> new Seen(it.all.getLast().n));
+        };
+    assertThat(run(steps, 1)).containsExactly(4999L);
+  }
+
+  static final class Stops extends AbstractList<Cell> {
+    private final Cell[] all = {new Cell(5)};
+
+    @Override
+    public Cell get(int index) {
+      return all[index];
+    }
+
+    @Override
+    public int size() {
+      return all.length;
+    }
+  }
+
+  @Test
+  void aListOfThePipelinesOwnClassIsCopiedAsThatClass() {
+    record Route(Stops stops) {}
+    Function<Flow<Event>, Flow<Seen>> steps =
+        events -> {
+          var routes = events.map(Route.class, _ -> new Route(new Stops()));
+          routes.filter(it -> it.stops.getFirst().add(1) > 0);
+          return routes.map(Seen.class, it -> new Seen(it.stops.getFirst().n));
+        };
+    assertThat(run(steps, 1)).containsExactly(5L);
+  }
+
+  private static final Cell NONE = new Cell(0);
+
+  @Test
+  void aResultKeepsItsConstantsAndWhatStateCouldNotHold() {
+    record Change(Cell before, Cell after, Link link) {}
+    var link = new Link(null);
+    Function<Flow<Event>, Flow<Seen>> steps =
+        events ->
+            events
+                .keyBy(Event::key)
+                .process(
+                    "op",
+                    Cell.class,
+                    Change.class,
+                    (it, state, out) ->
+                        out.emit(new Change(state.orElse(NONE), state.set(new Cell(it.n())), link)))
+                .map(
+                    Seen.class,
+                    it ->
+                        new Seen(
+                            (it.before.equals(NONE) ? 1 : 0) + (it.link.equals(link) ? 10 : 0)));
+    assertThat(run(steps, 1, 2)).containsExactly(11L, 10L);
   }
 }

@@ -34,7 +34,10 @@ final class DecodedLines {
       return new Reader<>(
           new RecordLines<>(
               Formats.decoders(log.rules())
-                  .withJson(source.format(), source.inputType(), type -> JsonLines.reader(type, log.rules()))),
+                  .withJson(
+                      source.format(),
+                      source.inputType(),
+                      type -> JsonLines.reader(type, log.rules()))),
           JsonLines.writer(source.inputType()));
     }
 
