@@ -37,7 +37,7 @@ public final class Annotations {
     if (type == null || TypeGraph.isJdks(type)) {
       return;
     }
-    ClassFiles.of(type).ifPresent(files::add);
+    CompiledClasses.of(type).ifPresent(files::add);
     add(type.getSuperclass());
     Stream.of(type.getInterfaces()).forEach(this::add);
   }
@@ -128,7 +128,7 @@ public final class Annotations {
       ClassDesc bundle = all.get(i).classSymbol();
       List<Annotation> inside =
           opened.add(bundle)
-              ? ClassFiles.of(bundle, type).stream().flatMap(Annotations::of).toList()
+              ? CompiledClasses.of(bundle, type).stream().flatMap(Annotations::of).toList()
               : List.of();
       if (inside.stream().anyMatch(it -> nameOf(it).equals("JacksonAnnotationsInside"))) {
         all.addAll(inside);

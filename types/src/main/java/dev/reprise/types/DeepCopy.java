@@ -158,9 +158,10 @@ public final class DeepCopy {
     boolean wasSmall = small;
     boolean inner = depth > 0 && !isContainer(value);
     boolean measured = inner && !small && mayBeShared.test(value);
-    if (Contents.isConstant(value)
+    if (ObjectParts.isConstant(value)
         || (measured
-            && Contents.exceed(MOST_VALUES, value, it -> isFixed(it) || copies.containsKey(it)))) {
+            && ObjectParts.exceed(
+                MOST_VALUES, value, it -> isFixed(it) || copies.containsKey(it)))) {
       copies.put(value, value);
       return value;
     }
@@ -172,9 +173,11 @@ public final class DeepCopy {
     small = wasSmall;
     copies.put(value, made);
     if (made != value) {
-      List<@Nullable Object> before = Contents.of(value);
+      List<@Nullable Object> before = ObjectParts.of(value);
       unchanged.add(
-          before == null ? () -> areEqual(value, made) : () -> areSame(before, Contents.of(value)));
+          before == null
+              ? () -> areEqual(value, made)
+              : () -> areSame(before, ObjectParts.of(value)));
     }
     return made;
   }
@@ -189,7 +192,7 @@ public final class DeepCopy {
     Collection<?> held =
         value instanceof Optional<?> it
             ? it.stream().toList()
-            : frozen ? (Collection<?>) value : Contents.of(value);
+            : frozen ? (Collection<?>) value : ObjectParts.of(value);
     return held == null || held.stream().allMatch(it -> copies.getOrDefault(it, it) == it);
   }
 
@@ -227,7 +230,7 @@ public final class DeepCopy {
     Class<?> type = value.getClass();
     return switch (value) {
       case Object _ when type.isArray() -> array(value);
-      case Object _ when !Contents.fields(type).isEmpty() ->
+      case Object _ when !ObjectParts.fields(type).isEmpty() ->
           type.isRecord() ? record(value) : object(value);
       case Optional<?> it -> Optional.ofNullable(copy(it.orElse(null)));
       case Collection<?> it -> collection(it);
@@ -270,7 +273,7 @@ public final class DeepCopy {
     boolean same = true;
     for (RecordComponent component : value.getClass().getRecordComponents()) {
       Field field =
-          Contents.fields(value.getClass()).stream()
+          ObjectParts.fields(value.getClass()).stream()
               .filter(it -> it.getName().equals(component.getName()))
               .findAny()
               .orElseThrow();
@@ -293,7 +296,7 @@ public final class DeepCopy {
     Object made = ClassStructure.unsafe().allocateInstance(value.getClass());
     copies.put(value, made);
     boolean same = true;
-    for (Field field : Contents.fields(value.getClass())) {
+    for (Field field : ObjectParts.fields(value.getClass())) {
       Object held = field.get(value);
       boolean shared =
           field.getType().isPrimitive()

@@ -53,7 +53,7 @@ final class InitialValue {
     Class<?> owner = field.getDeclaringClass();
     // What only some constructors set is theirs, and no default.
     long undelegated =
-        ClassFiles.constructors(owner).stream().filter(it -> !delegates(it, owner)).count();
+        CompiledClasses.constructors(owner).stream().filter(it -> !delegates(it, owner)).count();
     if (initializers.isEmpty() || initializers.size() < undelegated) {
       return null;
     }
@@ -88,9 +88,9 @@ final class InitialValue {
   private static boolean maySet(Class<?> type, Field field) {
     return Stream.<Class<?>>iterate(type, it -> !TypeGraph.isJdks(it), Class::getSuperclass)
         .anyMatch(owner ->
-            ClassFiles.constructors(owner).stream()
+            CompiledClasses.constructors(owner).stream()
                 .filter(it -> it.methodTypeSymbol().parameterCount() == 0)
-                .flatMap(it -> ClassFiles.instructions(it).stream())
+                .flatMap(it -> CompiledClasses.instructions(it).stream())
                 .anyMatch(it -> sets(it, field) || passesOn(it, owner)));
   }
 
@@ -103,7 +103,7 @@ final class InitialValue {
   }
 
   private static boolean delegates(MethodModel constructor, Class<?> owner) {
-    return ClassFiles.instructions(constructor).stream()
+    return CompiledClasses.instructions(constructor).stream()
         .anyMatch(it ->
             it instanceof InvokeInstruction call
                 && call.name().equalsString("<init>")
@@ -117,8 +117,8 @@ final class InitialValue {
   /** For each constructor that first sets the field with no use of its parameters, that code. */
   private static List<List<Instruction>> initializers(Field field) {
     List<List<Instruction>> found = new ArrayList<>();
-    for (MethodModel constructor : ClassFiles.constructors(field.getDeclaringClass())) {
-      List<Instruction> code = ClassFiles.instructions(constructor);
+    for (MethodModel constructor : CompiledClasses.constructors(field.getDeclaringClass())) {
+      List<Instruction> code = CompiledClasses.instructions(constructor);
       int end = 0;
       while (end < code.size() && !sets(code.get(end), field)) {
         end++;

@@ -44,9 +44,9 @@ final class MadeCollections {
         protected Map<String, List<InvokeInstruction>> computeValue(Class<?> host) {
           Map<String, List<InvokeInstruction>> calls = new HashMap<>();
           Stream.of(host.getNestMembers())
-              .flatMap(it -> ClassFiles.of(it).stream())
+              .flatMap(it -> CompiledClasses.of(it).stream())
               .flatMap(file -> file.methods().stream())
-              .forEach(method -> addCalls(ClassFiles.instructions(method), calls));
+              .forEach(method -> addCalls(CompiledClasses.instructions(method), calls));
           return calls;
         }
       };
@@ -98,7 +98,7 @@ final class MadeCollections {
         .map(call -> call.owner().asSymbol())
         .map(made ->
             jdkName(made).isEmpty()
-                ? ClassFiles.of(made, owner)
+                ? CompiledClasses.of(made, owner)
                     .flatMap(it -> it.superclass())
                     .map(it -> jdkName(it.asSymbol()))
                     .orElse("")

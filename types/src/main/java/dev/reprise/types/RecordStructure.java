@@ -44,9 +44,9 @@ final class RecordStructure implements Structure {
 
   @Override
   public boolean remakesFields() {
-    return ClassFiles.constructors(type).stream()
+    return CompiledClasses.constructors(type).stream()
         .filter(it -> it.methodTypeSymbol().parameterCount() == components.length)
-        .flatMap(it -> ClassFiles.instructions(it).stream())
+        .flatMap(it -> CompiledClasses.instructions(it).stream())
         .anyMatch(it ->
             it instanceof InvokeInstruction call
                 && !call.owner().asInternalName().matches("java/(lang/.*|util/Objects)"));

@@ -8,7 +8,6 @@ import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.codec.Shape;
 import dev.reprise.data.codec.WriterGenerator;
-import dev.reprise.data.record.Rule;
 import java.util.Base64;
 
 /**
@@ -21,10 +20,10 @@ public final class AsText {
   private final JsonInput input;
 
   public AsText(Shape shape) {
-    this(shape, Rule.CURRENT);
+    this(shape, JsonRule.ALL);
   }
 
-  /** Reads by that version of the {@link Rule}s. */
+  /** Reads by that version of the rules. */
   public AsText(Shape shape, int rules) {
     this(shape, rules, FieldDefaults.NONE);
   }

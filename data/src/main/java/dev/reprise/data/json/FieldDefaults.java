@@ -7,7 +7,6 @@ import dev.reprise.data.codec.Coders;
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.codec.Shape;
-import dev.reprise.data.record.Rule;
 import dev.reprise.types.StandIn;
 import java.util.HashMap;
 import java.util.List;
@@ -28,7 +27,7 @@ public final class FieldDefaults {
   /** Takes a pipeline's type, or the class that stands in for one. */
   public static FieldDefaults of(Class<?> type, int rules) {
     var defaults = new FieldDefaults();
-    if (Rule.DECODING.isIn(rules)) {
+    if (JsonRule.DECODING.isIn(rules)) {
       for (StandIn.Initial initial : StandIn.initialsOf(type)) {
         Shape record = Shape.of(Codecs.of(initial.record()).schema());
         int field = initial.field();

@@ -5,7 +5,6 @@ import static dev.reprise.data.bytes.Unchecked.getLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.reprise.data.bytes.Unchecked;
-import dev.reprise.data.record.Rule;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.regex.Matcher;
@@ -61,18 +60,18 @@ final class JsonInput {
   private int position;
   private char[] chars = new char[64];
 
-  /** Reads by that version of the {@link Rule}s. */
+  /** Reads by that version of the rules. */
   JsonInput(int rules) {
     this.rules = rules;
-    this.oldRules = !Rule.FOREIGN_FIELDS.isIn(rules);
+    this.oldRules = !JsonRule.FOREIGN_FIELDS.isIn(rules);
   }
 
-  boolean follows(Rule rule) {
+  boolean follows(JsonRule rule) {
     return rule.isIn(rules);
   }
 
   void countAbsent() {
-    if (follows(Rule.DECODING) && ++absent > JsonLines.MOST_ABSENT) {
+    if (follows(JsonRule.DECODING) && ++absent > JsonLines.MOST_ABSENT) {
       throw new BadLine("the line leaves out over " + JsonLines.MOST_ABSENT + " fields");
     }
   }

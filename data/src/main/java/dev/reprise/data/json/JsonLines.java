@@ -6,7 +6,6 @@ import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.codec.Coders;
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Shape;
-import dev.reprise.data.record.Rule;
 import dev.reprise.types.StandIn;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -51,10 +50,10 @@ public final class JsonLines {
 
   /** Returns a new reader, or refuses the type as {@link Codecs#of} does. */
   public static <T> LineReader<T> reader(Class<T> type) {
-    return reader(type, Rule.CURRENT);
+    return reader(type, JsonRule.ALL);
   }
 
-  /** Reads by that version of the {@link Rule}s, so that old captures replay. */
+  /** Reads by that version of the rules, so that old captures replay. */
   public static <T> LineReader<T> reader(Class<T> type, int rules) {
     return converting(type, it -> new Reader<>(parser(it, FieldDefaults.of(it, rules)), rules));
   }

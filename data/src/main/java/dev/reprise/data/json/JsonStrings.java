@@ -7,7 +7,6 @@ import static dev.reprise.data.bytes.Unchecked.getLong;
 import dev.reprise.data.bytes.Ascii;
 import dev.reprise.data.bytes.LittleEndian;
 import dev.reprise.data.bytes.Utf8;
-import dev.reprise.data.record.Rule;
 import java.util.HexFormat;
 
 /** Reads JSON's strings. Generated readers call these methods by name. */
@@ -68,7 +67,7 @@ final class JsonStrings {
   static int readMember(JsonInput in, MemberNames names) {
     int start = in.position();
     int member = readName(in, names, "a string");
-    if (member == MemberNames.UNKNOWN && in.follows(Rule.DECODING)) {
+    if (member == MemberNames.UNKNOWN && in.follows(JsonRule.DECODING)) {
       in.position(start);
       member = names.find(readString(in) + "$"); // See Shape.symbol.
     }

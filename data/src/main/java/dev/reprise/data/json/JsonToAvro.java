@@ -6,7 +6,6 @@ import dev.reprise.data.codec.CollectionWriter;
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Scalars;
 import dev.reprise.data.codec.Shape;
-import dev.reprise.data.record.Rule;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -343,7 +342,7 @@ final class JsonToAvro {
       Scalars.write(Kind.STRING, text, out);
       return;
     }
-    boolean oldRules = !Rule.FOREIGN_FIELDS.isIn(rules);
+    boolean oldRules = !JsonRule.FOREIGN_FIELDS.isIn(rules);
     Kind kind = shape.kind();
     boolean fraction = kind == Kind.DOUBLE || kind == Kind.FLOAT || kind == Kind.DECIMAL;
     String spelt = fraction && !oldRules ? ScalarText.asJsonNumber(text) : text;

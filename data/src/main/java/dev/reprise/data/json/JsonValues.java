@@ -3,7 +3,6 @@ package dev.reprise.data.json;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Coders;
 import dev.reprise.data.codec.Shape;
-import dev.reprise.data.record.Rule;
 import java.lang.reflect.Type;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +24,7 @@ public final class JsonValues {
     }
   }
 
-  private final JsonInput in = new JsonInput(Rule.CURRENT);
+  private final JsonInput in = new JsonInput(JsonRule.ALL);
   private final ByteWriter scratch = new ByteWriter();
 
   /** Where the value that was last read ends. */

@@ -6,7 +6,6 @@ import static java.time.format.DateTimeFormatter.ISO_LOCAL_TIME;
 
 import dev.reprise.data.codec.CalendarScalars;
 import dev.reprise.data.codec.Kind;
-import dev.reprise.data.record.Rule;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -97,7 +96,7 @@ public final class ScalarText {
   private static OffsetDateTime parseWithOffset(String text, int rules) {
     if (!text.isEmpty() && Character.isLetter(text.charAt(0))) {
       // The JDK's own takes a year of any length as it stands, and rounds a day down to its month.
-      boolean strict = Rule.DECODING.isIn(rules);
+      boolean strict = JsonRule.DECODING.isIn(rules);
       OffsetDateTime time =
           OffsetDateTime.parse(text, strict ? STRICT_MAIL : DateTimeFormatter.RFC_1123_DATE_TIME);
       if (strict && time.getYear() < 1000) {

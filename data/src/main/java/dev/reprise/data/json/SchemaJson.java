@@ -4,7 +4,6 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Utf8;
 import dev.reprise.data.codec.Shape;
-import dev.reprise.data.record.Rule;
 import java.util.regex.Pattern;
 import org.apache.avro.Schema;
 
@@ -33,11 +32,11 @@ public final class SchemaJson {
     var out = new ByteWriter();
     try {
       if (JsonToAvro.isText(shape) && !QUOTED.matcher(text).matches()) {
-        JsonToAvro.copyText(shape, step, text, out, Rule.CURRENT);
+        JsonToAvro.copyText(shape, step, text, out, JsonRule.ALL);
       } else {
         var json = new ByteWriter();
         Utf8.encode(text.replace('\n', '\r'), json); // The same to JSON, but it ends no line.
-        JsonToAvro.copyAll(step, json, out, Rule.CURRENT);
+        JsonToAvro.copyAll(step, json, out, JsonRule.ALL);
       }
     } catch (BadLine e) {
       throw new IllegalArgumentException(

@@ -2,7 +2,6 @@ package dev.reprise.data.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.reprise.data.record.Rule;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -54,7 +53,7 @@ public final class WrapperCheck {
 
   /** Asks {@link #ofEnvelope} of a valid object, as {@link #refuse} looks at one. */
   static void refuseEnvelope(JsonInput in, int start, MemberNames names) {
-    if (!in.follows(Rule.DECODING)) {
+    if (!in.follows(JsonRule.DECODING)) {
       return;
     }
     int end = in.position();

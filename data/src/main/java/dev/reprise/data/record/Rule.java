@@ -1,5 +1,7 @@
 package dev.reprise.data.record;
 
+import dev.reprise.data.json.JsonRule;
+
 /**
  * A change in what a task does. A log says which version of the rules its task ran by, and a replay
  * follows the same, so a capture replays as it was recorded. Ask only as a task is built, and
@@ -7,7 +9,7 @@ package dev.reprise.data.record;
  */
 public enum Rule {
   /** Other programs' spellings of names, their wrappers and their units of time are known. */
-  FOREIGN_FIELDS(3),
+  FOREIGN_FIELDS(JsonRule.FOREIGN_FIELDS.since),
   /** When timers see the end of input, and which watermarks a task emits after it. */
   END_OF_INPUT(4),
   /** Which clock timers fire before a record and at the end, and with what event time. */
@@ -36,7 +38,7 @@ public enum Rule {
   OWN_DEFAULTS(4),
 
   /** How input is decoded. */
-  DECODING(4),
+  DECODING(JsonRule.DECODING.since),
   /** How output is encoded. */
   ENCODING(4);
 

@@ -1,7 +1,7 @@
 package dev.reprise.data.skeleton;
 
 import dev.reprise.data.codec.Kind;
-import dev.reprise.types.ClassFiles;
+import dev.reprise.types.CompiledClasses;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
@@ -45,7 +45,7 @@ final class Constructors {
   }
 
   private static boolean onlyComputes(Class<?> record) {
-    return ClassFiles.of(record)
+    return CompiledClasses.of(record)
         .filter(file ->
             file.methods().stream()
                 .filter(method -> method.methodName().equalsString("<init>"))

@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Optional;
 
 /** Reads the files of a pipeline's classes, which say more than reflection does. */
-public final class ClassFiles {
-  private ClassFiles() {}
+public final class CompiledClasses {
+  private CompiledClasses() {}
 
   public static Optional<ClassModel> of(Class<?> type) {
     return of(ClassDesc.ofDescriptor(type.descriptorString()), type);

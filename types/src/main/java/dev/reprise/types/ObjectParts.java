@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What any object holds, whether or not its type can be stored. */
-final class Contents {
+final class ObjectParts {
   /** The JDK's classes whose own fields hold nothing that a copy needs. */
   private static final Set<Class<?>> BASES =
       Set.of(
@@ -77,7 +77,7 @@ final class Contents {
         }
       };
 
-  private Contents() {}
+  private ObjectParts() {}
 
   /** Empty for a class whose fields can't all be reached. */
   static List<Field> fields(Class<?> type) {
