@@ -1,5 +1,8 @@
 package dev.reprise.console;
 
+import dev.reprise.cluster.net.Strangers;
+import java.io.InterruptedIOException;
+import java.util.concurrent.Semaphore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -28,7 +31,9 @@ public final class WebServer implements AutoCloseable {
       "default-src 'none'; style-src 'self'; form-action 'self'; frame-ancestors 'none'";
 
   private static final String COOKIE = "reprise";
-  private static final int THREADS = 8;
+  private static final int PAGES_AT_ONCE = 8;
+  private static final int MOST_STRANGERS = 64;
+  private static final int BACKLOG = 1024;
 
   private final HttpServer server;
   private final Site site;
@@ -42,7 +47,12 @@ public final class WebServer implements AutoCloseable {
 
   /** Platform threads, so that busy tasks can't keep a scrape waiting. */
   private final ExecutorService threads =
-      Executors.newFixedThreadPool(THREADS, Threads.shared("reprise-http"));
+      Executors.newCachedThreadPool(Threads.shared("reprise-http"));
+
+  /** The JDK reads a request on the thread that will serve it. An interrupt drops its connection. */
+  private final Strangers<Thread> strangers = new Strangers<>(MOST_STRANGERS, Thread::interrupt);
+
+  private final Semaphore turns = new Semaphore(PAGES_AT_ONCE, true);
 
   /** Starts serving, with TLS beyond loopback. */
   public WebServer(InetSocketAddress listen, String token, Site site) throws IOException {
@@ -50,15 +60,25 @@ public final class WebServer implements AutoCloseable {
     this.token = token;
     // The JDK's server would otherwise wait for ever for a request that never ends.
     System.setProperty("sun.net.httpserver.maxReqTime", "10");
+    System.setProperty("jdk.httpserver.maxConnections", Integer.toString(Strangers.mostSockets()));
     server = listen.getAddress().isLoopbackAddress() ? HttpServer.create() : secure();
     try {
-      server.bind(listen, 0);
+      server.bind(listen, BACKLOG);
     } catch (BindException e) {
       throw new IOException("can't serve HTTP on " + listen + ": " + e.getMessage(), e);
     }
-    server.setExecutor(threads);
+    server.setExecutor(exchange -> threads.execute(() -> asStranger(exchange)));
     server.createContext("/", this::handle);
     server.start();
+  }
+
+  private void asStranger(Runnable exchange) {
+    strangers.arrived(Thread.currentThread());
+    try {
+      exchange.run();
+    } finally {
+      strangers.left(Thread.currentThread());
+    }
   }
 
   private static HttpServer secure() throws IOException {
@@ -83,7 +103,8 @@ public final class WebServer implements AutoCloseable {
     } else if (same(address.get("token"), token)) {
       signIn(exchange);
     } else if (holdsToken(exchange)) {
-      serve(exchange, target);
+      strangers.left(Thread.currentThread());
+      serveInTurn(exchange, target);
     } else {
       exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
       say(exchange, 401, "This needs a token; see `reprise console --help`.");
@@ -94,6 +115,19 @@ public final class WebServer implements AutoCloseable {
   private URI withoutScope(URI target) {
     String asked = target.toString();
     return asked.startsWith(scope + "/") ? URI.create(asked.substring(scope.length())) : target;
+  }
+
+  private void serveInTurn(HttpExchange exchange, URI target) throws IOException {
+    try {
+      turns.acquire();
+    } catch (InterruptedException _) {
+      throw new InterruptedIOException();
+    }
+    try {
+      serve(exchange, target);
+    } finally {
+      turns.release();
+    }
   }
 
   private void serve(HttpExchange exchange, URI target) throws IOException {

@@ -49,6 +49,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements PacketRea
   }
 
   static void answer(Transport transport, Channel channel) {
+    transport.strangers().arrived(channel);
+    var _ = channel.closeFuture().addListener(_ -> transport.strangers().left(channel));
     if (Tls.guards(transport.self())) {
       channel.pipeline().addLast(encrypting(transport.tls().answering(), channel));
     }
@@ -76,6 +78,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements PacketRea
 
   private void open() {
     closeReason = "the connection was closed";
+    if (link == null) {
+      transport.strangers().left(channel);
+    }
     channel
         .pipeline()
         .addAfter("handshake", null, new PacketReader(this))

@@ -60,6 +60,9 @@ public final class Transport implements AutoCloseable {
   private final Map<String, Link> links = new ConcurrentHashMap<>();
   private final Map<String, Peer> attempts = new ConcurrentHashMap<>();
 
+  @SuppressWarnings("NullAway.Init") // A client has none, and nobody calls it.
+  private volatile Strangers<Channel> strangers;
+
   /** The id is random, so a restarted process is a stranger to those that knew its predecessor. */
   private volatile Member self =
       new Member(HexFormat.of().formatHex(Secret.randomBytes(8)), "client", 0, 0);
@@ -84,6 +87,12 @@ public final class Transport implements AutoCloseable {
 
   /** Starts to take calls, which others are to make to {@code advertisedHost}. */
   public Member listen(InetSocketAddress address, String advertisedHost) throws IOException {
+    return listen(address, advertisedHost, Strangers.mostSockets());
+  }
+
+  Member listen(InetSocketAddress address, String advertisedHost, int mostStrangers)
+      throws IOException {
+    strangers = new Strangers<>(mostStrangers, Transport::hangUp);
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)
@@ -147,6 +156,10 @@ public final class Transport implements AutoCloseable {
 
   Secret secret() {
     return secret;
+  }
+
+  Strangers<Channel> strangers() {
+    return strangers;
   }
 
   Tls tls() {
@@ -217,6 +230,10 @@ public final class Transport implements AutoCloseable {
             link.close(String.valueOf(connected.cause().getMessage()));
           }
         });
+  }
+
+  private static void hangUp(Channel socket) {
+    var _ = socket.close();
   }
 
   private static void checkLength(byte[] message) {

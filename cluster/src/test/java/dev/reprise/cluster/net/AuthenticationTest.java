@@ -1,5 +1,7 @@
 package dev.reprise.cluster.net;
 
+import java.util.ArrayList;
+import java.util.List;
 import static dev.reprise.cluster.net.Party.next;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -119,6 +121,32 @@ class AuthenticationTest {
     try (Party other = new Party(secret)) {
       other.say(node.member, "still there?");
       assertThat(next(node.received)).isEqualTo("still there?");
+    }
+  }
+
+  @Test
+  void silentCallersPushOutTheOldestOfTheirKindAndNobodyElse() throws Exception {
+    List<Socket> silent = new ArrayList<>();
+    try (Party known = new Party(secret);
+        Party newcomer = new Party(secret)) {
+      known.say(node.member, "before");
+      next(node.received);
+      for (int i = 0; i <= Party.MOST_STRANGERS; i++) {
+        silent.add(connect());
+        assertThat(silent.getLast().getInputStream().readNBytes(40)).hasSize(40);
+      }
+      silent.getFirst().setSoTimeout(10_000); // Sooner than the handshake's own limit.
+      assertThat(silent.getFirst().getInputStream().read()).isNegative();
+
+      newcomer.say(node.member, "new");
+      assertThat(next(node.received)).isEqualTo("new");
+      known.say(node.member, "after");
+      assertThat(next(node.received)).isEqualTo("after");
+      assertThat(known.disconnections).isEmpty();
+    } finally {
+      for (Socket socket : silent) {
+        socket.close();
+      }
     }
   }
 

@@ -21,6 +21,8 @@ final class Party implements Transport.Listener, Peer, AutoCloseable {
 
   record Granted(int task, int route, int bytes, long watermark) {}
 
+  static final int MOST_STRANGERS = 32;
+
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
   /** Messages as strings, and frames, in order of arrival. */
@@ -38,7 +40,7 @@ final class Party implements Transport.Listener, Peer, AutoCloseable {
 
   Party(Secret secret, String advertisedHost) throws IOException {
     transport = new Transport(secret, 1, this);
-    member = transport.listen(new InetSocketAddress(LOOPBACK, 0), advertisedHost);
+    member = transport.listen(new InetSocketAddress(LOOPBACK, 0), advertisedHost, MOST_STRANGERS);
   }
 
   static <T> T next(BlockingQueue<T> queue) throws InterruptedException {

@@ -1,0 +1,75 @@
+package dev.reprise.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.console.Site;
+import dev.reprise.console.WebServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class WebServerTest {
+  private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+
+  private final List<Socket> sockets = new ArrayList<>();
+  private final CompletableFuture<Void> clusterIsBack = new CompletableFuture<>();
+  private final WebServer server =
+      new WebServer(
+          new InetSocketAddress(LOOPBACK, 0),
+          "token",
+          (_, reply) -> {
+            clusterIsBack.join();
+            reply.begin(new Site.Head(200, "text/plain", null));
+          });
+
+  WebServerTest() throws IOException {}
+
+  @AfterEach
+  void close() throws IOException {
+    clusterIsBack.complete(null);
+    server.close();
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  @Test
+  void healthIsToldBesideRequestsThatNeverEnd() throws IOException {
+    for (int i = 0; i < 80; i++) {
+      send("GET /metrics HT");
+    }
+    assertThat(status(send("GET /healthz HTTP/1.1\r\n\r\n"))).isEqualTo("HTTP/1.1 200");
+  }
+
+  @Test
+  void healthIsToldBesideScrapesThatWait() throws IOException {
+    for (int i = 0; i < 20; i++) {
+      send("GET /metrics HTTP/1.1\r\nAuthorization: Bearer token\r\n\r\n");
+    }
+    assertThat(status(send("GET /healthz HTTP/1.1\r\n\r\n"))).isEqualTo("HTTP/1.1 200");
+
+    clusterIsBack.complete(null);
+    for (Socket scrape : sockets.subList(0, 20)) {
+      assertThat(status(scrape)).isEqualTo("HTTP/1.1 200");
+    }
+  }
+
+  private Socket send(String request) throws IOException {
+    sockets.add(new Socket(LOOPBACK, server.port()));
+    sockets.getLast().getOutputStream().write(request.getBytes(UTF_8));
+    return sockets.getLast();
+  }
+
+  /** It waits for less than the 10 s that a request may take to arrive. */
+  private static String status(Socket socket) throws IOException {
+    socket.setSoTimeout(8_000);
+    return new String(socket.getInputStream().readNBytes(12), UTF_8);
+  }
+}
