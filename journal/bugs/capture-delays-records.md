@@ -16,6 +16,7 @@ them again. `Abort` reaches the store's socket, whose closing drops what is unse
 **What failed on the way.** Pausing an upload was dropped on paper, since megabytes in the kernel's buffer would still be sent.
 Our first version lost two captures in `faults/run`: the SDK threw an unchecked exception for a body that was aborted, which the queue took for a bug.
 A tester of the fixes, a model, found that on a distant store a pipeline with 1 s epochs was always late, and so starved its neighbours' captures (`neighbour-aborts-every-log`). Lateness now counts from the attempt's quickest commit.
+Its test came in the second landing: with that taken out, `UploadQueueTest.aCommitIsNotLateWhileItIsNoSlowerThanItsPipelinesQuickest` saw the abort after 1.2 s, where it must come after 2.
 
 **What remains.** One run of `faults/run pressure throttled`, at 15,000 records a second on three cores that were also compiling, missed with 5.1 s against 4. We did not find out why. Through the SDK's own client, an abort only stops feeding the socket.
 

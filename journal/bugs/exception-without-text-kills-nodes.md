@@ -16,7 +16,9 @@ A pipeline that ends its node restarts on the next, and meets the same record th
 | One call into the JDK filled the heap, and the node halted. | Such a call has no poll, so the node's threads ran out beside it. | The process waits for room, closes the node and starts another (`Revival`). The heap guard's bar on the pipeline survives that. |
 | Cancelling a pipeline whose read hung froze its nodes. | The control thread interrupted the task, which closes its channel and waits for the read. | Tasks are interrupted from other threads. |
 
-**Tests.** `IsolationIT.noRecordEndsANodeAndEachCrashIsReported` and `aNodeWhoseOwnThreadRunsOutOfHeapIsReplacedWithinItsProcess`, written with the fix. The hung read needs a FUSE mount, and the broken snapshot a race, so they have only their scripts.
+**Tests.** `IsolationIT.noRecordEndsANodeAndEachCrashIsReported` and `aNodeWhoseOwnThreadRunsOutOfHeapIsReplacedWithinItsProcess`, written with the fix. Two more came in the second landing, and each was run with its fix taken out.
+`UnrulyCodeTest.closingAnAttemptDoesNotWaitForAReadThatHangs` failed with `Expecting <CompletableFuture[Incomplete]> to be completed within 20S`, and `aSnapshotThatFailsAfterACrashDoesNotHideIt` with a report of `the snapshot broke`.
+The second at first passed without its fix, because it held up the wrong upload.
 
 **What failed on the way.** The plan was to have a halting node note its suspect in the store. That still loses a node each time that the note expires, or holds an innocent pipeline for good, so it was not built.
 Our first test really filled the heap. Both nodes then stood in the collector for over 10 s, and the client took the cluster for down, so the test now stages the error.

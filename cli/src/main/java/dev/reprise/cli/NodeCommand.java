@@ -5,7 +5,6 @@ import dev.reprise.cli.terminal.StoreOption;
 import dev.reprise.cli.terminal.Units;
 import dev.reprise.cluster.node.Node;
 import dev.reprise.console.Console;
-import dev.reprise.console.Tunnel;
 import dev.reprise.console.WebServer;
 import dev.reprise.engine.effects.RecordedDefaults;
 import dev.reprise.store.Store;
@@ -110,7 +109,7 @@ final class NodeCommand implements Callable<Integer> {
         var audit =
             new BackgroundAudit(
                 auditEvery, new SampleProcess(store.url(), dir), new OwnLoad()::busy);
-        Node node = Node.start(options, Tunnel.from(console, new TrialProcess(dir)), audit);
+        Node node = Node.start(options, new QueryProcess(dir, console), audit);
         var _ = metrics == null ? null : serve(console, address("--metrics", metrics))) {
       revival.watch(node);
       Files.writeString(new LocalNode(dir).addressFile(), node.member().address() + "\n");

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * a supervisor had started would not.
  */
 final class Revival {
-  private static final int LOOKS = 60;
+  private static final long PATIENCE_NANOS = 30_000_000_000L;
   private static final long LOOK_MILLIS = 500;
 
   private final Thread main = Thread.currentThread();
@@ -69,7 +69,7 @@ final class Revival {
   /** The pipeline's call soon runs out too, and lets go. Closing needs heap, and halting none. */
   private static void awaitRoom() {
     Runtime jvm = Runtime.getRuntime();
-    for (int look = 0; look < LOOKS; look++) {
+    for (long since = System.nanoTime(); System.nanoTime() - since < PATIENCE_NANOS; ) {
       try {
         Thread.sleep(LOOK_MILLIS);
         System.gc();

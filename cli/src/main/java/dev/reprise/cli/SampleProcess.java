@@ -34,8 +34,13 @@ record SampleProcess(String store, Path dir) implements BackgroundAudit.Runner {
     FileTrees.delete(folder);
     Path results = FileTrees.createPrivate(folder).resolve("results");
     Process process =
-        SideProcess.of(
-                SampleProcess.class, List.of(pipeline, Long.toString(epoch)), JVM, store, folder)
+        SideProcess.lowly(
+                SideProcess.of(
+                    SampleProcess.class,
+                    List.of(pipeline, Long.toString(epoch)),
+                    JVM,
+                    store,
+                    folder))
             .redirectOutput(results.toFile())
             .start();
     try {

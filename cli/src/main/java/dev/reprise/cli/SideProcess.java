@@ -10,8 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A JVM beside a node's, at the lowest priority. There a pipeline's code can't take a core, the
- * heap or the compiler from the node's tasks, and it can be stopped at any moment.
+ * A JVM beside a node's. There a pipeline's code can't take the heap or the compiler from the
+ * node's tasks, and it can be stopped at any moment.
  */
 final class SideProcess {
   private static final String STORE = "REPRISE_STORE";
@@ -30,7 +30,7 @@ final class SideProcess {
   /** {@code folder} takes its temporary files. */
   static ProcessBuilder of(
       Class<?> main, List<String> arguments, List<String> options, String store, Path folder) {
-    List<String> command = new ArrayList<>(List.of("nice", "-n", "19"));
+    List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(JVM);
     command.addAll(options);
@@ -41,6 +41,12 @@ final class SideProcess {
     var builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD);
     builder.environment().put(STORE, store);
     return builder;
+  }
+
+  /** At the lowest priority, it gets only the cores that the node leaves idle. */
+  static ProcessBuilder lowly(ProcessBuilder process) {
+    process.command().addAll(0, List.of("nice", "-n", "19"));
+    return process;
   }
 
   /** Begins the other JVM's work. It halts once its standard input ends, as when the node does. */

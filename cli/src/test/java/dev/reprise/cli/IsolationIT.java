@@ -1,5 +1,6 @@
 package dev.reprise.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.api.connect.Connector;
@@ -140,6 +141,32 @@ class IsolationIT {
     }
     goesOn();
     assertThat(logs()).contains("Starting afresh");
+  }
+
+  @Test
+  @Timeout(180)
+  void neighboursGoOnBesideMoreLoopingLookupsThanThereAreThreads() throws Exception {
+    submit("lookups", 1, 100, "out");
+    await("lookups", _ -> dir.resolve("notices").toFile().length() >= Unruly.CALLS);
+    goesOn();
+    assertThat(client.nodes()).isEqualTo(nodes);
+  }
+
+  @Test
+  void aKeysHistoryInTheConsoleRepeatsNoSideEffect() throws Exception {
+    submit("notice", 1, 100, "out");
+    while (!shell.run("find", "notice", "--match", "w1", "--json").out().contains("listed")) {
+      goesOn();
+    }
+    client.cancel("notice");
+    long notices = Files.size(dir.resolve("notices"));
+
+    String page;
+    try (var answer = client.query("/key?name=notice&key=w1".getBytes(UTF_8))) {
+      page = new String(answer.readAllBytes(), UTF_8);
+    }
+    assertThat(dir.resolve("notices")).hasSize(notices);
+    assertThat(page).contains("it calls java.nio.file.Files.writeString");
   }
 
   @Test

@@ -24,8 +24,56 @@ public final class Console implements Site, AutoCloseable {
 
   @Override
   public void get(URI target, Reply reply) throws IOException {
+    answer(reply, () -> route(PageAddress.of(target), reply));
+  }
+
+  /** Whether the answer takes running a pipeline's code, which a node's own JVM must not. */
+  public static boolean runsCode(URI target) {
     try {
-      route(PageAddress.of(target), reply);
+      PageAddress address = PageAddress.of(target);
+      return switch (address.path()) {
+        case "/key" -> !(address.get("key") + address.get("output")).isEmpty();
+        case "/bundle" -> !address.get("output").isEmpty();
+        default -> false;
+      };
+    } catch (IllegalArgumentException _) {
+      return false; // It will be refused.
+    }
+  }
+
+  /** Answers such a request, from the store alone. */
+  public static void readCaptures(Store store, URI target, Reply reply) throws IOException {
+    answer(reply, () -> readCaptures(store, PageAddress.of(target), reply));
+  }
+
+  private static void readCaptures(Store store, PageAddress address, Reply reply)
+      throws IOException, CannotVerify {
+    var request = new CaptureRequest(store, address, reply);
+    switch (address.path()) {
+      case "/find" -> request.find();
+      case "/key" -> request.key();
+      default -> request.bundle();
+    }
+  }
+
+  /** Answers in place of a page whose code was about to make this call. */
+  public static void refuseToRun(String call, Reply reply) throws IOException {
+    refuse(
+        reply,
+        409,
+        "That can't be shown here",
+        ("It takes running the pipeline's code again, which may do I/O: it calls %s. `reprise"
+                + " trace` and `reprise fetch` run it on your machine, side effects and all.")
+            .formatted(call));
+  }
+
+  private interface Page {
+    void send() throws IOException, CannotVerify;
+  }
+
+  private static void answer(Reply reply, Page page) throws IOException {
+    try {
+      page.send();
     } catch (IllegalArgumentException e) {
       refuse(reply, 400, "That can't be shown", e.getMessage());
     } catch (CannotVerify e) {
@@ -57,9 +105,7 @@ public final class Console implements Site, AutoCloseable {
         Pages.send(
             reply, 200, "pipeline", new Pages.Frame(status.name(), status.name(), true), page);
       }
-      case "/find" -> new CaptureRequest(to.store, address, reply).find();
-      case "/key" -> new CaptureRequest(to.store, address, reply).key();
-      case "/bundle" -> new CaptureRequest(to.store, address, reply).bundle();
+      case "/find", "/key", "/bundle" -> readCaptures(to.store, address, reply);
       case "/metrics" ->
           new Metrics(to.cluster.status(), to.cluster.overview(), System.currentTimeMillis())
               .send(reply);

@@ -7,6 +7,7 @@ import dev.reprise.cluster.node.Node;
 import dev.reprise.store.Json;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
+import java.io.OutputStream;
 import java.net.URI;
 
 /** Carries a browser's requests to a node, over the cluster's own authenticated connections. */
@@ -26,16 +27,23 @@ public final class Tunnel {
   /** A node's end. A query that is a path goes to the site, and any other to {@code others}. */
   public static Node.Service from(Site site, Node.Service others) {
     return (store, request, out) -> {
-      if (request.length == 0 || request[0] != '/') {
+      if (!carries(request)) {
         others.serve(store, request, out);
         return;
       }
-      site.get(
-          URI.create(new String(request, UTF_8)),
-          head -> {
-            new DataOutputStream(out).writeUTF(new String(Json.bytes(head), UTF_8));
-            return out;
-          });
+      site.get(URI.create(new String(request, UTF_8)), replyOn(out));
+    };
+  }
+
+  /** Whether a query is a browser's request. */
+  public static boolean carries(byte[] query) {
+    return query.length > 0 && query[0] == '/';
+  }
+
+  public static Site.Reply replyOn(OutputStream out) {
+    return head -> {
+      new DataOutputStream(out).writeUTF(new String(Json.bytes(head), UTF_8));
+      return out;
     };
   }
 }

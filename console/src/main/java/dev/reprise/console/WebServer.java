@@ -1,18 +1,17 @@
 package dev.reprise.console;
 
-import dev.reprise.cluster.net.Strangers;
-import java.io.InterruptedIOException;
-import java.util.concurrent.Semaphore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import dev.reprise.cluster.net.Strangers;
 import dev.reprise.cluster.net.Tls;
 import dev.reprise.data.host.Threads;
 import io.netty.handler.codec.http.cookie.ServerCookieDecoder;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.net.BindException;
 import java.net.InetSocketAddress;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 
 /** Serves a site over HTTP to those who hold a token, as a bearer or in a cookie. */
@@ -49,7 +49,9 @@ public final class WebServer implements AutoCloseable {
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Threads.shared("reprise-http"));
 
-  /** The JDK reads a request on the thread that will serve it. An interrupt drops its connection. */
+  /**
+   * The JDK reads a request on the thread that will serve it. An interrupt drops its connection.
+   */
   private final Strangers<Thread> strangers = new Strangers<>(MOST_STRANGERS, Thread::interrupt);
 
   private final Semaphore turns = new Semaphore(PAGES_AT_ONCE, true);

@@ -91,10 +91,15 @@ final class Carriers {
     return ALL.stream().collect(Collectors.toMap(carrier -> carrier, carrier -> carrier.turns));
   }
 
-  /** Nothing preempts a task, so each carrier that one has long held gets another in its place. */
-  static synchronized void relieve() {
+  /**
+   * Nothing preempts a task, so each carrier that one has long held gets another in its place.
+   *
+   * @return how many are held
+   */
+  static synchronized int relieve() {
     long now = System.nanoTime();
     List<Carrier> free = ALL.stream().filter(carrier -> !carrier.held(now)).toList();
+    int held = ALL.size() - free.size();
     for (int count = free.size(); count < CORES && ALL.size() < MOST; count++) {
       var carrier = new Carrier();
       THREADS.newThread(carrier).start();
@@ -110,5 +115,6 @@ final class Carriers {
         carrier.core = core++ % CORES;
       }
     }
+    return held;
   }
 }

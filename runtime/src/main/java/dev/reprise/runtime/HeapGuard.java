@@ -1,5 +1,6 @@
 package dev.reprise.runtime;
 
+import dev.reprise.engine.effects.Compartment;
 import dev.reprise.engine.effects.Poll;
 import dev.reprise.store.manifest.Submission;
 import java.lang.ref.Reference;
@@ -22,8 +23,9 @@ import org.slf4j.LoggerFactory;
  * Stops the pipeline that is filling the heap, before the node dies of it and hands it to the next.
  *
  * <p>The JVM clears a softly held ballast just before it would run out, which is both the alarm and
- * the room to act in. Nothing says who owns what on a heap, so pipelines are stopped one at a time,
- * the likeliest first, until one takes much of it away. That one is refused here for a while.
+ * the room to act in. {@link Thrashing} is an alarm too. Nothing says who owns what on a heap, so
+ * pipelines are stopped one at a time, the likeliest first, until one takes much of it away. That
+ * one is refused here for a while.
  */
 final class HeapGuard {
   private static final Logger LOG = LoggerFactory.getLogger(HeapGuard.class);
@@ -33,6 +35,7 @@ final class HeapGuard {
   private static final long FIRST_BAR_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long LONGEST_BAR_NANOS = TimeUnit.HOURS.toNanos(1);
   private static final int LOOKS = 15;
+  private static final int LOOKS_TO_STOP = 2;
 
   private record Bar(long since, long nanos, String why) {}
 
@@ -46,6 +49,7 @@ final class HeapGuard {
   private final Map<Submission, Bar> barred = new ConcurrentHashMap<>();
 
   private final ReferenceQueue<byte[]> cleared = new ReferenceQueue<>();
+  private final Thrashing thrashing = new Thrashing();
   private @Nullable Reference<byte[]> ballast;
 
   HeapGuard(Set<RunningTasks> running, Consumer<RunningTasks> stop) {
@@ -70,11 +74,26 @@ final class HeapGuard {
       ballast = null;
       return news;
     }
+    if (thrashing.found() && used() > HEAP / 2) {
+      if (ballast != null) {
+        ballast.clear();
+        ballast = null;
+      }
+      return true;
+    }
     return false;
   }
 
   /** The pipelines' code must be paused. */
   void makeRoom() throws InterruptedException {
+    try {
+      evictUntilRoomy();
+    } finally {
+      thrashing.forget();
+    }
+  }
+
+  private void evictUntilRoomy() throws InterruptedException {
     barred.values().removeIf(bar -> System.nanoTime() - bar.since > 2 * LONGEST_BAR_NANOS);
     for (Suspect suspect : suspects()) {
       System.gc();
@@ -86,12 +105,22 @@ final class HeapGuard {
       for (int i = 0; i < LOOKS && !code.refersTo(null); i++) {
         Thread.sleep(20L << Math.min(i, 3));
         System.gc();
+        if (i >= LOOKS_TO_STOP && used() > before + BALLAST_BYTES / 4 && isRunning(suspect)) {
+          // All other code is paused. Its call will run out in the end, and must not be made again.
+          bar(suspect.pipeline, "within one call into the JDK");
+          return;
+        }
       }
       long freed = before - used();
       if (freed > HEAP / 4) {
-        bar(suspect.pipeline, freed);
+        bar(suspect.pipeline, "holding %d of %d MiB".formatted(freed >> 20, HEAP >> 20));
       }
     }
+  }
+
+  private static boolean isRunning(Suspect suspect) {
+    RunningTasks tasks = suspect.tasks.get();
+    return tasks != null && tasks.runners().stream().anyMatch(TaskRunner::computes);
   }
 
   private List<Suspect> suspects() {
@@ -120,15 +149,18 @@ final class HeapGuard {
     LOG.warn("The heap is full: stopping {} to see whether it is the cause", tasks.pipeline());
     tasks.fail("its node's heap was full");
     stop.accept(tasks);
+    if (tasks.loader.get() instanceof Compartment.Owner code) {
+      code.compartment().threads.endNow();
+    }
     return tasks.loader;
   }
 
-  private void bar(Submission pipeline, long heldBytes) {
+  private void bar(Submission pipeline, String how) {
     Bar last = barred.get(pipeline);
     long nanos = last == null ? FIRST_BAR_NANOS : Math.min(2 * last.nanos, LONGEST_BAR_NANOS);
     String why =
-        "the pipeline filled its node's heap, holding %d of %d MiB, and is kept from running for %d min; keep what grows in keyed state"
-            .formatted(heldBytes >> 20, HEAP >> 20, TimeUnit.NANOSECONDS.toMinutes(nanos));
+        "the pipeline filled its node's heap, %s, and is kept from running for %d min; keep what grows in keyed state"
+            .formatted(how, TimeUnit.NANOSECONDS.toMinutes(nanos));
     LOG.error("{}: {}", pipeline.name(), why);
     barred.put(pipeline, new Bar(System.nanoTime(), nanos, why));
     for (RunningTasks tasks : running) {

@@ -9,7 +9,9 @@ import dev.reprise.capture.log.OutsideReadings;
 import dev.reprise.capture.recorder.LogWriter;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.host.Interrupts;
 import dev.reprise.data.host.Thrown;
+import dev.reprise.engine.effects.OwnThreads;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.PipelineChoice;
 import dev.reprise.engine.output.Outbox;
@@ -130,6 +132,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   abstract void release();
 
   private void run() {
+    Interrupts.strayUntil(owner::closed);
     try {
       task = open(define());
       task.allowKernels();
@@ -148,7 +151,9 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
         shipper.discard();
       }
       taskEffects.outside.close();
-      release();
+      try (var _ = OwnThreads.closing()) {
+        release();
+      }
     }
   }
 
@@ -471,6 +476,11 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
         held,
         this instanceof SourceRunner source && source.live(),
         System.nanoTime());
+  }
+
+  /** Whether its thread has work, as opposed to waiting or having ended. */
+  final boolean computes() {
+    return thread.getState() == Thread.State.RUNNABLE;
   }
 
   final long threadId() {

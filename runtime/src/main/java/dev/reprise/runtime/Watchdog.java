@@ -4,6 +4,7 @@ import dev.reprise.data.host.Threads;
 import dev.reprise.engine.effects.Poll;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,6 +25,14 @@ final class Watchdog {
 
   private static final int GRACE_TICKS = 4;
 
+  /**
+   * Once so many carriers are held, as by a lookup that loops, code must take turns at its polls.
+   */
+  private static final int CROWD = Carriers.CORES + 16;
+
+  private static final int CROWDED_TICKS = 40;
+  private static final int POLLS_A_TURN = 10_000;
+
   /** The heap and the cores are the process's, so there is one for all its workers. */
   static final Watchdog ONE = new Watchdog();
 
@@ -34,10 +43,11 @@ final class Watchdog {
 
   private final HeapGuard heap = new HeapGuard(running, this::stop);
   private volatile boolean paused;
+  private volatile int crowdedTicks;
 
   private Watchdog() {
     Poll.onPoll(this::check);
-    Threads.shared("reprise-watchdog").newThread(this::run).start();
+    Threads.shared("reprise-watchdog").newThread(() -> repeat(this::tick)).start();
   }
 
   /** Watches the tasks until they have stopped, and returns why they may not start, or null. */
@@ -47,12 +57,16 @@ final class Watchdog {
     return heap.refusal(tasks.assignment.submission());
   }
 
-  private void run() {
+  interface Tick {
+    void run() throws InterruptedException;
+  }
+
+  static void repeat(Tick tick) {
     while (true) {
       try {
-        tick();
-      } catch (OutOfMemoryError | InterruptedException _) {
-        // The next tick takes up whatever is left to do.
+        tick.run();
+      } catch (Throwable _) {
+        // A lack of heap comes as many kinds of error. The next tick takes up what is left to do.
       }
     }
   }
@@ -78,8 +92,8 @@ final class Watchdog {
             "A task of {} is still running, outside the pipeline's own code", tasks.pipeline());
       }
     }
-    Poll.arm(!doomed.isEmpty());
-    Carriers.relieve();
+    crowdedTicks = Carriers.relieve() >= CROWD ? CROWDED_TICKS : Math.max(0, crowdedTicks - 1);
+    Poll.arm(!doomed.isEmpty() || crowdedTicks > 0);
   }
 
   private void stop(RunningTasks tasks) {
@@ -88,11 +102,15 @@ final class Watchdog {
     tasks.runners().forEach(runner -> doomed.add(runner.threadId()));
   }
 
+  @SuppressWarnings("ThreadPriorityCheck") // Virtual threads are never preempted.
   private void check() {
     while (true) {
       if (doomed.contains(Thread.currentThread().threadId())) {
         throw new Stopped();
       } else if (!paused && !Poll.alarmed()) {
+        if (crowdedTicks > 0 && ThreadLocalRandom.current().nextInt(POLLS_A_TURN) == 0) {
+          Thread.yield();
+        }
         return;
       }
       LockSupport.parkNanos(10_000_000);

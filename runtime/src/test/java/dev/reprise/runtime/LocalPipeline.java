@@ -55,10 +55,14 @@ final class LocalPipeline implements AutoCloseable {
   }
 
   LocalPipeline(PipelineDefinition definition, String input, Store store, long recorderBytes) {
+    this(definition, input, store, new Worker.Limits(256 << 20, recorderBytes, 64 << 20, 0));
+  }
+
+  LocalPipeline(PipelineDefinition definition, String input, Store store, Worker.Limits limits) {
     this.definition = definition;
     this.input = input;
     this.store = store;
-    this.worker = new Worker(store, null, new Worker.Limits(256 << 20, recorderBytes, 64 << 20, 0));
+    this.worker = new Worker(store, null, limits);
   }
 
   /** Starts an attempt from the last commit, ending the one before. */
@@ -104,9 +108,13 @@ final class LocalPipeline implements AutoCloseable {
     snapshots = List.of();
   }
 
+  void inject() {
+    deployment.inject(new Barrier(epoch++, capture));
+  }
+
   /** Ends an epoch, and returns whether it was the last. */
   boolean commit() throws Exception {
-    deployment.inject(new Barrier(epoch++, capture));
+    inject();
     onceInjected.run();
     snapshots = await(Report.Checkpointed.class).snapshots();
     committedAttempt = attempt;

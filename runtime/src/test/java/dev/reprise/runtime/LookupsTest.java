@@ -20,12 +20,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@SuppressWarnings("ThreadPriorityCheck")
 class LookupsTest {
   private static final int COUNT = 200;
   private static final List<String> NUMBERS =
@@ -54,6 +56,60 @@ class LookupsTest {
       latch.await();
       return question;
     };
+  }
+
+  @Test
+  void aFailureWhoseMessageThrowsIsStillAFailure() throws Exception {
+    class Mute extends RuntimeException {
+      @Override
+      public String getMessage() {
+        throw new IllegalStateException();
+      }
+    }
+    List<String> out =
+        run((pipeline, in) -> {
+          var mute =
+              lookup(pipeline)
+                  .timeout(Duration.ofSeconds(5))
+                  .calling(_ -> {
+                    throw new Mute();
+                  });
+          return in.map(Long.class, it -> failure(mute, it).contains("Mute") ? it : -1);
+        });
+    assertThat(out).isEqualTo(NUMBERS);
+  }
+
+  private static String failure(Lookup<Long, Long> lookup, long question) {
+    try {
+      return "answered " + lookup.get(question);
+    } catch (LookupFailed e) {
+      return e.getMessage();
+    }
+  }
+
+  @Test
+  void triesThatRunOnAfterTheirTimeDoNotPileUp() throws Exception {
+    var spinning = new AtomicInteger();
+    var over = new AtomicBoolean();
+    try {
+      run((pipeline, in) -> {
+        var endless =
+            lookup(pipeline)
+                .timeout(Duration.ofMillis(40))
+                .concurrency(1)
+                .calling(question -> {
+                  spinning.incrementAndGet();
+                  while (!over.get()) {
+                    Thread.yield();
+                  }
+                  return question;
+                });
+        return in.map(Long.class, it -> (long) failure(endless, it).length());
+      });
+    } finally {
+      over.set(true);
+    }
+    assertThat(spinning.get()).isLessThan(COUNT / 2);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.reprise.state;
 
+import dev.reprise.data.host.Interrupts;
 import dev.reprise.state.run.RunReader;
 import dev.reprise.state.run.RunSource;
 import dev.reprise.store.Damaged;
@@ -136,7 +137,7 @@ final class OpenRuns {
 
   private static void sleep(long millis) throws InterruptedIOException {
     try {
-      Thread.sleep(millis);
+      Interrupts.outlastPause(() -> Thread.sleep(millis));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while waiting for the store");

@@ -1,6 +1,7 @@
 package dev.reprise.state;
 
 import dev.reprise.data.bytes.ByteWriter;
+import dev.reprise.data.host.Interrupts;
 import dev.reprise.state.run.Reads;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -86,7 +87,7 @@ final class ReadTogether implements Reads {
       helpers.execute(helper);
     }
     try {
-      finished.await();
+      Interrupts.outlastPause(finished::await);
     } catch (InterruptedException e) {
       failure.set(e);
       Thread.currentThread().interrupt();

@@ -2,6 +2,7 @@ package dev.reprise.state;
 
 import static dev.reprise.state.KeyedState.NO_WAKE;
 
+import dev.reprise.data.host.Interrupts;
 import dev.reprise.state.memory.CellTable;
 import dev.reprise.state.memory.Generation;
 import dev.reprise.state.memory.MemoryBudget;
@@ -253,7 +254,9 @@ final class Residency {
       warm(warmUp);
     }
     try {
-      while (warmUp != null && account.bytes() < account.allowance() && warmUp.await()) {
+      while (warmUp != null
+          && account.bytes() < account.allowance()
+          && Interrupts.outlast(warmUp::await)) {
         warm(warmUp);
       }
     } catch (InterruptedException e) {
@@ -341,7 +344,7 @@ final class Residency {
   /** Flushes in the middle of an epoch. */
   private void spill() throws IOException {
     try {
-      stack.awaitFewerLayers();
+      Interrupts.outlastPause(stack::awaitFewerLayers);
     } catch (InterruptedException e) {
       throw interrupted();
     }
@@ -355,7 +358,7 @@ final class Residency {
 
   private void awaitFlush() throws IOException {
     try {
-      flushing.element().done.get();
+      Interrupts.outlast(flushing.element().done::get);
     } catch (InterruptedException e) {
       throw interrupted();
     } catch (ExecutionException e) {

@@ -1,19 +1,32 @@
 package dev.reprise.cli.unruly;
 
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import dev.reprise.api.Flow;
+import dev.reprise.api.Lookup;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.connect.Address;
 import dev.reprise.api.connect.Connector;
 import dev.reprise.api.connect.Sink;
 import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 
 /** Counts words, with the bug that {@code --set bug=} names. As a connector, it never answers. */
 public final class Unruly implements PipelineDefinition, Connector {
+  public static final int CALLS = 300;
+
   private static final List<long[]> HOARD = new ArrayList<>();
 
   record Word(String word) {}
@@ -37,9 +50,8 @@ public final class Unruly implements PipelineDefinition, Connector {
   @Override
   public void define(Pipeline pipeline) {
     String bug = pipeline.parameter("bug");
-    pipeline
-        .read("words", Word.class)
-        .untimed()
+    Flow<Word> words = pipeline.read("words", Word.class).untimed();
+    (bug.equals("lookups") ? askEndlessly(pipeline, words) : words)
         .<Word>flatMap(
             Word.class,
             (word, out) -> {
@@ -62,6 +74,22 @@ public final class Unruly implements PipelineDefinition, Connector {
         .writeTo("counts");
   }
 
+  /** Makes more calls at once than a node has threads to spare, and each of them loops. */
+  private static Flow<Word> askEndlessly(Pipeline pipeline, Flow<Word> words) {
+    Lookup<Long, Long> endless =
+        pipeline
+            .lookup("endless", Long.class, Long.class)
+            .timeout(Duration.ofHours(1))
+            .concurrency(CALLS)
+            .calling(n -> {
+              notice();
+              misbehave("loop", 1);
+              return n;
+            });
+    return words.filter(
+        _ -> !endless.getAll(LongStream.range(0, CALLS).boxed().toList()).isEmpty());
+  }
+
   private static void misbehave(String bug, long n) {
     switch (bug) {
       case "loop" -> {
@@ -81,6 +109,7 @@ public final class Unruly implements PipelineDefinition, Connector {
           Thread.ofPlatform().daemon().start(() -> HOARD.add(new long[1 << 30]));
         }
       }
+      case "notice" -> notice();
       case "starve" -> starveTheNodeOnce();
       case "throw" -> throw new ArithmeticException("no estimate");
       case "hoard" -> {
@@ -89,6 +118,14 @@ public final class Unruly implements PipelineDefinition, Connector {
       case "leak" -> HOARD.add(new long[100_000]);
       case "giant" -> HOARD.add(new long[1 << 30]);
       default -> {}
+    }
+  }
+
+  private static void notice() {
+    try {
+      Files.writeString(Path.of("notices"), "x", CREATE, APPEND);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -32,6 +32,7 @@ final class LoanedCode implements Closeable {
   @Override
   public void close() throws IOException {
     try {
+      code.threads().endSoon();
       code.close();
     } finally {
       jars.giveBack(jar, file);

@@ -57,12 +57,7 @@ final class Confinement {
     if (reflects && owner.endsWith("Lookup")) {
       check(code.with(call).dup());
     } else if (reflects || (owner.equals("java/net/URL") && arguments == 0)) {
-      check(
-          switch (arguments) { // Copies the receiver to the top of the stack.
-            case 0 -> code.dup();
-            case 1 -> code.dup2().pop();
-            default -> code.dup2_x1().pop2().dup_x2();
-          });
+      check(MethodBodies.copyReceiver(code, arguments));
       code.with(call);
     } else {
       refuse(call.method(), code);

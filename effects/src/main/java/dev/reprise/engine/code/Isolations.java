@@ -33,6 +33,7 @@ final class Isolations {
     settings();
     network();
     providers();
+    Stoppables.addTo(ALL);
     ALL.add("lang/management/ManagementFactory", "getPlatformMBeanServer", "", own(OwnBeans.class));
     ALL.add("javax/management/MBeanServerFactory", "findMBeanServer", STRING, own(OwnBeans.class));
   }

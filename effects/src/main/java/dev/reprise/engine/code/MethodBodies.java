@@ -80,6 +80,15 @@ final class MethodBodies {
     }
   }
 
+  /** Copies a call's receiver to the top of the stack, past up to two arguments of one slot. */
+  static CodeBuilder copyReceiver(CodeBuilder code, int arguments) {
+    return switch (arguments) {
+      case 0 -> code.dup();
+      case 1 -> code.dup2().pop();
+      default -> code.dup2_x1().pop2().dup_x2();
+    };
+  }
+
   /** Calls a static method that takes the arguments of {@code type}, and then who is calling. */
   static void callAsCaller(CodeBuilder code, Class<?> owner, String name, MethodTypeDesc type) {
     ClassDesc lookup = ConstantDescs.CD_MethodHandles_Lookup;

@@ -1,6 +1,5 @@
 package dev.reprise.engine.code;
 
-import dev.reprise.engine.effects.Poll;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
@@ -16,9 +15,9 @@ import java.lang.constant.ConstantDescs;
 import java.util.HashSet;
 import java.util.Set;
 
-/** Adds a {@link Poll} to each loop, and to each method that could recurse or fill the heap. */
+/** Adds an {@link OwnPoll} to each loop, and to each method that could recurse or fill the heap. */
 final class Polls {
-  private static final ClassDesc POLL = ClassDesc.of(Poll.class.getName());
+  private static final ClassDesc POLL = ClassDesc.of(OwnPoll.class.getName());
 
   private Polls() {}
 
@@ -30,7 +29,9 @@ final class Polls {
   private static void copy(CodeModel body, CodeBuilder code) {
     boolean makesArrays = body.elementStream().anyMatch(Polls::makesArray);
     boolean calls = body.elementStream().anyMatch(Polls::calls);
-    if (makesArrays || calls) {
+    // One of the JDK's loops may call a lambda, and keep what it makes.
+    boolean lambda = body.parent().orElseThrow().methodName().stringValue().startsWith("lambda$");
+    if (makesArrays || calls || lambda) {
       poll(code, makesArrays);
     }
     Set<Label> passed = new HashSet<>();

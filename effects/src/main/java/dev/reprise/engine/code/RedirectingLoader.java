@@ -2,9 +2,11 @@ package dev.reprise.engine.code;
 
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.effects.Compartment;
+import dev.reprise.engine.effects.Confined;
 import dev.reprise.engine.effects.Redirected;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.JarURLConnection;
 import java.net.URI;
 import java.net.URL;
@@ -12,6 +14,7 @@ import java.net.URLClassLoader;
 import java.net.URLConnection;
 import java.security.CodeSigner;
 import java.security.CodeSource;
+import java.util.Objects;
 import java.util.jar.Manifest;
 import org.jspecify.annotations.Nullable;
 
@@ -24,13 +27,23 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
     registerAsParallelCapable();
   }
 
+  private static final byte[] OWN_POLL = ownPoll();
+
   private final Compartment compartment = new Compartment();
   private final boolean confined;
 
   /** If {@code confined}, the classes can change nothing outside the process. */
   public RedirectingLoader(boolean confined, URL... jars) {
     super("pipeline", jars, new ApiOnly());
-    this.confined = confined;
+    this.confined = confined || Confined.isAlways();
+  }
+
+  private static byte[] ownPoll() {
+    try (InputStream in = OwnPoll.class.getResourceAsStream("OwnPoll.class")) {
+      return Objects.requireNonNull(in).readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Override
@@ -72,6 +85,9 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
 
   @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
+    if (name.equals(OwnPoll.class.getName())) {
+      return defineClass(name, OWN_POLL, 0, OWN_POLL.length);
+    }
     String path = name.replace('.', '/') + ".class";
     URL url = findResource(path);
     if (url == null) {

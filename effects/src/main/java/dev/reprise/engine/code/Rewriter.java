@@ -21,6 +21,7 @@ import java.lang.classfile.constantpool.LoadableConstantEntry;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.MethodHandleEntry;
 import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -43,6 +44,12 @@ import java.util.Objects;
 final class Rewriter {
   private static final String THREAD_LOCAL_RANDOM = "java/util/concurrent/ThreadLocalRandom";
   private static final String STAND_IN = EventRandom.class.getName().replace('.', '/');
+  private static final int MOST_CODE_BYTES = 65_535;
+
+  /** The bytes that a redirect adds at most, and those that a jump gains if it must be widened. */
+  private static final int MOST_GROWTH = 24;
+
+  private static final int WIDENING = 5;
 
   private final ClassModel model;
 
@@ -95,8 +102,7 @@ final class Rewriter {
   private void copy(CodeAttribute body, CodeBuilder code) {
     // An interface could have no static methods before Java 8.
     boolean tight =
-        body.codeLength() > MethodBodies.LONGEST
-            && (!isInterface() || model.majorVersion() >= ClassFile.JAVA_8_VERSION);
+        mayOutgrow(body) && (!isInterface() || model.majorVersion() >= ClassFile.JAVA_8_VERSION);
     int unconstructed = 0;
     for (CodeElement element : body) {
       switch (element) {
@@ -129,6 +135,22 @@ final class Rewriter {
       }
     }
     MethodBodies.keepStackMaps(body, code);
+  }
+
+  /** Whether redirects in place might take it past the JVM's limit, with the jumps they widen. */
+  private static boolean mayOutgrow(CodeAttribute body) {
+    int growth =
+        body.elementStream()
+            .mapToInt(element ->
+                switch (element) {
+                  case InvokeInstruction call when Redirects.of(call.method()) != null ->
+                      MOST_GROWTH;
+                  case FieldInstruction read when Redirects.of(read.field()) != null -> MOST_GROWTH;
+                  case BranchInstruction _ -> WIDENING;
+                  default -> 0;
+                })
+            .sum();
+    return body.codeLength() + growth > MOST_CODE_BYTES;
   }
 
   /** A call of a bridge is no longer than the call that it replaces. */

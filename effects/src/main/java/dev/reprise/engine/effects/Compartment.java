@@ -45,6 +45,7 @@ public final class Compartment implements Closeable {
   private static final StackWalker STACK =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
+  public final OwnThreads threads = new OwnThreads();
   final OwnDefaults defaults = new OwnDefaults();
   final OwnSettings settings = new OwnSettings();
   final OwnProviders providers = new OwnProviders();

@@ -9,8 +9,10 @@ import java.lang.reflect.Executable;
 import java.lang.reflect.Member;
 import java.net.URL;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps code that nobody asked to run from changing anything outside its process. Such code may
@@ -62,7 +64,18 @@ public final class Confined {
               + "|java/lang/invoke/MethodHandles\\$Lookup\\."
               + "(find(Static|Virtual|Special|Constructor)|unreflect(Special|Constructor)?)\\(.*");
 
+  private static volatile @Nullable Consumer<String> onAnyRefusal;
+
   private Confined() {}
+
+  /** Confines all code that this process loads from now on, and hears of each call it refuses. */
+  public static void always(Consumer<String> onRefusal) {
+    onAnyRefusal = onRefusal;
+  }
+
+  public static boolean isAlways() {
+    return onAnyRefusal != null;
+  }
 
   /** Takes a method as in {@code java/lang/Math.abs(I)I}. */
   public static boolean allows(String owner, String method) {
@@ -79,6 +92,10 @@ public final class Confined {
 
   public static void refuse(String call, Lookup caller) {
     Compartment.of(caller).refuse(call);
+    Consumer<String> listener = onAnyRefusal;
+    if (listener != null) {
+      listener.accept(call);
+    }
     throw new Refused(call);
   }
 

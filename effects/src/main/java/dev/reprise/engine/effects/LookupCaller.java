@@ -11,6 +11,7 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.host.Secrets;
+import dev.reprise.data.host.Thrown;
 import dev.reprise.data.json.JsonLines;
 import dev.reprise.data.record.Records;
 import java.util.ArrayDeque;
@@ -38,6 +39,8 @@ final class LookupCaller<Q, A> {
   private static final long FIRST_PAUSE_MILLIS = 50;
   private static final long LONGEST_PAUSE_MILLIS = 2000;
   private static final int MAX_MESSAGE = 1000;
+  private static final int MOST_RUNNING_ON = 16;
+  private static final long UNWINDING_NANOS = 500_000_000;
 
   private record Cached(CompletableFuture<Answer> call, long askedAt) {}
 
@@ -67,6 +70,7 @@ final class LookupCaller<Q, A> {
   private final Map<Question, Call> unanswered = new HashMap<>();
   private final Queue<Call> waiting = new ArrayDeque<>();
   private final SequencedSet<Try> trying = new LinkedHashSet<>();
+  private final Map<Thread, Long> givenUp = new HashMap<>();
   private int workers;
   private boolean watched;
 
@@ -134,16 +138,35 @@ final class LookupCaller<Q, A> {
     Outcome outcome = Outcome.ANSWERED;
     Bytes body;
     try {
+      refuseIfTooManyRunOn();
       body = tryOnce(call.question);
-    } catch (Exception | Error e) {
+    } catch (Throwable e) {
       outcome = Outcome.FAILED;
-      body = failure(call, Secrets.redact(e.toString()));
+      body = failure(call, Secrets.redact(Thrown.describe(e)));
     }
     Call next = end(own, outcome, body);
     if (!threads.isShutdown()) {
       Thread.interrupted(); // A client may leave the flag set.
     }
     return next;
+  }
+
+  /**
+   * A try that was given up is not thrown out of its code, which may be loading what later tries
+   * will use. But if it loops, more of its kind would take ever more of the node.
+   */
+  private synchronized void refuseIfTooManyRunOn() {
+    givenUp.keySet().removeIf(thread -> !thread.isAlive());
+    long now = System.nanoTime();
+    long running =
+        givenUp.entrySet().stream()
+            .filter(it -> now - it.getValue() > UNWINDING_NANOS)
+            .filter(it -> it.getKey().getState() == Thread.State.RUNNABLE)
+            .count();
+    if (running >= Math.max(MOST_RUNNING_ON, settings.concurrency())) {
+      throw new IllegalStateException(
+          running + " earlier tries are still running after their time, so its client may loop");
+    }
   }
 
   private synchronized Try begin(Call call) {
@@ -201,6 +224,7 @@ final class LookupCaller<Q, A> {
         return left;
       }
       oldest.thread.interrupt();
+      givenUp.put(oldest.thread, System.nanoTime());
       String why = "no answer in " + settings.timeout().toMillis() + " ms";
       Call next = end(oldest, Outcome.TIMED_OUT, failure(oldest.call, why));
       if (next != null) {
@@ -247,12 +271,12 @@ final class LookupCaller<Q, A> {
     threads.shutdownNow();
     Thread.startVirtualThread(() -> {
       opening.lock();
-      try {
+      try (var _ = OwnThreads.closing()) {
         if (client != null) {
           client.close();
         }
-      } catch (Exception e) {
-        LOG.warn("{} did not close: {}", settings.name(), Secrets.redact(e.toString()));
+      } catch (Throwable e) {
+        LOG.warn("{} did not close: {}", settings.name(), Secrets.redact(Thrown.describe(e)));
       } finally {
         opening.unlock();
       }

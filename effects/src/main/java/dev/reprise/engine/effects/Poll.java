@@ -9,14 +9,14 @@ import java.lang.ref.WeakReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where a node can get a word in while a pipeline's code runs. That code calls {@link #poll} in
- * each loop and before each piece of work. It compiles to nothing, and is recompiled when armed.
+ * Where a node can get a word in while a pipeline's code runs. That code polls in each loop and
+ * before each piece of work. It compiles to nothing, and is recompiled when armed.
  */
 public final class Poll {
   private static final MethodHandle NOTHING =
       MethodHandles.empty(MethodType.methodType(void.class));
   private static final MutableCallSite SITE = new MutableCallSite(NOTHING);
-  private static final MethodHandle CALL = SITE.dynamicInvoker();
+  static final MethodHandle CALL = SITE.dynamicInvoker();
   private static final MethodHandle CHECKING = checking();
 
   private static final Reference<?> SILENT = new WeakReference<>(Poll.class);
@@ -26,16 +26,21 @@ public final class Poll {
 
   private Poll() {}
 
-  public static void poll() throws Throwable {
-    CALL.invokeExact();
+  static void poll() {
+    try {
+      CALL.invokeExact();
+    } catch (RuntimeException | Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new AssertionError("a check throws nothing else", e);
+    }
   }
 
   /** For where code may fill the heap in less time than it takes to arm the polls. */
-  public static void pollAndLook() throws Throwable {
+  public static void look() {
     if (alarmed()) {
       check();
     }
-    poll();
   }
 
   /** Sets what an armed poll runs, which may block or throw. */

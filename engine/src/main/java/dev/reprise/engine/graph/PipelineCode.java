@@ -3,6 +3,7 @@ package dev.reprise.engine.graph;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.engine.code.RedirectingLoader;
 import dev.reprise.engine.effects.ContextLoader;
+import dev.reprise.engine.effects.OwnThreads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -81,6 +82,11 @@ public final class PipelineCode implements Supplier<PipelineDefinition>, AutoClo
   /** The first call that confined code was kept from making. What it did after that is void. */
   public @Nullable String refused() {
     return loader.compartment().refused();
+  }
+
+  /** What the code has started, for a process that goes on after closing it. */
+  public OwnThreads threads() {
+    return loader.compartment().threads;
   }
 
   @Override

@@ -13,6 +13,7 @@ import dev.reprise.capture.log.Origin;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.engine.effects.RecordedOutside;
 import dev.reprise.engine.effects.Redirected;
+import dev.reprise.engine.graph.PipelineCode;
 import dev.reprise.store.StoredObject;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
@@ -32,6 +33,7 @@ import java.util.jar.JarFile;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class RedirectsTest {
   private static final long NOW = Instant.parse("2001-12-31T20:00:00Z").toEpochMilli();
@@ -164,6 +166,18 @@ class RedirectsTest {
 
     assertTrue(Long.parseLong(seen.get("clock").split("[\\[,]", -1)[1]) >= before);
     assertNotEquals(seen.get("random 5"), redirected().get().get("random 5"));
+  }
+
+  @Test
+  void callsThatGetPollsReturnAndThrowWhatTheJdksDo(@TempDir Path dir) throws Exception {
+    try (var code = PipelineCode.load(HabitsJar.pack(dir, PatternHabits.class, Map.of()))) {
+      for (String regex : Arrays.asList(",", "", "\\s*,\\s*", "(?i)(a)\\b.*", "[a-", null)) {
+        for (String text : Arrays.asList("A , b,,c,,", "", "none", null)) {
+          assertEquals(
+              new PatternHabits().apply(regex, text), HabitsJar.call(code.get(), regex, text));
+        }
+      }
+    }
   }
 
   @Test

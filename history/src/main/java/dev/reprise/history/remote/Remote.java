@@ -203,7 +203,13 @@ public record Remote(Store store, String pipeline, Node node) {
     }
   }
 
-  /** Whether a request runs a client's code on every core, which a node's own JVM must not. */
+  /** Whether a request may run a pipeline's code, which a node's own JVM must not. */
+  public static boolean runsCode(byte[] request) throws IOException {
+    Request asked = Json.parse(request, Request.class);
+    return !(asked instanceof Find || asked instanceof FetchKey);
+  }
+
+  /** Whether it runs a client's code, on every core. */
   public static boolean isTrial(byte[] request) throws IOException {
     return Json.parse(request, Request.class) instanceof Try;
   }

@@ -7,6 +7,7 @@ import dev.reprise.capture.log.Trace;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.bytes.Malformed;
+import dev.reprise.data.host.Interrupts;
 import dev.reprise.data.record.Keys;
 import dev.reprise.engine.effects.RecordedDefaults;
 import dev.reprise.engine.effects.RecordedOutside;
@@ -245,6 +246,7 @@ public final class Player {
     Thread thread = Thread.currentThread();
     ClassLoader own = thread.getContextClassLoader();
     thread.setContextClassLoader(loader);
+    Interrupts.strayUntil(() -> false);
     outside.enter();
     try (var _ = defaults.enter()) {
       task.apply(cause);
@@ -258,6 +260,7 @@ public final class Player {
     } finally {
       outside.leave();
       thread.setContextClassLoader(own);
+      Interrupts.strayUntil(null);
       Thread.interrupted(); // As in production, a flag that the code leaves must not fail a read.
     }
   }

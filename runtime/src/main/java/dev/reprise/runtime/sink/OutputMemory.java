@@ -1,6 +1,7 @@
 package dev.reprise.runtime.sink;
 
 import dev.reprise.capture.buffer.ChunkPool;
+import dev.reprise.data.host.Interrupts;
 import dev.reprise.store.StoredObject;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -52,7 +53,7 @@ public final class OutputMemory {
    * way.
    */
   boolean beginUpload(int count) throws InterruptedException {
-    uploading.acquire(Math.min(count, halfChunks));
+    Interrupts.outlastPause(() -> uploading.acquire(Math.min(count, halfChunks)));
     gathering.addAndGet(-count);
     return uploading.availablePermits() < Math.max(count, halfChunks / 2);
   }

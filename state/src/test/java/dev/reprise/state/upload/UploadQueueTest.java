@@ -125,6 +125,22 @@ class UploadQueueTest {
   }
 
   @Test
+  void aCommitIsNotLateWhileItIsNoSlowerThanItsPipelinesQuickest() throws Exception {
+    Duration usual = Duration.ofSeconds(2);
+    var distant = queue.open("p", Duration.ofSeconds(1));
+    distant.barrier();
+    Thread.sleep(usual);
+    distant.committed();
+
+    var _ = put(CAPTURE, "neighbour's log");
+    Write begun = writes.take();
+    long barrierAt = System.nanoTime();
+    distant.barrier();
+    assertThat(begun.fate().get()).as("it is aborted in the end").isPresent();
+    assertThat(Duration.ofNanos(System.nanoTime() - barrierAt)).isGreaterThan(usual);
+  }
+
+  @Test
   void aCaptureThatLandsAfterItWasWithdrawnIsDeleted() throws Exception {
     var log = put(CAPTURE, "log");
     Write begun = writes.take();

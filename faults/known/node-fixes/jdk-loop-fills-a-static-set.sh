@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# One record makes a single call into the JDK fill the heap, as in known/jdk-call-ends-nodes.sh, but into a static set.
+# One record makes a single call into the JDK fill a static set. The call runs none of the pipeline's code, so nothing can stop it.
 # Right: that pipeline is stopped, the node lives, and its neighbour carries on. CONTROL=1 sends a small number.
 # Marks: race
 source "$(dirname "$(readlink -f "$0")")/../lib.sh"
@@ -10,10 +10,10 @@ import java.util.*;
 import java.util.stream.*;
 public final class Pages implements PipelineDefinition {
   public record Book(int pages) {}
-  static final Set<Integer> KNOWN = new HashSet<>();
+  static final Set<Object> KNOWN = new HashSet<>();
   public void define(Pipeline p) {
     p.read("books", Book.class).untimed()
-        .map(Book.class, book -> new Book(IntStream.range(0, book.pages()).boxed().collect(Collectors.toCollection(() -> KNOWN)).size()))
+        .map(Book.class, book -> new Book(Collections.nCopies(book.pages(), 1).stream().map(java.util.concurrent.atomic.AtomicInteger::new).collect(Collectors.toCollection(() -> KNOWN)).size()))
         .writeTo("out");
   }
 }

@@ -1,0 +1,153 @@
+package dev.reprise.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.reprise.cli.terminal.Exit;
+import dev.reprise.cluster.node.Node;
+import dev.reprise.cluster.node.NodeFolder;
+import dev.reprise.console.Console;
+import dev.reprise.console.Site;
+import dev.reprise.console.Tunnel;
+import dev.reprise.engine.effects.Confined;
+import dev.reprise.history.remote.Remote;
+import dev.reprise.replay.bundle.Plurals;
+import dev.reprise.store.FileTrees;
+import dev.reprise.store.Store;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A node's service for clients and the console. A query that runs a pipeline's code gets a {@link
+ * SideProcess}. Unless it is a trial, of which a node runs one at a time, that code is confined.
+ */
+final class QueryProcess implements Node.Service {
+  private static final long MOST_HEAP_BYTES = 2L << 30;
+
+  /** Nothing else would end a query whose code loops. A trial ends when its client goes. */
+  private static final long LONGEST_MINUTES = 10;
+
+  private final Path folders;
+  private final Node.Service here;
+  private final Semaphore turn = new Semaphore(1);
+
+  QueryProcess(Path dir, Site console) {
+    this.folders = new NodeFolder(dir).trial();
+    this.here = Tunnel.from(console, Remote::serve);
+  }
+
+  @Override
+  public void serve(Store store, byte[] request, OutputStream reply) throws Exception {
+    if (Tunnel.carries(request)
+        ? !Console.runsCode(URI.create(new String(request, UTF_8)))
+        : !Remote.runsCode(request)) {
+      here.serve(store, request, reply);
+    } else if (!isTrial(request)) {
+      run(store, request, reply);
+    } else if (turn.tryAcquire()) {
+      try {
+        run(store, request, reply);
+      } finally {
+        turn.release();
+      }
+    } else {
+      throw new IOException("that node is running another trial; try again");
+    }
+  }
+
+  private static boolean isTrial(byte[] request) throws IOException {
+    return !Tunnel.carries(request) && Remote.isTrial(request);
+  }
+
+  private void run(Store store, byte[] request, OutputStream reply)
+      throws IOException, InterruptedException {
+    boolean trial = isTrial(request);
+    long heap = Math.clamp(Runtime.getRuntime().maxMemory() / 2, 256 << 20, MOST_HEAP_BYTES);
+    List<String> options =
+        List.of("-Xmx" + (heap >> 20) + "m", trial ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC");
+    Path folder = Files.createTempDirectory(FileTrees.createPrivate(folders), "");
+    try {
+      List<String> file = List.of(Files.write(folder.resolve("request"), request).toString());
+      ProcessBuilder other = SideProcess.of(QueryProcess.class, file, options, store.url(), folder);
+      int exit = relay((trial ? SideProcess.lowly(other) : other).start(), trial, reply);
+      if (exit != 0) {
+        throw new IOException(
+            (trial
+                    ? "the trial's process on the node exited with %s. It has a heap of %s; if it"
+                        + " needs more, leave out --on-node"
+                    : "the query's process on the node exited with %s. It has a heap of %s")
+                .formatted(exit, Plurals.ofBytes(heap)));
+      }
+    } finally {
+      FileTrees.delete(folder);
+    }
+  }
+
+  private static int relay(Process process, boolean trial, OutputStream reply)
+      throws IOException, InterruptedException {
+    if (!trial) {
+      var _ =
+          process
+              .onExit()
+              .orTimeout(LONGEST_MINUTES, TimeUnit.MINUTES)
+              .exceptionally(_ -> process.destroyForcibly());
+    }
+    try {
+      byte[] buffer = new byte[1 << 16];
+      for (int read; (read = process.getInputStream().read(buffer)) >= 0; ) {
+        reply.write(buffer, 0, read);
+        reply.flush();
+      }
+      return process.waitFor();
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+  }
+
+  /** The other JVM. */
+  public static void main(String[] args) {
+    int exit = Exit.FAILED;
+    try (Store store = SideProcess.begin()) {
+      byte[] request = Files.readAllBytes(Path.of(args[0]));
+      var reply = new FileOutputStream(FileDescriptor.out);
+      if (!isTrial(request)) {
+        Confined.always(call -> giveUp(call, Tunnel.carries(request), reply));
+      }
+      if (Tunnel.carries(request)) {
+        Console.readCaptures(store, URI.create(new String(request, UTF_8)), Tunnel.replyOn(reply));
+      } else {
+        Remote.serve(store, request, reply);
+      }
+      exit = Exit.OK;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      System.exit(exit); // The pipeline's code may have left threads.
+    }
+  }
+
+  /**
+   * The code may catch a refusal, and then nothing that follows is right. A client reads itself.
+   */
+  private static synchronized void giveUp(String call, boolean page, OutputStream reply) {
+    int exit = Exit.FAILED;
+    try {
+      if (page) {
+        Console.refuseToRun(call, Tunnel.replyOn(reply));
+        exit = Exit.OK;
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      Runtime.getRuntime().halt(exit);
+    }
+  }
+}
