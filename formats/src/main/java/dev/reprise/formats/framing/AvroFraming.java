@@ -71,6 +71,11 @@ final class AvroFraming implements Framing {
   }
 
   @Override
+  public boolean hasBlocks() {
+    return true;
+  }
+
+  @Override
   public int cut(Bytes bytes, long offset, boolean last, int limit, ByteWriter lines) {
     if (schema == null) {
       UnreadableLine.write(

@@ -46,6 +46,11 @@ public interface Framing {
     throw new IOException("a record is longer than the limit, and does not say how long");
   }
 
+  /** Whether {@link #cut} gives a whole block of records, whatever its limit. */
+  default boolean hasBlocks() {
+    return false;
+  }
+
   /** Whether a record starts after any line feed, so that one which is too long can be passed. */
   default boolean isLines() {
     return false;

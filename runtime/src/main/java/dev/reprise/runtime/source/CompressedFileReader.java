@@ -38,6 +38,9 @@ final class CompressedFileReader implements Source.Reader {
   private boolean last;
   private long offset;
 
+  /** How many records have been passed on of the block that is next to be read. */
+  private long taken;
+
   /** What has been expanded and not passed on is {@code buffer[from, to)}. */
   private byte[] buffer = {};
 
@@ -51,12 +54,16 @@ final class CompressedFileReader implements Source.Reader {
     this.file = new CompressedFile(source, file, compression);
     this.framing = source.framing();
     this.start = start;
+    String[] note = start.note().split(" ", -1);
+    this.taken = note.length > 1 ? Long.parseLong(note[1]) : 0;
     source.decompressors.added();
   }
 
   @Override
   public Cursor cursor() {
-    return offset < start.offset() ? start : new Cursor(offset, Long.toString(crc.getValue()));
+    return offset < start.offset()
+        ? start
+        : new Cursor(offset, crc.getValue() + (taken == 0 ? "" : " " + taken));
   }
 
   /** Whether it would hold a decompressor only as far as its first records. */
@@ -135,8 +142,9 @@ final class CompressedFileReader implements Source.Reader {
       expandMore();
     }
     while (from < to) {
+      long before = taken;
       int used = framing == null ? cutLines(limit, into) : cut(framing, limit, into);
-      if (used > 0) {
+      if (used > 0 || taken > before) {
         pass(used);
         return Status.MORE;
       }
@@ -183,10 +191,11 @@ final class CompressedFileReader implements Source.Reader {
     lines.clear();
     int used = records.cut(waiting(), offset, last, limit, lines);
     if (used > 0) {
+      taken = records.hasBlocks() ? BlockShare.keep(lines, taken, limit) : 0;
       into.context(records.context());
       Chunk.passFramed(lines, into);
     }
-    return used;
+    return taken > 0 ? 0 : used;
   }
 
   private Bytes waiting() {

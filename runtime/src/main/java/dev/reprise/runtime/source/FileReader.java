@@ -83,8 +83,13 @@ abstract sealed class FileReader implements Source.Reader permits BoundedFile, F
         checkStart(new Bytes(buffer, START, START + got));
       }
       long from = read.offset();
+      long taken = read.taken();
       boolean toTheEnd = got == left || got < wanted;
       int end = got == 0 ? 0 : take(buffer, got, toTheEnd, maxLines, into);
+      if (end == 0 && read.taken() > taken) {
+        lengthSeen = -1;
+        return Status.MORE;
+      }
       if (end > 0 || toTheEnd) {
         boolean limited = end > 0 && end < got;
         lengthSeen = got < wanted && !limited ? from + got : -1;
@@ -113,6 +118,12 @@ abstract sealed class FileReader implements Source.Reader permits BoundedFile, F
     if (framed != null) {
       long length = last ? read.offset() + got : Long.MAX_VALUE;
       end = framed.cut(new Bytes(buffer, START, START + got), read.offset(), length, maxLines);
+      long taken = end == 0 ? 0 : framed.keep(read.taken(), maxLines);
+      if (taken > 0) {
+        read = read.havingTaken(taken);
+        framed.passTo(into);
+        return 0;
+      }
     } else {
       end = maxLines < got ? endOfLines(buffer, got, maxLines) : 0;
       end = end > 0 ? end : last ? got : endOfLastLine(buffer, got);

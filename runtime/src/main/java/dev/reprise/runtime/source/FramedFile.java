@@ -51,6 +51,15 @@ final class FramedFile {
     return headerRead;
   }
 
+  /** As {@link BlockShare#keep}, of what was last cut. */
+  long keep(long taken, int limit) throws IOException {
+    try {
+      return framing.hasBlocks() ? BlockShare.keep(lines, taken, limit) : 0;
+    } catch (IOException e) {
+      throw new IOException(name + ": " + e.getMessage(), e);
+    }
+  }
+
   /** Passes on what was last cut. */
   void passTo(Source.Receiver receiver) {
     receiver.context(framing.context());

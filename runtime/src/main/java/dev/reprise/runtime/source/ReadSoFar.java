@@ -19,6 +19,7 @@ import java.util.zip.CRC32C;
  *     what follows them, which shows at once a file that has been replaced
  * @param version a hash of the version that a bounded file had before any of it was read
  * @param all whether a followed file had no more when it was last looked at
+ * @param taken how many records of the block at {@code offset} have been read
  */
 record ReadSoFar(
     long offset,
@@ -28,6 +29,7 @@ record ReadSoFar(
     int tailCrc32c,
     long version,
     boolean all,
+    long taken,
     FileTraits traits) {
   static final int MAX_TAIL_BYTES = 256;
 
@@ -35,7 +37,7 @@ record ReadSoFar(
 
   static ReadSoFar of(Cursor cursor) {
     if (cursor.note().isEmpty()) {
-      return new ReadSoFar(cursor.offset(), cursor.offset(), 0, 0, 0, 0, false, FileTraits.NONE);
+      return new ReadSoFar(cursor.offset(), cursor.offset(), 0, 0, 0, 0, false, 0, FileTraits.NONE);
     }
     long[] note = Arrays.stream(cursor.note().split(" ")).mapToLong(Long::parseLong).toArray();
     return new ReadSoFar(
@@ -45,7 +47,8 @@ record ReadSoFar(
         (int) note[2],
         (int) note[3],
         note[4],
-        note[5] != 0,
+        note[5] > 0,
+        Math.max(0, -note[5]),
         FileTraits.of(note, 6));
   }
 
@@ -56,17 +59,24 @@ record ReadSoFar(
   Cursor cursor() {
     var note = new StringBuilder();
     note.append(from).append(' ').append(crc32c).append(' ').append(tailBytes).append(' ');
-    note.append(tailCrc32c).append(' ').append(version).append(all ? " 1" : " 0");
+    note.append(tailCrc32c).append(' ').append(version).append(' ').append(all ? 1 : -taken);
     traits.appendTo(note);
     return new Cursor(offset, note.toString());
   }
 
   ReadSoFar with(long newVersion, boolean newAll) {
-    return new ReadSoFar(offset, from, crc32c, tailBytes, tailCrc32c, newVersion, newAll, traits);
+    return new ReadSoFar(
+        offset, from, crc32c, tailBytes, tailCrc32c, newVersion, newAll, taken, traits);
   }
 
   ReadSoFar with(FileTraits newTraits) {
-    return new ReadSoFar(offset, from, crc32c, tailBytes, tailCrc32c, version, all, newTraits);
+    return new ReadSoFar(
+        offset, from, crc32c, tailBytes, tailCrc32c, version, all, taken, newTraits);
+  }
+
+  ReadSoFar havingTaken(long records) {
+    return new ReadSoFar(
+        offset, from, crc32c, tailBytes, tailCrc32c, version, false, records, traits);
   }
 
   /** Moves on over bytes that follow this place's tail in the array. */
@@ -80,6 +90,7 @@ record ReadSoFar(
         Checked.crc32c(array, start + length - tail, tail),
         version,
         false,
+        0,
         traits);
   }
 

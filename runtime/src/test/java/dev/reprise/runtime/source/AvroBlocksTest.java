@@ -1,0 +1,92 @@
+package dev.reprise.runtime.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.api.connect.Source;
+import dev.reprise.data.bytes.ByteReader;
+import dev.reprise.data.bytes.Bytes;
+import dev.reprise.data.record.MessageLines;
+import dev.reprise.data.record.SourceLines;
+import dev.reprise.runtime.connect.Connectors;
+import dev.reprise.store.manifest.Encoding;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.zip.GZIPOutputStream;
+import org.apache.avro.Schema;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A read keeps to its limit though a block has more, and the next may be another attempt's. */
+class AvroBlocksTest {
+  private static final Schema LONG = Schema.create(Schema.Type.LONG);
+  private static final Encoding AVRO = new Encoding.Avro(LONG.toString(), null);
+  private static final List<Long> ALL = LongStream.range(0, 90).boxed().toList();
+
+  @TempDir Path in;
+
+  private void write(String name) throws IOException {
+    OutputStream file = Files.newOutputStream(in.resolve(name));
+    try (var blocks = new DataFileWriter<Long>(new GenericDatumWriter<>(LONG))) {
+      blocks.create(LONG, name.endsWith(".gz") ? new GZIPOutputStream(file) : file);
+      for (long n : ALL) {
+        blocks.append(n);
+        if (n % 30 == 29) {
+          blocks.sync();
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.avro", "a.avro.gz"})
+  void inABoundedFile(String name) throws IOException {
+    write(name);
+    List<Long> read = new ArrayList<>();
+    Source.Cursor at = Source.Cursor.START;
+    for (Source.Status status = null; status != Source.Status.ENDED; ) {
+      try (var source = new Connectors("p", null).source("in", in.toString(), AVRO)) {
+        Source.Reader reader = source.open(source.plan().getFirst(), at);
+        for (int before = read.size();
+            read.size() - before < 10 && status != Source.Status.ENDED; ) {
+          int limit = read.size() < 50 ? 7 : Integer.MAX_VALUE;
+          var chunk = new Chunk();
+          status = reader.read(limit, chunk);
+          assertThat(SourceLines.split(chunk.lines())).hasSizeLessThanOrEqualTo(limit);
+          SourceLines.split(chunk.lines()).forEach(line -> read.add(number(line)));
+        }
+        at = reader.cursor();
+      }
+    }
+    assertThat(read).isEqualTo(ALL);
+  }
+
+  private static long number(Bytes line) {
+    Bytes value = new MessageLines.Reader().read(new ByteReader(line.toArray())).value();
+    return new ByteReader(value.toArray()).readZigzag();
+  }
+
+  @Test
+  void inAFollowedFile() throws IOException {
+    write("a.avro");
+    try (var run = new Followers(in + "?follow=true")) {
+      run.encoding = AVRO;
+      for (Source.Status status = null; status != Source.Status.CAUGHT_UP; ) {
+        Followers.Task task = run.start(1).tasks.getFirst();
+        task.look();
+        int before = run.committed.size();
+        status = task.read(task.partitions().iterator().next(), 7);
+        assertThat(run.commit().committed.size() - before).isLessThanOrEqualTo(7);
+      }
+      assertThat(run.committed).hasSameSizeAs(ALL).doesNotHaveDuplicates();
+    }
+  }
+}
