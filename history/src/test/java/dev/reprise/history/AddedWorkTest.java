@@ -3,6 +3,7 @@ package dev.reprise.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.formats.SetAside;
 import dev.reprise.replay.Answers;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Recording;
@@ -29,7 +30,10 @@ class AddedWorkTest {
 
   @BeforeAll
   static void record() throws Exception {
-    run = new Recording(dir, 1, Dues.class);
+    run =
+        new Recording(dir, 1)
+            .set(Map.of(SetAside.parameter("in"), "99 0 0.jsonl"))
+            .use(Dues.class, Map.of());
     // With one partition, each timer fires before the first payment that is later.
     Files.delete(dir.resolve("in/1.jsonl"));
     Files.delete(dir.resolve("in/2.jsonl"));
@@ -99,6 +103,11 @@ class AddedWorkTest {
         .hasSizeGreaterThan(10)
         .containsExactlyInAnyOrderElementsOf(
             LongStream.range(0, beats.size()).mapToObj(n -> first + n * 50).toList());
+  }
+
+  @Test
+  void itSaysThatARecordWhichWasSetAsideByHandStaysAside() throws Exception {
+    assertThat(attempt("none").toString()).contains("1 record of in", "stays aside");
   }
 
   @Test

@@ -16,9 +16,12 @@ public class Dues extends Bank {
   @Override
   public void define(Pipeline pipeline) {
     String fix = pipeline.parameter("fix", "");
-    var payments = pipeline.read("in", Payment.class).eventTime(Payment::ts, Duration.ZERO);
+    var payments =
+        pipeline
+            .read("in", Payment.class)
+            .deadLettersTo("large")
+            .eventTime(Payment::ts, Duration.ZERO);
     payments.map(Long.class, Payment::id).writeTo("posted");
-    payments.map(Long.class, Payment::id).writeTo("large");
     var due = StateField.timers("due", String.class);
     payments
         .keyBy(Payment::account)

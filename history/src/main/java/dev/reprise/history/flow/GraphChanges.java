@@ -3,12 +3,15 @@ package dev.reprise.history.flow;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.upgrade.StateUpgrade;
+import dev.reprise.formats.SetAside;
 import dev.reprise.replay.bundle.Plurals;
 import dev.reprise.replay.describe.OutputFormats;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** What the plans of a run's attempts say, beside production's. */
@@ -19,6 +22,7 @@ final class GraphChanges {
   private final Set<String> unrecorded = new TreeSet<>();
   private final Set<String> unordered = new TreeSet<>();
   private final Set<String> gone = new TreeSet<>();
+  private final Map<String, Long> setAside = new TreeMap<>();
   private boolean looksUp;
 
   /** The last epochs in which other code met a log of release 0.2.0, and one of release 0.3.0. */
@@ -41,6 +45,17 @@ final class GraphChanges {
         unordered.add(operator.name());
       } else if (!sameState(recorded, operator)) {
         retyped.add(operator.name());
+      }
+    }
+  }
+
+  /** Other code runs with these parameters, which name the records that were set aside by hand. */
+  void noteSetAside(Plan plan, Map<String, String> parameters) {
+    for (Plan.Operator operator : plan.operators()) {
+      long records =
+          parameters.getOrDefault(SetAside.parameter(operator.name()), "").lines().count();
+      if (records > 0) {
+        setAside.merge(operator.name(), records, Math::max);
       }
     }
   }
@@ -96,6 +111,10 @@ final class GraphChanges {
         notes.add(
             "Where production had no %s, it started empty and took records in the order of their senders' clocks."
                 .formatted(it)));
+    setAside.forEach((input, records) ->
+        notes.add(
+            "What `reprise dead-letter` set aside, %s of %s, stays aside even if this code could read it."
+                .formatted(Plurals.of(records, "record"), input)));
     if (byOldRules > 0) {
       notes.add(
           "Up to epoch %s the code ran by the rules of release 0.2.0, as production did. This release may give other results."

@@ -191,6 +191,9 @@ public final class PipelineRun implements Closeable {
         new Wiring(capture.version(), isOtherCode ? dataflow : null, capture.epoch().operators());
     wiring = wires;
     graphs.note(wires, dataflow);
+    if (isOtherCode) {
+      graphs.noteSetAside(wires.is, parameters);
+    }
     Snapshots from = own == null ? new Snapshots(capture.startingPlan(), capture.starting()) : own;
     Snapshots usable = from.withState();
     // An upgrade that production made stands, whatever this release would say of it.
