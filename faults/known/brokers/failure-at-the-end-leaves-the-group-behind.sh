@@ -9,8 +9,8 @@ import dev.reprise.api.*;
 public final class Slow implements PipelineDefinition {
   public record Sale(long id) {}
   public void define(Pipeline p) {
-    p.read("in", Sale.class).untimed().keyBy(Sale::id).process("pass", Long.class, Sale.class, (it, state, out) -> {
-      if (it.id() == 100) { System.err.println("the last sale"); java.util.concurrent.locks.LockSupport.parkNanos(4_000_000_000L); }
+    p.read("in", Sale.class).untimed().keyBy(Long.class, Sale::id).process("pass", Long.class, Sale.class, (it, state, out) -> {
+      if (it.id() == 100) { System.err.println("the last sale"); try { Thread.sleep(4000); } catch (InterruptedException e) { throw new IllegalStateException(e); } }
       out.emit(it);
     }).writeTo("out");
   }
