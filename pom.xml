@@ -20,6 +20,7 @@
     <module>fixtures</module>
     <module>store</module>
     <module>types</module>
+    <module>host</module>
     <module>data</module>
     <module>formats</module>
     <module>state</module>

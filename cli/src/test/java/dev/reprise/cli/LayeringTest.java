@@ -26,9 +26,9 @@ class LayeringTest {
           "api", "store", "types", "data", "formats", "state", "capture", "engine", "runtime",
           "replay", "history", "junit", "s3", "kafka", "cluster", "console", "cli");
 
-  /** Two more modules hold the lower packages of the engine and of replay. */
+  /** Three more modules hold the lower packages of data, the engine and replay. */
   static final List<String> FOLDERS =
-      Stream.concat(MODULES.stream(), Stream.of("effects", "bundle")).toList();
+      Stream.concat(MODULES.stream(), Stream.of("host", "effects", "bundle")).toList();
 
   private static final JavaClasses PRODUCT =
       new ClassFileImporter()

@@ -1,0 +1,11 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.reprise</groupId>
+    <artifactId>reprise-parent</artifactId>
+    <version>0.3.0</version>
+  </parent>
+  <artifactId>reprise-host</artifactId>
+  <description>What every layer needs of its process: threads, buffers, secrets and safe words for a failure.</description>
+</project>
