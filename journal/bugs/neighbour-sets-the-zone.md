@@ -24,3 +24,17 @@ replay by their headers (`Rule.OWN_DEFAULTS`).
 **What remains.** The JDK's own code finds the node's settings, as the manual lists. A setter that is called by reflection still changes the node.
 
 **Cost.** `getInstance` of the JDK's algorithms goes through a method handle. Not measured.
+
+## What a tester of the fix found
+
+The tester is a model. All but the first were caused by the fix. `OwnSettingsTest` has a case for each that is mended, and each was run with the mend taken out.
+
+| Script | Cause | Fix | The test's failure |
+|---|---|---|---|
+| `setter-in-a-subclass-reaches-neighbours` | A plain `setDefault` inside a subclass names that subclass, so no redirect matched. | `InheritedCalls` names the JDK's class first. | `expected: false but was: true` |
+| `own-zone-and-locale-hold-only-in-part` | More of the JDK's classes read the defaults by themselves. | `ofLocalizedDate`, `Scanner`, `Formatter`, `Calendar.Builder` and some others are redirected. | `but was: ["3/1/27", "Etc/UTC", 0, "October", 1.5, "1.5"]` |
+| `own-settings-miss-the-jdks-lookups` | SASL, JAAS and `requestPasswordAuthentication` looked in the JVM. | `OwnLogins` gives them the pipeline's own. | `Expecting actual: "null"` |
+| `old-capture-with-a-refused-setter-cannot-replay` | The refusal also threw in replays of 0.3.0. | Away from a node, the call is left out with a warning. | `expected: "done"` |
+
+`zone-set-by-a-helper-class-diverges` is open. A zone that only a lookup's client sets is never set in a replay, which then reports a divergence. Putting the zone in the log would mend that, but `repair` would then write
+wrong corrections for a fix that removes the setter. We did not find the time to record it for production's own code alone.

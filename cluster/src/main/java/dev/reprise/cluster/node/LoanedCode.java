@@ -22,7 +22,7 @@ final class LoanedCode implements Closeable {
     this.jar = jar;
     this.file = jars.take(jar);
     try {
-      this.code = PipelineCode.load(file);
+      this.code = PipelineCode.onNode(file);
     } catch (Throwable e) {
       jars.giveBack(jar, file);
       throw e;

@@ -2,8 +2,12 @@ package dev.reprise.engine.code;
 
 import static dev.reprise.engine.code.MethodBodies.callAsCaller;
 import static dev.reprise.engine.code.Redirects.AS_IS;
+import static dev.reprise.engine.code.Redirects.FORMAT_LOCALE;
+import static dev.reprise.engine.code.Redirects.LOCALE;
 import static dev.reprise.engine.code.Redirects.STRING;
+import static dev.reprise.engine.code.Redirects.adding;
 import static dev.reprise.engine.code.Redirects.own;
+import static dev.reprise.engine.code.Redirects.then;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_void;
@@ -11,13 +15,17 @@ import static java.lang.constant.ConstantDescs.CD_void;
 import dev.reprise.engine.code.Redirects.Redirect;
 import dev.reprise.engine.effects.Isolated;
 import dev.reprise.engine.effects.OwnBeans;
+import dev.reprise.engine.effects.OwnDefaults;
+import dev.reprise.engine.effects.OwnLogins;
 import dev.reprise.engine.effects.OwnNetwork;
 import dev.reprise.engine.effects.OwnProviders;
 import dev.reprise.engine.effects.OwnSettings;
 import dev.reprise.engine.effects.OwnSettings.Setting;
+import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The calls into the JDK that are redirected only to keep a pipeline from its neighbours. Alone in
@@ -25,12 +33,16 @@ import java.util.List;
  */
 final class Isolations {
   private static final String PROVIDER = "Ljava/security/Provider;";
+  private static final String SUBJECT = "Ljavax/security/auth/Subject;";
+  private static final String HANDLER = "Ljavax/security/auth/callback/CallbackHandler;";
   private static final String HTTPS = "javax/net/ssl/HttpsURLConnection";
 
   static final RedirectTable ALL = new RedirectTable();
 
   static {
+    defaults();
     settings();
+    logins();
     network();
     providers();
     Stoppables.addTo(ALL);
@@ -40,10 +52,63 @@ final class Isolations {
 
   private Isolations() {}
 
-  private static void settings() {
-    for (String fields : List.of("III", "IIIII", "IIIIII")) {
-      ALL.add("util/GregorianCalendar", "<init>", fields, Redirects.then(AS_IS, "inOwnZone"));
+  /** These find the node's zone and locale by themselves, but not the pipeline's own. */
+  private static void defaults() {
+    for (String fields : List.of("III", "IIIII", "IIIIII", LOCALE)) {
+      ALL.add("util/GregorianCalendar", "<init>", fields, then(AS_IS, "inOwnZone"));
     }
+    Redirect withOwn = then(AS_IS, ClassDesc.of(OwnDefaults.class.getName()), "withOwn");
+    ALL.add("util/Scanner util/Calendar$Builder", "<init>", "*", withOwn);
+    ALL.add(
+        "time/format/DateTimeFormatter",
+        "ofLocalizedDate ofLocalizedTime ofLocalizedDateTime ofLocalizedPattern",
+        "*",
+        withOwn);
+    ALL.add("text/DateFormatSymbols", "<init> getInstance", "", FORMAT_LOCALE);
+    ALL.add("text/DateFormat", "getDateTimeInstance", "II", then(FORMAT_LOCALE, "zoned"));
+    ALL.add("util/Formatter", "<init>", "", FORMAT_LOCALE);
+    ALL.add("util/Formatter", "<init>", "Ljava/lang/Appendable;", FORMAT_LOCALE);
+    ALL.add("util/ResourceBundle", "getBundle", STRING, adding("locale", "()" + LOCALE));
+  }
+
+  private static void logins() {
+    Redirect own = own(OwnLogins.class);
+    ALL.add("javax/security/sasl/Sasl", "createSaslClient", "*", own);
+    String asked = "Ljava/net/InetAddress;I" + STRING.repeat(3);
+    String where = "Ljava/net/URL;Ljava/net/Authenticator$RequestorType;";
+    for (String parameters : List.of(asked, STRING + asked, STRING + asked + where)) {
+      ALL.add("net/Authenticator", "requestPasswordAuthentication", parameters, own);
+    }
+    loginContext("", code -> code.aconst_null().aconst_null());
+    loginContext(SUBJECT, CodeBuilder::aconst_null);
+    loginContext(HANDLER, code -> code.aconst_null().swap());
+    loginContext(SUBJECT + HANDLER, _ -> {});
+  }
+
+  /**
+   * Calls the constructor that takes a subject, a handler and a configuration, any of them null.
+   */
+  private static void loginContext(String given, Consumer<CodeBuilder> addMissing) {
+    String configuration = "Ljavax/security/auth/login/Configuration;";
+    ALL.add(
+        "javax/security/auth/login/LoginContext",
+        "<init>",
+        STRING + given,
+        (call, code) -> {
+          addMissing.accept(code);
+          callAsCaller(
+              code,
+              OwnLogins.class,
+              "configuration",
+              MethodTypeDesc.ofDescriptor("()" + configuration));
+          code.invokespecial(
+              call.method().owner().asSymbol(),
+              "<init>",
+              MethodTypeDesc.ofDescriptor("(" + STRING + SUBJECT + HANDLER + configuration + ")V"));
+        });
+  }
+
+  private static void settings() {
     ALL.add("lang/System", "setProperties", "Ljava/util/Properties;", own(Isolated.class));
     setting(Setting.IN, "lang/System", "setIn", "in");
     setting(Setting.OUT, "lang/System", "setOut", "out");
@@ -158,11 +223,12 @@ final class Isolations {
         setters,
         "*",
         (call, code) ->
-            code.ldc(call.method().owner().asSymbol().displayName() + "." + call.method().name())
-                .invokestatic(
-                    ClassDesc.of(OwnSettings.class.getName()),
-                    "refuse",
-                    MethodTypeDesc.of(CD_void, CD_Object, CD_String)));
+            callAsCaller(
+                code.ldc(
+                    call.method().owner().asSymbol().displayName() + "." + call.method().name()),
+                OwnSettings.class,
+                "refuse",
+                MethodTypeDesc.of(CD_void, CD_Object, CD_String)));
   }
 
   private static ClassDesc erased(ClassDesc type) {

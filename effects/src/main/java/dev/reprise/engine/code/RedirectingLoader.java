@@ -115,8 +115,9 @@ public class RedirectingLoader extends URLClassLoader implements Compartment.Own
 
   private byte[] rewrite(String name, byte[] bytes) {
     try {
+      byte[] named = InheritedCalls.resolve(bytes, this);
       // Confinement judges the calls as they were written, before any is redirected.
-      byte[] redirected = Rewriter.rewrite(confined ? Confinement.addTo(bytes) : bytes);
+      byte[] redirected = Rewriter.rewrite(confined ? Confinement.addTo(named) : named);
       return MethodBodies.mendStackMaps(Initializers.enclose(Polls.addTo(redirected)), this);
     } catch (IllegalArgumentException e) {
       throw new LinkageError("can't read the class " + name + ": " + e.getMessage(), e);

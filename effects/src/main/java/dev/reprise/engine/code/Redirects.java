@@ -43,7 +43,7 @@ public final class Redirects {
 
   private static final ClassDesc REDIRECTED = ClassDesc.of(Redirected.class.getName());
   static final String STRING = "Ljava/lang/String;";
-  private static final String LOCALE = "Ljava/util/Locale;";
+  static final String LOCALE = "Ljava/util/Locale;";
   private static final String ZONE = "Ljava/time/ZoneId;";
   private static final String TIME_ZONE = "Ljava/util/TimeZone;";
   private static final String CLOCK = "Ljava/time/Clock;";
@@ -57,7 +57,7 @@ public final class Redirects {
           code.invoke(call.opcode, call.method);
         }
       };
-  private static final Redirect FORMAT_LOCALE = adding("formatLocale", "()" + LOCALE);
+  static final Redirect FORMAT_LOCALE = adding("formatLocale", "()" + LOCALE);
 
   private static final RedirectTable ALL = new RedirectTable();
 
@@ -214,7 +214,7 @@ public final class Redirects {
   }
 
   /** Calls the overload whose last argument is what a helper makes of the last ones, if any. */
-  private static Redirect adding(String helper, String descriptor) {
+  static Redirect adding(String helper, String descriptor) {
     return (call, code) -> {
       var makes = MethodTypeDesc.ofDescriptor(descriptor);
       int kept = call.type.parameterCount() - makes.parameterCount();
@@ -233,12 +233,16 @@ public final class Redirects {
 
   /** Passes what the call made through a helper. */
   static Redirect then(Redirect first, String helper) {
+    return then(first, REDIRECTED, helper);
+  }
+
+  static Redirect then(Redirect first, ClassDesc target, String helper) {
     return (call, code) -> {
       first.emit(call, code);
       if (call.leavesResult) {
         ClassDesc made =
             call.constructs() ? call.method.owner().asSymbol() : call.type.returnType();
-        code.invokestatic(REDIRECTED, helper, MethodTypeDesc.of(made, made));
+        code.invokestatic(target, helper, MethodTypeDesc.of(made, made));
       }
     };
   }

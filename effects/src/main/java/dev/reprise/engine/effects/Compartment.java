@@ -45,6 +45,9 @@ public final class Compartment implements Closeable {
   private static final StackWalker STACK =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
+  /** Whether it is on a node. */
+  public volatile boolean hasNeighbours;
+
   public final OwnThreads threads = new OwnThreads();
   final OwnDefaults defaults = new OwnDefaults();
   final OwnSettings settings = new OwnSettings();

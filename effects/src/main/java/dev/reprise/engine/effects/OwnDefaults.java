@@ -1,8 +1,11 @@
 package dev.reprise.engine.effects;
 
 import java.lang.invoke.MethodHandles.Lookup;
+import java.time.format.DateTimeFormatter;
+import java.util.Calendar;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Scanner;
 import java.util.TimeZone;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +59,26 @@ public final class OwnDefaults {
     if (!locale.equals(Locale.getDefault(category))) {
       Compartment.of(caller).warnOfHidden("default locale");
     }
+  }
+
+  public static DateTimeFormatter withOwn(DateTimeFormatter formatter) {
+    Locale own = ofCaller(Outside.current()).format;
+    return own == null ? formatter : formatter.withLocale(own);
+  }
+
+  public static Scanner withOwn(Scanner scanner) {
+    Locale own = ofCaller(Outside.current()).format;
+    return own == null ? scanner : scanner.useLocale(own);
+  }
+
+  public static Calendar.Builder withOwn(Calendar.Builder builder) {
+    OwnDefaults own = ofCaller(Outside.current());
+    TimeZone zone = own.zone;
+    Locale locale = own.format;
+    if (zone != null) {
+      builder.setTimeZone((TimeZone) zone.clone());
+    }
+    return locale == null ? builder : builder.setLocale(locale);
   }
 
   private static OwnDefaults toChange(Lookup caller) {

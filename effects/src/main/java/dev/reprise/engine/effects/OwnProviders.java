@@ -45,6 +45,10 @@ public final class OwnProviders {
 
   OwnProviders() {}
 
+  static boolean areChanged(Lookup caller) {
+    return Compartment.of(caller).providers.changed != null;
+  }
+
   public static Provider[] getProviders(Lookup caller) {
     List<Provider> own = Compartment.of(caller).providers.changed;
     return own == null ? Security.getProviders() : own.toArray(Provider[]::new);
@@ -64,10 +68,15 @@ public final class OwnProviders {
   public static int insertProviderAt(Provider provider, int position, Lookup caller) {
     OwnProviders own = Compartment.of(caller).providers;
     synchronized (own) {
-      if (getProvider(provider.getName(), caller) != null) {
+      List<Provider> all = new ArrayList<>(List.of(getProviders(caller)));
+      // The node's own libraries install providers too, which take their classes and not these.
+      all.removeIf(it ->
+          it.getName().equals(provider.getName())
+              && OwnProviders.class.getClassLoader().equals(it.getClass().getClassLoader()));
+      if (all.stream().anyMatch(it -> it.getName().equals(provider.getName()))) {
         return -1;
       }
-      List<Provider> all = new ArrayList<>(List.of(getProviders(caller)));
+      Compartment.of(caller).warnOfHidden("security provider " + provider.getName());
       int index = position < 1 || position > all.size() ? all.size() : position - 1;
       all.add(index, provider);
       own.changed = all;

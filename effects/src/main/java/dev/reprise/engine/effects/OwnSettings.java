@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.logging.Handler;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** What a pipeline has given the JDK's static setters, which its calls of their getters return. */
 public final class OwnSettings {
@@ -78,12 +79,23 @@ public final class OwnSettings {
     return (Boolean) Objects.requireNonNull(kept(Boolean.valueOf(jvms), setting, caller));
   }
 
-  /** For a setting that only the JDK reads. Libraries expect this exception of such a setter. */
-  public static void refuse(@Nullable Object value, String setter) {
-    if (value != null) {
+  /**
+   * For a setting that only the JDK reads. Libraries expect this exception of such a setter. Code
+   * of an earlier release had its way, so away from a node the call is merely left out, unless it
+   * comes in an event that was refused it.
+   */
+  public static void refuse(@Nullable Object value, String setter, Lookup caller) {
+    if (value == null) {
+      return;
+    }
+    Compartment compartment = Compartment.of(caller);
+    Outside outside = Outside.current();
+    if (compartment.hasNeighbours || (outside != null && outside.allowsOwnDefaults())) {
       throw new SecurityException(
           setter + " is not allowed, since other pipelines share this process");
     }
+    LoggerFactory.getLogger(OwnSettings.class)
+        .warn("The pipeline calls {}, which has no effect here and which a node refuses", setter);
   }
 
   /** Stands in for {@link Security#setProperty}. */

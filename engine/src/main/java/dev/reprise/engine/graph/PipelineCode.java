@@ -33,6 +33,13 @@ public final class PipelineCode implements Supplier<PipelineDefinition>, AutoClo
     return load(jar, false);
   }
 
+  /** Loads code into a process that it shares with other pipelines. */
+  public static PipelineCode onNode(Path jar) throws IOException {
+    PipelineCode code = load(jar);
+    code.loader.compartment().hasNeighbours = true;
+    return code;
+  }
+
   /** Loads code that can change nothing outside this process; see {@link #refused}. */
   public static PipelineCode confined(Path jar) throws IOException {
     return load(jar, true);
@@ -75,6 +82,12 @@ public final class PipelineCode implements Supplier<PipelineDefinition>, AutoClo
       return definition.get();
     } catch (ServiceConfigurationError e) {
       Throwable thrown = Objects.requireNonNullElse(e.getCause(), e);
+      if (thrown instanceof ExceptionInInitializerError && thrown.getCause() != null) {
+        throw new IllegalArgumentException(
+            "the pipeline's constructor threw %s, because of %s"
+                .formatted(thrown, thrown.getCause()),
+            e);
+      }
       throw new IllegalArgumentException("the pipeline's constructor threw " + thrown, e);
     }
   }

@@ -54,7 +54,7 @@ class OwnSettingsTest {
   void load(@TempDir Path dir) throws Exception {
     before = jvms();
     Path jar = HabitsJar.pack(dir, SettingHabits.class, Map.of());
-    ownCode = PipelineCode.load(jar);
+    ownCode = PipelineCode.onNode(jar);
     neighboursCode = PipelineCode.load(jar);
     own = ownCode.get();
     neighbour = neighboursCode.get();
@@ -211,6 +211,34 @@ class OwnSettingsTest {
         .isInstanceOf(SecurityException.class)
         .asString()
         .contains("URL.setURLStreamHandlerFactory", "other pipelines");
+  }
+
+  @Test
+  void awayFromANodeItIsLeftOutSoThatOldCapturesReplay() {
+    assertThat(call(neighbour, "setFactory", "")).isEqualTo("done");
+  }
+
+  @Test
+  void aSubclassThatInstallsItselfSetsOnlyItsPipelinesLogin() {
+    call(own, "installLogin", "");
+    assertThat(call(neighbour, "login", "")).isEqualTo(false);
+    assertThat(call(own, "login", "")).isEqualTo(true);
+  }
+
+  @Test
+  void theJdksLoginsFindWhatThePipelineInstalled() {
+    call(own, "addProvider", "one");
+    assertThat(call(own, "sasl", "")).asString().contains("the house was asked");
+    assertThat(call(neighbour, "sasl", "")).isEqualTo("null");
+    assertThat(call(own, "jaas", "")).asString().contains("the house was asked");
+  }
+
+  @Test
+  void moreOfTheJdksReadersFindItsZoneAndLocale() {
+    call(own, "setZone", "Asia/Tokyo");
+    call(own, "setLocale", "de-DE");
+    assertThat(call(own, "readers", ""))
+        .isEqualTo(List.of("01.03.27", "Asia/Tokyo", 9, "Oktober", 1500.0, "1,5"));
   }
 
   @Test

@@ -23,10 +23,18 @@ import java.security.MessageDigestSpi;
 import java.security.Provider;
 import java.security.Security;
 import java.sql.DriverManager;
+import java.text.DateFormatSymbols;
+import java.time.LocalDate;
 import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.time.format.FormatStyle;
+import java.util.Calendar;
+import java.util.Formatter;
 import java.util.GregorianCalendar;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Scanner;
 import java.util.TimeZone;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -34,6 +42,13 @@ import java.util.logging.Logger;
 import java.util.logging.StreamHandler;
 import javax.management.ObjectName;
 import javax.net.ssl.SSLContext;
+import javax.security.auth.callback.CallbackHandler;
+import javax.security.auth.login.AppConfigurationEntry;
+import javax.security.auth.login.Configuration;
+import javax.security.auth.login.LoginContext;
+import javax.security.sasl.Sasl;
+import javax.security.sasl.SaslClient;
+import javax.security.sasl.SaslClientFactory;
 
 /** Changes what the JDK keeps once for a process, as libraries do, and reads it back. */
 public final class SettingHabits implements PipelineDefinition, BiFunction<String, String, Object> {
@@ -61,7 +76,44 @@ public final class SettingHabits implements PipelineDefinition, BiFunction<Strin
     House() {
       super("House", "1", "A library's algorithms");
       put("MessageDigest.HOUSE", Digest.class.getName());
+      put("SaslClientFactory.HOUSE", Mechanism.class.getName());
       put("MessageDigest.MD5", Digest.class.getName());
+    }
+  }
+
+  public static final class Mechanism implements SaslClientFactory {
+    @Override
+    public SaslClient createSaslClient(
+        String[] names,
+        String user,
+        String protocol,
+        String server,
+        Map<String, ?> properties,
+        CallbackHandler handler) {
+      throw new IllegalStateException("the house was asked");
+    }
+
+    @Override
+    public String[] getMechanismNames(Map<String, ?> properties) {
+      return new String[] {"HOUSE"};
+    }
+  }
+
+  private static final class Login extends Authenticator {
+    static void install() {
+      setDefault(new Login());
+    }
+
+    @Override
+    protected PasswordAuthentication getPasswordAuthentication() {
+      return new PasswordAuthentication("owner", new char[0]);
+    }
+  }
+
+  private static final class Jaas extends Configuration {
+    @Override
+    public AppConfigurationEntry[] getAppConfigurationEntry(String name) {
+      throw new IllegalStateException("the house was asked");
     }
   }
 
@@ -115,6 +167,7 @@ public final class SettingHabits implements PipelineDefinition, BiFunction<Strin
         DriverManager.setLoginTimeout(7);
         Security.setProperty("keystore.type", "jks");
       }
+      case "installLogin" -> Login.install();
       case "addHandler" -> Logger.getLogger("").addHandler(new StreamHandler() {});
       case "setFactory" -> URL.setURLStreamHandlerFactory(_ -> null);
       default -> {
@@ -134,6 +187,22 @@ public final class SettingHabits implements PipelineDefinition, BiFunction<Strin
                   String.format("%.1f", 1.5))
               .toString();
       case "defaultsOnAPool" -> CompletableFuture.supplyAsync(() -> apply("defaults", with)).get();
+      case "login" -> Authenticator.requestPasswordAuthentication(null, 0, "http", "", "") != null;
+      case "sasl" ->
+          String.valueOf(
+              Sasl.createSaslClient(new String[] {"HOUSE"}, null, "", "", Map.of(), null));
+      case "jaas" -> {
+        Configuration.setConfiguration(new Jaas());
+        yield new LoginContext("house", _ -> {});
+      }
+      case "readers" ->
+          List.of(
+              DateTimeFormatter.ofLocalizedDate(FormatStyle.SHORT).format(LocalDate.of(2027, 3, 1)),
+              new GregorianCalendar(Locale.GERMANY).getTimeZone().getID(),
+              new Calendar.Builder().setInstant(0).build().get(Calendar.HOUR_OF_DAY),
+              new DateFormatSymbols().getMonths()[9],
+              new Scanner("1.500").nextDouble(),
+              new Formatter().format("%.1f", 1.5).toString());
       case "property" -> String.valueOf(System.getProperty(with));
       case "url" -> {
         try (InputStream in = URI.create(with).toURL().openStream()) {
