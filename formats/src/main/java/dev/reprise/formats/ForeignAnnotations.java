@@ -56,7 +56,10 @@ public final class ForeignAnnotations {
   private final boolean output;
   private final String where;
 
-  private ForeignAnnotations(boolean output, String name) {
+  private final boolean onlyHiding;
+
+  private ForeignAnnotations(boolean output, String name, boolean onlyHiding) {
+    this.onlyHiding = onlyHiding;
     this.output = output;
     this.where = (output ? "the output " : "the input ") + name;
   }
@@ -67,13 +70,27 @@ public final class ForeignAnnotations {
 
   /** Throws {@link IllegalArgumentException}, naming the annotation and what it is on. */
   public static void refuse(Format<?> format, Class<?> type, boolean output, String name) {
+    new ForeignAnnotations(output, name, false).visit(format, type);
+  }
+
+  /** What {@link #refuse} would say of an annotation that hides a part of an output, or null. */
+  public static @Nullable String hiddenIn(Format<?> format, Class<?> type, String name) {
+    try {
+      new ForeignAnnotations(true, name, true).visit(format, type);
+      return null;
+    } catch (IllegalArgumentException refusal) {
+      return refusal.getMessage();
+    }
+  }
+
+  private void visit(Format<?> format, Class<?> type) {
     switch (format) {
-      case Format.Messages<?, ?> it -> refuse(it.value(), it.valueType(), output, name);
-      case Format.Enveloped<?> it -> refuse(it.value(), type, output, name);
+      case Format.Messages<?, ?> it -> visit(it.value(), it.valueType());
+      case Format.Enveloped<?> it -> visit(it.value(), type);
       case Format.Text _, Format.Protobuf _, Format.RegistryProtobuf _, Format.Custom<?> _ -> {}
       default ->
-          new ForeignAnnotations(output, name)
-              .visit(type, format instanceof Format.Json || format instanceof Format.Csv);
+          visit(
+              type, !onlyHiding && (format instanceof Format.Json || format instanceof Format.Csv));
     }
   }
 
@@ -241,7 +258,7 @@ public final class ForeignAnnotations {
     if (output && hides(annotation)) {
       throw refusal(name, place, "would publish it all the same. Map to a record without it");
     }
-    if (member == null || member.hasJsonName()) {
+    if (onlyHiding || member == null || member.hasJsonName()) {
       return;
     }
     if (output

@@ -22,6 +22,7 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.format.Decoder;
 import dev.reprise.data.json.JsonLines;
+import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.formats.Formats;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -398,5 +399,18 @@ class ForeignFieldsTest {
           .hasSize(2)
           .allMatch(it -> it.error().contains("leaves out"));
     }
+  }
+
+  private static <T> @Nullable String leakOf(Class<T> type) {
+    return Dataflow.of(pipeline -> pipeline.read("in", type).untimed().writeTo("out"), Map.of())
+        .leak();
+  }
+
+  @Test
+  void codeThatAnEarlierReleaseAcceptedSaysWhatItFailsToHide() {
+    record Hired(@JsonProperty("n") long locker, @JsonIgnore String combination) {}
+    record Named(@JsonProperty("n") long locker) {}
+    assertThat(leakOf(Hired.class)).contains("Hired.combination has @JsonIgnore", "output out");
+    assertThat(leakOf(Named.class)).isNull();
   }
 }

@@ -48,7 +48,7 @@ import org.junit.jupiter.api.Test;
 class GeneratedTypesTest {
   private static final Trip.Leg LEG =
       Trip.Leg.newBuilder().setStop("é".repeat(200)).setNext(Trip.Leg.getDefaultInstance()).build();
-  private static final Trip FULL =
+  static final Trip FULL =
       Trip.newBuilder()
           .setCardId("c1")
           .setA(-1)

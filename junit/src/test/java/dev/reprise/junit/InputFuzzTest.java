@@ -3,25 +3,35 @@ package dev.reprise.junit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.ZstdOutputStream;
 import dev.reprise.api.DeadLetter;
 import dev.reprise.api.Format;
 import dev.reprise.api.Message;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.Codecs;
 import dev.reprise.fixtures.Fuzz;
+import dev.reprise.formats.InputCompression;
 import dev.reprise.junit.FormatsTest.All;
 import dev.reprise.junit.FormatsTest.Order;
 import dev.reprise.junit.FormatsTest.Row;
+import dev.reprise.junit.generated.Trip;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.zip.GZIPOutputStream;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** However input is damaged, each record is read or set aside, and the pipeline goes on. */
@@ -75,13 +85,60 @@ class InputFuzzTest {
 
   @Test
   void messages() {
-    damageMessages(Format.json(), ALL.getBytes(UTF_8));
+    damageMessages(All.class, Format.json(), ALL.getBytes(UTF_8));
     try (var test = FormatsTest.copying(All.class, Format.json(), Format.json())) {
       All sound = test.sendLines("in", ALL).output("out", All.class).getFirst();
       var avro = new ByteWriter();
       Codecs.of(All.class).write(sound, avro);
-      damageMessages(Format.avro(), avro.toArray());
+      damageMessages(All.class, Format.avro(), avro.toArray());
     }
+  }
+
+  @Test
+  void protobuf() throws IOException {
+    var file = new ByteArrayOutputStream();
+    for (int i = 0; i < 3; i++) {
+      GeneratedTypesTest.FULL.writeDelimitedTo(file);
+    }
+    Fuzz.run(
+        100,
+        fuzz -> {
+          try (var test =
+              FormatsTest.copying(Trip.class, Format.protobuf(), Format.json()).parallelism(1)) {
+            test.sendFile("in", fuzz.damage(file.toByteArray())).run();
+            assertThat(test.lines("out")).hasSizeLessThanOrEqualTo(3);
+          } catch (UncheckedIOException stop) {
+            // No later record can be found after a length that is no length.
+            assertThat(stop).hasMessageContaining("follow their length");
+          }
+        });
+    damageMessages(Trip.class, Format.protobuf(), GeneratedTypesTest.FULL.toByteArray());
+  }
+
+  /** A source takes only an IOException for damage, and trusts a file that expands to its end. */
+  @ParameterizedTest
+  @EnumSource(InputCompression.class)
+  void compressedFiles(InputCompression compression) throws IOException {
+    byte[] text = (ALL + "\n" + ROW + "\n").repeat(20).getBytes(UTF_8);
+    var file = new ByteArrayOutputStream();
+    try (OutputStream out =
+        switch (compression) {
+          case GZIP -> new GZIPOutputStream(file);
+          case ZSTD -> new ZstdOutputStream(file).setChecksum(true);
+          case BZIP2 -> new BZip2CompressorOutputStream(file, 1);
+        }) {
+      out.write(text);
+    }
+    Fuzz.run(
+        300,
+        fuzz -> {
+          byte[] damaged = fuzz.damage(file.toByteArray());
+          try (InputStream in = compression.expand(new ByteArrayInputStream(damaged))) {
+            assertThat(in.readAllBytes()).isEqualTo(text);
+          } catch (IOException refusal) {
+            assertThat(damaged).isNotEqualTo(file.toByteArray());
+          }
+        });
   }
 
   private static <T> void damageFiles(Class<T> type, Format<? super T> format, byte[] sound) {
@@ -94,8 +151,8 @@ class InputFuzzTest {
     }
   }
 
-  private static void damageMessages(Format<Object> format, byte[] sound) {
-    try (var test = FormatsTest.copying(All.class, format, Format.json()).parallelism(1)) {
+  private static void damageMessages(Class<?> type, Format<Object> format, byte[] sound) {
+    try (var test = FormatsTest.copying(type, format, Format.json()).parallelism(1)) {
       assertThat(test.send("in", Message.of(sound)).lines("out")).hasSize(1);
       Fuzz.run(200, fuzz -> test.send("in", Message.of(fuzz.damage(sound))).run());
       assertThat(test.lines("dead")).isNotEmpty();

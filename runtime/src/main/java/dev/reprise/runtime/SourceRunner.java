@@ -75,6 +75,8 @@ final class SourceRunner extends TaskRunner {
   /** What a connector last said, since only the task's thread may call it. */
   private volatile @Nullable String held;
 
+  private volatile @Nullable String leak;
+
   private final SeenFiles seenFiles;
   private volatile boolean bounded;
 
@@ -146,6 +148,14 @@ final class SourceRunner extends TaskRunner {
     long watermark = bounded && intake.start().isEmpty() ? Long.MAX_VALUE : Long.MIN_VALUE;
     LogHeader start = header(watermark, watermark, intake.start());
     Plan plan = owner.assignment.plan();
+    // Status shows the first task's hold-up, so only the last says this, and hides none.
+    String last =
+        plan.operators().stream()
+            .map(Plan.Operator::name)
+            .filter(plan::isSource)
+            .toList()
+            .getLast();
+    leak = self.equals(plan.tasks(last).getLast()) ? dataflow.leak() : null;
     task = new SourceTask(dataflow, plan, start).refusingFutureTimes();
     task.askBeforeRefusing(this::committedWatermark);
     taskEffects.scoutWith(dataflow, start, null, (copy, _) -> new SourceTask(copy, plan, start));
@@ -350,7 +360,8 @@ final class SourceRunner extends TaskRunner {
 
   /** As {@link OperatorGauge#held}. Any thread may ask. */
   @Nullable String held() {
-    return source instanceof FolderSource folder ? folder.holdUp().orElse(null) : held;
+    String own = source instanceof FolderSource folder ? folder.holdUp().orElse(null) : held;
+    return own != null ? own : leak;
   }
 
   @Override

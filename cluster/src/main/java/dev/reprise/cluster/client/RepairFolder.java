@@ -21,6 +21,10 @@ record RepairFolder(Path path, Store files, RepairedState state) {
   /** Refuses the repair of any other pipeline. {@code files} stays the caller's to close. */
   static RepairFolder open(Path path, Store files, History history) throws IOException {
     RepairedState state = RepairedState.read(files);
+    String flaw = state.plan().flaw();
+    if (flaw != null) {
+      throw new Damaged(path + " is damaged: " + flaw);
+    }
     Submission submission = history.version().submission();
     if (!state.pipeline().equals(submission.name())
         || !Objects.equals(state.pipelineId(), submission.id())) {

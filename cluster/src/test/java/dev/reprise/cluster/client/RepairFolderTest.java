@@ -1,8 +1,12 @@
 package dev.reprise.cluster.client;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.fasterxml.jackson.databind.util.RawValue;
+import dev.reprise.fixtures.Fuzz;
+import dev.reprise.store.Json;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.StoredObject;
 import dev.reprise.store.manifest.Change;
@@ -13,6 +17,9 @@ import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.RepairedState;
 import dev.reprise.store.manifest.Submission;
 import dev.reprise.store.manifest.TaskSnapshot;
+import dev.reprise.store.manifest.VersionedJson;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +44,28 @@ class RepairFolderTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> repair.start(committedAt(200)))
         .withMessageContaining("restored from a backup");
+  }
+
+  @Test
+  void aDamagedFolderIsRefusedWithAReasonOrIsApplied() {
+    var state = new RepairedState("id", "p", null, 1, 1, 1, 100, JAR, Map.of(), PLAN, SNAPSHOTS);
+    History history = committedAt(100);
+    Fuzz.run(
+        500,
+        fuzz -> {
+          var files = new MemoryStore();
+          files.put(JAR.name(), ByteBuffer.allocate(0));
+          String json = new String(fuzz.damageJson(Json.bytes(state)), ISO_8859_1);
+          files.put("repair.json", ByteBuffer.wrap(VersionedJson.seal(new RawValue(json))));
+          try {
+            RepairFolder repair = RepairFolder.open(Path.of("mended"), files, history);
+            assertThat(repair.jar()).isEqualTo(Path.of("mended", JAR.name()));
+            var origin = repair.copy(repair.start(history), new MemoryStore(), "request");
+            assertThat(origin).isNotNull();
+          } catch (IOException | IllegalArgumentException refusal) {
+            assertThat(refusal).message().isNotBlank();
+          }
+        });
   }
 
   private static History committedAt(long millis) {

@@ -6,6 +6,7 @@ import dev.reprise.store.manifest.Plan;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What one call of a pipeline's {@code define} built: its stages, with their functions. */
 public final class Dataflow {
@@ -69,6 +70,18 @@ public final class Dataflow {
         checkTimed(stage.name(), sources(plan, stage.name()).distinct().toList());
       }
     }
+  }
+
+  /**
+   * For code that an earlier release accepted, which runs on: what it publishes that an annotation
+   * would hide, or null.
+   */
+  public @Nullable String leak() {
+    return stages.stream()
+        .flatMap(TypeChecks::hiddenIn)
+        .findFirst()
+        .map(it -> "it publishes what may be meant to stay hidden, until it is upgraded. " + it)
+        .orElse(null);
   }
 
   /** What an untimed record writes has the time 0, and would expire never or at once. */

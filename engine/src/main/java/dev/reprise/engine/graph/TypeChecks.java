@@ -32,6 +32,16 @@ final class TypeChecks {
     }
   }
 
+  /** What its outputs have that an annotation would hide. */
+  static Stream<String> hiddenIn(Stage stage) {
+    return FusedStep.leaves(stage.steps()).stream()
+        .flatMap(step ->
+            step instanceof FusedStep.ToSink<?> it
+                ? Stream.ofNullable(
+                    ForeignAnnotations.hiddenIn(it.format(), it.type(), stage.target(it.port())))
+                : Stream.empty());
+  }
+
   private static Stream<Class<?>> stateTypes(Logic.Keyed logic) {
     return switch (logic) {
       case Logic.Processed<?, ?, ?, ?> it ->

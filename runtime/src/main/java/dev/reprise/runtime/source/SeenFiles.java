@@ -2,6 +2,7 @@ package dev.reprise.runtime.source;
 
 import dev.reprise.api.connect.Source.Cursor;
 import dev.reprise.state.upload.Uploads;
+import dev.reprise.store.Damaged;
 import dev.reprise.store.Json;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.FileRead;
@@ -106,8 +107,14 @@ public final class SeenFiles {
       Note note;
       try {
         note = Json.parse(store.read(object.name()), Note.class);
+        note.sightings.forEach(it -> checkPossible(ReadSoFar.of(it.reached)));
       } catch (NoSuchFileException _) {
         continue; // A later commit covers it.
+      } catch (Damaged | IllegalArgumentException | IndexOutOfBoundsException e) {
+        throw new Damaged(
+            "%s is damaged. Deleting it lets %s go on, with no check that the files it names were read: %s"
+                .formatted(object.name(), input, e.getMessage()),
+            e);
       }
       // Until an input has been committed, an upgrade may give it another folder.
       if (note.input.equals(input) && (note.folder == null || note.folder.equals(folder))) {
@@ -115,6 +122,16 @@ public final class SeenFiles {
       }
     }
     return notes;
+  }
+
+  /** These numbers decide what is allocated and read. */
+  private static void checkPossible(ReadSoFar place) {
+    if (place.from() < 0
+        || place.from() > place.offset()
+        || place.tailBytes() < 0
+        || place.tailBytes() > ReadSoFar.MAX_TAIL_BYTES) {
+      throw new IllegalArgumentException("no file can have been read to " + place.cursor());
+    }
   }
 
   /** The file must still have what was read of it. */

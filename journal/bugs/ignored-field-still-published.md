@@ -1,0 +1,22 @@
+# A pipeline of 0.2.0 went on publishing an ignored field, unremarked
+
+Script: `known/ignored-field-still-published.sh`.
+
+**Found by** the project's own documents, which admitted it.
+
+**How it showed.** After the nodes were upgraded, a field marked `@JsonIgnore` was still published, and `status` said nothing.
+
+**Cause.** Only new code is checked for annotations.
+
+**Fix.** As an attempt starts, its last source task looks for annotations that would hide a part of an output. `status` names the first as the
+pipeline's problem until the code is upgraded. This also covers bundled annotations, which 0.3.0 accepted.
+
+**The field is still published.** To leave it out would change the lines, and the schema, that readers get, for an annotation that may be meant for
+the program's REST API alone. To stop would break the rule that running pipelines carry on. Only the owner knows which is meant.
+
+**Test.** `ForeignFieldsTest.codeThatAnEarlierReleaseAcceptedSaysWhatItFailsToHide`. It calls a new method, so it was not seen to fail. Only the
+script covers the way from there to `status`.
+
+**What failed on the way.** Nothing.
+
+**Cost.** Such a pipeline always has a problem, which hides any of its housekeeping until it is upgraded.
