@@ -25,3 +25,8 @@ linked tables would refuse every `mutableMapOf`.
 order. The manual says so.
 
 **Cost.** A running pipeline that stores a comparator now fails until it is upgraded; it had been losing the order. Time was not measured.
+
+## A pipeline of 0.3.0
+
+One run, on real processes: 0.3.0 ran a pipeline with a `PriorityQueue`, a default, the constant `new$` and years of two digits, and this code took it
+over. It went on with the right queue, default and symbol. `audit` found all 12 epochs identical, the old ones with their wrong lines.
