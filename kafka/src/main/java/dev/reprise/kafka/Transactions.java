@@ -191,6 +191,7 @@ final class Transactions {
     boolean throttled = false;
     for (AbstractResponse answer : brokerClient.ask(requests)) {
       throttled |= answer.throttleTimeMs() > 0;
+      explainRefusal((ProduceResponse) answer);
       errorIn(answer).maybeThrow();
       for (var topicAnswer : ((ProduceResponse) answer).data().responses()) {
         for (var each : topicAnswer.partitionResponses()) {
@@ -285,6 +286,18 @@ final class Transactions {
   }
 
   /** Where one partition's error stopped the others, it is that one. */
+  /** An error's code says only that a record is not valid. The broker's words say why. */
+  private static void explainRefusal(ProduceResponse answer) {
+    for (var topicAnswer : answer.data().responses()) {
+      for (var each : topicAnswer.partitionResponses()) {
+        Errors error = Errors.forCode(each.errorCode());
+        if (error != Errors.NONE && !each.recordErrors().isEmpty()) {
+          throw error.exception(each.recordErrors().getFirst().batchIndexErrorMessage());
+        }
+      }
+    }
+  }
+
   private static Errors errorIn(AbstractResponse answer) {
     Set<Errors> errors = answer.errorCounts().keySet();
     return errors.stream()

@@ -1,5 +1,7 @@
 package dev.reprise.faults.kafka;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import java.util.Optional;
 import static dev.reprise.faults.kafka.Rig.eventually;
 import static dev.reprise.faults.kafka.Rig.items;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -673,6 +675,21 @@ class KafkaIT {
     rig.submit("reused", "copy", "?follow=false", "");
     rig.client.await("reused");
     assertThat(rig.values("reused-out")).hasSize(20);
+  }
+
+  @Test
+  @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
+  void aCompactedTopicSaysThatARecordNeedsAKey() throws Exception {
+    var topic = new NewTopic("keyless", Optional.of(1), Optional.empty()).configs(Map.of("cleanup.policy", "compact"));
+    rig.kafka.admin().createTopics(List.of(topic)).all().get();
+    var address = new Address(rig.broker.address() + "/keyless", Map.of(), "test", "keyless");
+    var output = new Sink.Output("test", 1, Instant.now(), List.of(new Part(1, -1, null)));
+    // The topic may not have a leader yet.
+    eventually(() -> {
+      try (Sink sink = new KafkaConnector().sink(address)) {
+        return String.valueOf(catchThrowable(() -> sink.publish(output))).contains("without key");
+      }
+    });
   }
 
   /** Sent in one round, the epoch would be throttled for longer than its transaction may last. */

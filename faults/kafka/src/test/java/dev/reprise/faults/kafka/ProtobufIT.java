@@ -28,14 +28,12 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * A Protobuf pipeline from Kafka to Kafka, from a wrong line to a kept test, through a killed node.
- * It needs a cluster and a broker of its own, so it runs only when it is named.
+ * It has a cluster and a broker of its own.
  */
-@EnabledIfSystemProperty(named = "it.test", matches = ".*ProtobufIT.*")
 class ProtobufIT {
   private static final int TAPS = 600;
   private static final int CARDS = 10;
