@@ -9,3 +9,6 @@ The second check of the clients, a model, found these.
 | `first-epoch-other-spelling-skips-deleted` | A step back compared URLs as text, and owed nothing if they differed. | It compares places, with links resolved. If the folder is no longer followed, the step is refused. | `ReadSinceTest.anotherSpellingOfTheFolderOwesItsFilesToo`: `Expecting actual: []` |
 
 **Cost.** None that was measured.
+
+**What the fix broke.** A model that tested it found `step-back-ignores-lost`. A step back commits an empty epoch under its own request, so its `lost=` lapsed before it was used. That epoch no longer counts.
+`StepBackTest.aStepBackMayGiveUpAFile` waited in vain for output before that.

@@ -19,3 +19,6 @@ operator, gets the message without unknown fields. So does any output behind sta
 **Tests.** `ProtobufValuesTest`. Before the fix: `expected: [10, 1, 99, -104, 6, 7] but was: [10, 1, 99]`, and `{small:-1294967296,large:-1,...`.
 
 **Cost.** Each message that is written as Protobuf is also serialized and looked through once. Not measured.
+
+**What the fix broke.** A model that tested it found `unpublished-input-refuses-new-field`: the outputs of operators that the input never reaches counted too. Now only those downstream do.
+`whatAnotherInputsOperatorPublishesDoesNotCount` failed with `it has a field with the number 99`.

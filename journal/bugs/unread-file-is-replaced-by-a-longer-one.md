@@ -15,3 +15,6 @@ A line that is mended before the pipeline has come to it now needs `lost=`.
 **Tests.** `FollowedFolderTest`, `ReadSinceTest.aNameThatWasUsedAgainSinceIsANewFile`, and `FramedFilesTest.aFollowedFileThatFailedAtItsFirstLineMayBeMended` for what must still pass.
 
 **Cost.** Each new file costs two reads of up to 4 KB, and each new object one request fewer for its ETag. Positions are about 20 bytes longer. Not measured.
+
+**What the fix broke.** A model that tested it found two more ways in which the operator is asked to mend a file, which then counted as replaced: `closing-a-quote-stops-the-pipeline` and `mended-gzip-counts-as-replaced`.
+A reader that fails, or waits in a quote, now allows that too. `aQuoteInAFirstRowMayBeClosed` and `aFileThatCouldNotBeReadMayBeMended` failed with `was replaced before any of its records had been read`.

@@ -19,6 +19,7 @@ import dev.reprise.runtime.exchange.Barrier;
 import dev.reprise.runtime.source.RenamedFiles;
 import dev.reprise.store.manifest.Crash;
 import dev.reprise.store.manifest.Entry;
+import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -145,9 +146,10 @@ final class Attempt {
     Plan restored = history.committed().plan();
     renamed =
         new RenamedFiles(FolderUrl.followed(version.submission().inputs()), history.snapshots());
-    // A rescale makes a version of the same request.
+    // A rescale makes a version of the same request, and so does a step back, for its empty epoch.
     boolean carriesOn =
-        history.versions().stream()
+        history.epoch(history.lastEpoch()).filter(Epoch::isRestored).isEmpty()
+        && history.versions().stream()
             .anyMatch(it ->
                 it.request().equals(version.request())
                     && history.committedAttempt() >= it.firstAttempt());

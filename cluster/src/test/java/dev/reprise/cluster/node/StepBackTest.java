@@ -117,6 +117,31 @@ class StepBackTest {
   }
 
   @Test
+  void aStepBackMayGiveUpAFile() throws Exception {
+    Path in = Files.createDirectory(dir.resolve("in"));
+    Files.write(in.resolve("kept"), List.of("{\"word\":\"a\"}"));
+    Files.write(in.resolve("gone"), List.of("{\"word\":\"b\"}"));
+    try (var cluster = new TestCluster(dir, 1)) {
+      ClusterClient client = cluster.client;
+      Map<String, String> inputs = Map.of("words", in + "?follow=true");
+      Path jar = cluster.jar(Counting.class);
+      client.submit(
+          new Job("words", jar, Map.of(), inputs, out("words"), 1, Duration.ofMillis(200), null));
+      var manifest = new Manifest(cluster.store, "words");
+      eventually(() -> lines(manifest) == 2);
+      Files.delete(in.resolve("gone"));
+      eventually(() -> lines(manifest) == 1);
+
+      client.upgrade(
+          "words",
+          new Upgrade(null, Map.of(), Map.of("words", in + "?follow=true&lost=gone"), out("again"), 0, null, it -> it, List.of(), 1, false, List.of(), List.of()));
+      eventually(
+          () -> Files.exists(dir.resolve("out-again")) && !cluster.output("again").isEmpty());
+      assertThat(cluster.output("again")).containsExactly("{\"word\":\"a\",\"n\":1}");
+    }
+  }
+
+  @Test
   void aRescaleDoesNotRenewAWaiver() throws Exception {
     Path in = Files.createDirectory(dir.resolve("in"));
     try (var cluster = new TestCluster(dir, 1)) {

@@ -35,12 +35,14 @@ public final class InputUses {
 
   private static Set<String> publishedLater(Dataflow dataflow, Stage source) {
     Set<String> published = new HashSet<>();
+    Set<String> reached = new HashSet<>(source.targets());
     for (Stage stage : dataflow.stages()) {
-      for (FusedStep step : FusedStep.leaves(stage.steps())) {
-        if (step instanceof FusedStep.ToSink<?> sink
-            && !(stage.logic() instanceof Logic.Source<?>)
-            && Formats.isProtobuf(sink.format())) {
-          published.addAll(ProtobufClasses.messagesIn(sink.type()));
+      if (reached.contains(stage.name())) {
+        reached.addAll(stage.targets());
+        for (FusedStep step : FusedStep.leaves(stage.steps())) {
+          if (step instanceof FusedStep.ToSink<?> sink && Formats.isProtobuf(sink.format())) {
+            published.addAll(ProtobufClasses.messagesIn(sink.type()));
+          }
         }
       }
     }

@@ -82,6 +82,11 @@ public final class Stage {
     return ports.get(port).target();
   }
 
+  /** The operators that it feeds. */
+  List<String> targets() {
+    return ports.stream().filter(it -> !it.sink()).map(Plan.Port::target).toList();
+  }
+
   /** The port to an operator. All that a stage sends to one shares it, and so stays in order. */
   int portTo(String operator) {
     int port = ports.indexOf(new Plan.Port(false, operator));

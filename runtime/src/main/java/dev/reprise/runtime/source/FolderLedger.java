@@ -307,7 +307,7 @@ final class FolderLedger {
   void noteEnds() throws IOException {
     List<FollowedFile> files =
         open.values().stream()
-            .filter(it -> !it.gaveRecords() && !it.read.traits().end().isKnown())
+            .filter(FollowedFile::needsEnd)
             .filter(it ->
                 listing.inputs.containsKey(it.name) && entry(it.name).length() > it.read.offset())
             .toList();

@@ -46,6 +46,7 @@ final class FollowedFile extends FileReader {
   private long grewAt = System.nanoTime();
   private long lookedAt;
   private boolean passingOver;
+  private boolean mayBeMended;
 
   /** When the file last gave a record, or had no part of one left. */
   private long wholeAt = System.nanoTime();
@@ -97,13 +98,14 @@ final class FollowedFile extends FileReader {
     lookedAt = now;
     ReadSoFar before = read;
     Status status;
+    boolean replaced = false;
     try {
       if (isReplaced()) {
         ledger.lookNow(); // It may find the old file under another name.
         if (gone) {
           return Status.GONE;
         } else if (isReplaced()) {
-          ledger.seen.await();
+          replaced = true;
           throw FileFate.replaced(source, name);
         }
       }
@@ -116,7 +118,15 @@ final class FollowedFile extends FileReader {
       if (gone) {
         return Status.GONE;
       }
+      if (replaced) {
+        ledger.seen.await();
+      } else {
+        allowMending(e);
+      }
       throw e;
+    }
+    if (inQuote) {
+      allowMending();
     }
     read = read.with(0, lengthSeen == read.offset());
     if (read.offset() > before.offset()) {
@@ -126,6 +136,29 @@ final class FollowedFile extends FileReader {
       ledger.seen.saw(name, read);
     }
     return noteHoldUp(status, now);
+  }
+
+  /** Its first records can't be read as they are, so the operator will be asked to change them. */
+  private void allowMending() throws IOException {
+    if (!gaveRecords() && !mayBeMended) {
+      mayBeMended = true;
+      forgetEnd();
+      ledger.seen.failedAt(name);
+    }
+  }
+
+  /** Likewise, for a task that is failing. */
+  void allowMending(Exception failure) {
+    try {
+      allowMending();
+    } catch (IOException e) {
+      failure.addSuppressed(e);
+    }
+  }
+
+  /** Whether it is unread, and nothing would show that it had been replaced. */
+  boolean needsEnd() {
+    return !gaveRecords() && !mayBeMended && !read.traits().end().isKnown();
   }
 
   private Status absent() {

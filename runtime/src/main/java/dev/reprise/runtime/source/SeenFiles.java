@@ -40,7 +40,7 @@ public final class SeenFiles {
   /**
    * Releases up to 0.3.0 did not note the {@code folder}.
    *
-   * @param failedAt a file at whose first records the task failed, and which may so be mended
+   * @param failedAt a file at whose first records the task failed or waits, and which may so be mended
    */
   private record Note(
       String input, @Nullable String folder, List<Sighting> sightings, @Nullable String failedAt) {

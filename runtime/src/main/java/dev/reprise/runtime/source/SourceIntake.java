@@ -319,21 +319,13 @@ public final class SourceIntake {
       try {
         pass(lane, offset, then, chunk.context(), lines);
       } catch (EventFailed e) {
-        noteFailure(lane, e);
+        if (lane.reader instanceof FollowedFile file) {
+          file.allowMending(e);
+        }
         throw e;
       }
     }
     return new Read(lines.length(), status);
-  }
-
-  private void noteFailure(Lane lane, EventFailed failure) {
-    if (ledger != null && lane.reader instanceof FollowedFile file && !file.gaveRecords()) {
-      try {
-        ledger.seen.failedAt(lane.name);
-      } catch (IOException e) {
-        failure.addSuppressed(e);
-      }
-    }
   }
 
   /** Says that the last read caught up and gave no record, only such things as tombstones. */

@@ -402,6 +402,27 @@ class FollowedFolderTest {
     assertThat(run.start(1).readAll().commit().committed).isEqualTo(lines(1, 2));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aQuoteInAFirstRowMayBeClosed(boolean restarts) throws IOException {
+    run.encoding = new Encoding.Csv(',', "n");
+    Path file = Files.write(in.resolve("a"), List.of("n", "\"0", "1"));
+    run.start(1).readAll();
+    if (!restarts) {
+      run.commit();
+    }
+    Files.write(file, List.of("n", "\"0\"", "1"));
+    assertThat((restarts ? run.start(1) : run).readAll().commit().committed).endsWith("\"0\"", "1");
+  }
+
+  @Test
+  void aFileThatCouldNotBeReadMayBeMended() throws IOException {
+    Path file = Files.write(in.resolve("a"), new byte[] {037, (byte) 0213, 010});
+    assertThatThrownBy(run.start(1).commit()::readAll).hasMessageContaining("gzip");
+    Files.write(file, lines(0, 3));
+    assertThat(run.start(1).readAll().commit().committed).isEqualTo(lines(0, 3));
+  }
+
   @Test
   void anUnreadFileMayGrowAndBeRotatedToAnotherInput() throws IOException {
     Path file = Files.write(in.resolve("a"), lines(0, 2));
