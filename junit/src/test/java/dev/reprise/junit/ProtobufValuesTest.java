@@ -96,7 +96,10 @@ class ProtobufValuesTest {
   void theyAreRefusedOnlyWhereAnotherOperatorWouldPublishTheMessageWithoutThem() {
     try (var test =
         reading(
-            it -> it.operator("next").operator("last").writeTo("out", Format.protobuf()), PLAIN, OUTSIDE, INSIDE)) {
+            it -> it.operator("next").operator("last").writeTo("out", Format.protobuf()),
+            PLAIN,
+            OUTSIDE,
+            INSIDE)) {
       assertThat(test.output("out", Trip.class)).containsExactly(PLAIN);
       assertThat(errors(test)).hasSize(2).allMatch(it -> it.contains("number 99"));
     }
@@ -107,10 +110,15 @@ class ProtobufValuesTest {
 
   @Test
   void whatAnotherInputsOperatorPublishesDoesNotCount() {
-    try (var test = TestPipeline.of(() -> it -> {
-      it.read("in", Trip.class, Format.protobuf()).untimed().operator("ids").writeTo("out");
-      it.read("own", Trip.class, Format.protobuf()).untimed().operator("relay").writeTo("relayed", Format.protobuf());
-    })) {
+    try (var test =
+        TestPipeline.of(() ->
+            it -> {
+              it.read("in", Trip.class, Format.protobuf()).untimed().operator("ids").writeTo("out");
+              it.read("own", Trip.class, Format.protobuf())
+                  .untimed()
+                  .operator("relay")
+                  .writeTo("relayed", Format.protobuf());
+            })) {
       test.send("in", Message.of(OUTSIDE.toByteArray()));
       assertThat(test.output("out", Trip.class)).containsExactly(PLAIN);
     }

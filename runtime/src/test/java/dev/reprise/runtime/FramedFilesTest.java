@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.api.Format;
 import dev.reprise.api.PipelineDefinition;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files that take many reads, grow by parts of records, and are taken up again in the middle. */
 @Timeout(120)
@@ -119,6 +122,32 @@ class FramedFilesTest {
         run.commit();
       }
       assertThat(run.committed.get("out")).containsExactly("100");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "n,text\n", "n,text\n0,a\n"})
+  void linesThatCameWithABadOneAreOwedAndMayBeMended(String committed) throws Exception {
+    PipelineDefinition copy =
+        it ->
+            it.read("in", Row.class, Format.csv()).untimed().map(Long.class, Row::n).writeTo("out");
+    Path file = Files.writeString(in.resolve("a"), committed);
+    String good = (committed.isEmpty() ? "n,text\n" : committed) + "1,b\n";
+    try (var run = new LocalPipeline(copy, in + "?follow=true").start(1)) {
+      do {
+        run.commit();
+      } while (run.snapshots.getFirst().positions().getFirst().offset() < committed.length());
+      Files.writeString(
+          file, good.substring(committed.length()) + "x,c\n", StandardOpenOption.APPEND);
+      run.await(Report.Failed.class);
+      Files.delete(file);
+      assertThatThrownBy(run.start(1)::commit).hasMessageContaining("lost=a");
+
+      Files.writeString(file, good + "22,c\n");
+      for (run.start(1); !run.committed.getOrDefault("out", List.of()).contains("22"); ) {
+        run.commit();
+      }
+      assertThat(run.committed.get("out")).endsWith("1", "22");
     }
   }
 

@@ -149,10 +149,10 @@ final class Attempt {
     // A rescale makes a version of the same request, and so does a step back, for its empty epoch.
     boolean carriesOn =
         history.epoch(history.lastEpoch()).filter(Epoch::isRestored).isEmpty()
-        && history.versions().stream()
-            .anyMatch(it ->
-                it.request().equals(version.request())
-                    && history.committedAttempt() >= it.firstAttempt());
+            && history.versions().stream()
+                .anyMatch(it ->
+                    it.request().equals(version.request())
+                        && history.committedAttempt() >= it.firstAttempt());
     for (Member member : members) {
       nodes.computeIfAbsent(member, _ -> new Node()).heardAt = context.now();
       captures.heard(number, member, members.size());

@@ -134,7 +134,19 @@ class StepBackTest {
 
       client.upgrade(
           "words",
-          new Upgrade(null, Map.of(), Map.of("words", in + "?follow=true&lost=gone"), out("again"), 0, null, it -> it, List.of(), 1, false, List.of(), List.of()));
+          new Upgrade(
+              null,
+              Map.of(),
+              Map.of("words", in + "?follow=true&lost=gone"),
+              out("again"),
+              0,
+              null,
+              it -> it,
+              List.of(),
+              1,
+              false,
+              List.of(),
+              List.of()));
       eventually(
           () -> Files.exists(dir.resolve("out-again")) && !cluster.output("again").isEmpty());
       assertThat(cluster.output("again")).containsExactly("{\"word\":\"a\",\"n\":1}");

@@ -48,12 +48,16 @@ final class FollowedFile extends FileReader {
   private boolean passingOver;
   private boolean mayBeMended;
 
+  /** The place at which the last read began. */
+  private ReadSoFar before;
+
   /** When the file last gave a record, or had no part of one left. */
   private long wholeAt = System.nanoTime();
 
   FollowedFile(FolderSource source, FolderLedger ledger, String name, Cursor from) {
     super(source, name, from);
     this.ledger = ledger;
+    this.before = read;
     this.givenUpAt = source.lost.contains(name) ? from.offset() : -1;
     if (givenUpAt >= 0 || ledger.seen.wasBegun(name)) {
       forgetEnd();
@@ -96,7 +100,7 @@ final class FollowedFile extends FileReader {
       return noteHoldUp(Status.CAUGHT_UP, now);
     }
     lookedAt = now;
-    ReadSoFar before = read;
+    before = read;
     Status status;
     boolean replaced = false;
     try {
@@ -121,7 +125,7 @@ final class FollowedFile extends FileReader {
       if (replaced) {
         ledger.seen.await();
       } else {
-        allowMending(e);
+        failed(e);
       }
       throw e;
     }
@@ -147,10 +151,12 @@ final class FollowedFile extends FileReader {
     }
   }
 
-  /** Likewise, for a task that is failing. */
-  void allowMending(Exception failure) {
+  /** The task is failing at the last read, and must not outrun its note of this file. */
+  void failed(Exception failure) {
     try {
+      ledger.seen.takeBack(name, before);
       allowMending();
+      ledger.seen.await();
     } catch (IOException e) {
       failure.addSuppressed(e);
     }

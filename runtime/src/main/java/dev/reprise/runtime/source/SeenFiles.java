@@ -40,7 +40,8 @@ public final class SeenFiles {
   /**
    * Releases up to 0.3.0 did not note the {@code folder}.
    *
-   * @param failedAt a file at whose first records the task failed or waits, and which may so be mended
+   * @param failedAt a file at whose first records the task failed or waits, and which may so be
+   *     mended
    */
   private record Note(
       String input, @Nullable String folder, List<Sighting> sightings, @Nullable String failedAt) {
@@ -147,11 +148,17 @@ public final class SeenFiles {
     return begun.contains(file);
   }
 
-  /** Notes that the task fails at a file's first records, which are then not owed as they are. */
+  /** Notes that the operator will be asked to change a file's first records. */
   void failedAt(String file) throws IOException {
-    unwritten.removeIf(it -> it.file.equals(file) && it.reached.offset() > 0);
     failedAt = file;
     await();
+  }
+
+  /** What a failed read gave may be mended, so only the file is owed, with more than it had. */
+  void takeBack(String file, ReadSoFar before) {
+    if (unwritten.removeIf(it -> it.file.equals(file) && it.reached.offset() > before.offset())) {
+      unwritten.add(new Sighting(file, before.with(0, false).cursor()));
+    }
   }
 
   /** Whether attempts that were rolled back saw any of these files. */

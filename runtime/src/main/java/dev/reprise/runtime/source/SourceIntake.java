@@ -320,7 +320,7 @@ public final class SourceIntake {
         pass(lane, offset, then, chunk.context(), lines);
       } catch (EventFailed e) {
         if (lane.reader instanceof FollowedFile file) {
-          file.allowMending(e);
+          file.failed(e);
         }
         throw e;
       }

@@ -1,7 +1,5 @@
 package dev.reprise.faults.kafka;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import java.util.Optional;
 import static dev.reprise.faults.kafka.Rig.eventually;
 import static dev.reprise.faults.kafka.Rig.items;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -9,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchIOException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.reprise.api.Message;
 import dev.reprise.api.connect.Address;
@@ -25,6 +24,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -680,14 +680,17 @@ class KafkaIT {
   @Test
   @ResourceLock(value = UP, mode = ResourceAccessMode.READ)
   void aCompactedTopicSaysThatARecordNeedsAKey() throws Exception {
-    var topic = new NewTopic("keyless", Optional.of(1), Optional.empty()).configs(Map.of("cleanup.policy", "compact"));
+    var topic =
+        new NewTopic("keyless", Optional.of(1), Optional.empty())
+            .configs(Map.of("cleanup.policy", "compact"));
     rig.kafka.admin().createTopics(List.of(topic)).all().get();
     var address = new Address(rig.broker.address() + "/keyless", Map.of(), "test", "keyless");
     var output = new Sink.Output("test", 1, Instant.now(), List.of(new Part(1, -1, null)));
     // The topic may not have a leader yet.
     eventually(() -> {
       try (Sink sink = new KafkaConnector().sink(address)) {
-        return String.valueOf(catchThrowable(() -> sink.publish(output))).contains("without key");
+        Throwable refusal = catchThrowable(() -> sink.publish(output));
+        return String.valueOf(refusal.getCause()).contains("without key");
       }
     });
   }
