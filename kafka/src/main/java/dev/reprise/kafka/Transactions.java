@@ -286,6 +286,14 @@ final class Transactions {
   }
 
   /** Where one partition's error stopped the others, it is that one. */
+  private static Errors errorIn(AbstractResponse answer) {
+    Set<Errors> errors = answer.errorCounts().keySet();
+    return errors.stream()
+        .filter(error -> error != Errors.NONE)
+        .reduce((one, other) -> one == Errors.OPERATION_NOT_ATTEMPTED ? other : one)
+        .orElse(Errors.NONE);
+  }
+
   /** An error's code says only that a record is not valid. The broker's words say why. */
   private static void explainRefusal(ProduceResponse answer) {
     for (var topicAnswer : answer.data().responses()) {
@@ -296,13 +304,5 @@ final class Transactions {
         }
       }
     }
-  }
-
-  private static Errors errorIn(AbstractResponse answer) {
-    Set<Errors> errors = answer.errorCounts().keySet();
-    return errors.stream()
-        .filter(error -> error != Errors.NONE)
-        .reduce((one, other) -> one == Errors.OPERATION_NOT_ATTEMPTED ? other : one)
-        .orElse(Errors.NONE);
   }
 }
