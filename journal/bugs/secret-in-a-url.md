@@ -10,6 +10,8 @@ Models found these: the first two in the independent check under stress, and the
 | `kafka-login-settings-are-refused` | OAuth's client id and Kerberos's keytab were called credentials. | The pattern matched "key" or "credential" anywhere in a name. | Kafka's settings of that look which hold no secret are let through. | `JobTest`: three URLs were refused. |
 
 **Wrong turns.** Blanking every word of a secret was considered and dropped. The set of secrets is the node's, so one that holds a whole JAAS line would have blanked "required" in every neighbour's errors.
+Runs of 12 did the same to a host in a neighbour's secret URL, and so changed a pipeline's output. One long key also made its failing lookups 5 to 8 times slower. A model that tested the fix found both
+(`neighbours-secret-changes-a-lookups-failure`, `long-secret-slows-neighbours-failed-lookups`). A lookup now seeks pieces only of the secrets that its own client resolved. `LookupsTest` holds the first, and failed before that change.
 
 **What is left.** Code that hashes or otherwise transforms a secret, and then throws it, is beyond this. Pieces are sought for the newest eight values of each secret, and older values only whole.
 

@@ -1,5 +1,6 @@
 package dev.reprise.runtime;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -9,7 +10,9 @@ import dev.reprise.api.LookupFailed;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.PipelineDefinition;
 import dev.reprise.api.StateField;
+import dev.reprise.data.host.Secrets;
 import dev.reprise.engine.graph.Dataflow;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -77,6 +80,34 @@ class LookupsTest {
           return in.map(Long.class, it -> failure(mute, it).contains("Mute") ? it : -1);
         });
     assertThat(out).isEqualTo(NUMBERS);
+  }
+
+  @Test
+  void aFailureHidesPiecesOfItsOwnSecretsAndNotOfANeighbours(@TempDir Path secrets)
+      throws Exception {
+    Files.writeString(secrets.resolve("own"), "Zq7Xk2Vw9Jp4Ty6BmR3+c8=");
+    Files.writeString(secrets.resolve("neighbours"), "https://rates.example.com/?key=hunter2");
+    System.setProperty("reprise.secrets", secrets.toString());
+    try {
+      Secrets.get("neighbours");
+      List<String> out =
+          run((pipeline, in) -> {
+            var failing =
+                lookup(pipeline)
+                    .opening(own ->
+                        _ -> {
+                          String key = URLEncoder.encode(own.resolve("${secret:own}"), UTF_8);
+                          throw new IllegalStateException("https://rates.example.com/" + key);
+                        });
+            return in.map(
+                Long.class,
+                it ->
+                    failure(failing, it).endsWith("https://rates.example.com/[secret]") ? it : -1);
+          });
+      assertThat(out).isEqualTo(NUMBERS);
+    } finally {
+      System.clearProperty("reprise.secrets");
+    }
   }
 
   private static String failure(Lookup<Long, Long> lookup, long question) {

@@ -14,6 +14,7 @@ import dev.reprise.data.host.Secrets;
 import dev.reprise.data.host.Thrown;
 import dev.reprise.data.json.JsonLines;
 import dev.reprise.data.record.Records;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -22,7 +23,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -63,6 +66,7 @@ final class LookupCaller<Q, A> {
   private final long lifetimeNanos;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final LinkedHashMap<Question, Cached> cache = new LinkedHashMap<>(16, 0.75f, true);
+  private final Set<String> secretNames = ConcurrentHashMap.newKeySet();
   private final Lock opening = new ReentrantLock();
   private volatile Lookup.@Nullable Client<Q, A> client;
 
@@ -142,7 +146,7 @@ final class LookupCaller<Q, A> {
       body = tryOnce(call.question);
     } catch (Throwable e) {
       outcome = Outcome.FAILED;
-      body = failure(call, Secrets.redact(Thrown.describe(e)));
+      body = failure(call, Secrets.redact(Thrown.describe(e), secretNames));
     }
     Call next = end(own, outcome, body);
     if (!threads.isShutdown()) {
@@ -259,11 +263,16 @@ final class LookupCaller<Q, A> {
     opening.lockInterruptibly();
     try {
       open = client;
-      client = open = open == null ? opener.open(Secrets::resolve) : open;
+      client = open = open == null ? opener.open(this::resolve) : open;
       return open;
     } finally {
       opening.unlock();
     }
+  }
+
+  private String resolve(String text) throws IOException {
+    secretNames.addAll(Secrets.namesIn(text));
+    return Secrets.resolve(text);
   }
 
   /** Does not wait, since a client may hang. */

@@ -54,8 +54,10 @@ final class SecretSpellings {
     String plain = withUpperCaseEscapes(text);
     for (String spelling : spellings) {
       int length = Math.min(PIECE, spelling.length());
-      for (int start = 0; start + length <= spelling.length(); start++) {
-        Secrets.mark(plain, spelling.substring(start, start + length), hidden);
+      for (int start = 0; start + length <= plain.length(); start++) {
+        if (spelling.contains(plain.substring(start, start + length))) {
+          hidden.set(start, start + length);
+        }
       }
     }
   }

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,6 +37,10 @@ public final class Secrets {
 
   public static boolean isReferredTo(String text) {
     return REFERENCE.matcher(text).find();
+  }
+
+  public static List<String> namesIn(String text) {
+    return REFERENCE.matcher(text).results().map(it -> it.group(1)).toList();
   }
 
   /** The text, with each reference replaced by its secret. */
@@ -100,9 +106,21 @@ public final class Secrets {
 
   /** Hides every secret that this process has resolved, as a library's message may quote one. */
   public static String redact(String text) {
+    return redact(text, SPELT.keySet());
+  }
+
+  /**
+   * The same, for a text that a pipeline's code sees. Pieces and other spellings are hidden only of
+   * the secrets with these names, since a neighbour's may have harmless parts, such as a host.
+   */
+  public static String redact(String text, Set<String> names) {
     var hidden = new BitSet();
     RESOLVED.forEach(value -> mark(text, value, hidden));
-    SPELT.values().forEach(newest -> newest.forEach(value -> value.mark(text, hidden)));
+    names.stream()
+        .map(SPELT::get)
+        .filter(Objects::nonNull)
+        .flatMap(Queue::stream)
+        .forEach(value -> value.mark(text, hidden));
     var shown = new StringBuilder();
     int from = 0;
     for (int at; (at = hidden.nextSetBit(from)) >= 0; from = hidden.nextClearBit(at)) {
@@ -111,7 +129,7 @@ public final class Secrets {
     return shown.append(text, from, text.length()).toString();
   }
 
-  static void mark(String text, String piece, BitSet hidden) {
+  private static void mark(String text, String piece, BitSet hidden) {
     for (int at = text.indexOf(piece); at >= 0; at = text.indexOf(piece, at + 1)) {
       hidden.set(at, at + piece.length());
     }
