@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,21 @@ public record Span(@Nullable Long atMillis, long withinMillis) {
     return atMillis == null ? Long.MAX_VALUE : Math.addExact(atMillis, withinMillis);
   }
 
+  /** A sentence for a search that had a time, and so left other epochs out. */
+  public Optional<String> reach() {
+    return Optional.ofNullable(atMillis)
+        .map(at -> "Only the epochs %s were searched.".formatted(within(at)));
+  }
+
+  private String within(long at) {
+    return "within %s of %s"
+        .formatted(
+            withinMillis % 60_000 == 0
+                ? Plurals.of(withinMillis / 60_000, "minute")
+                : Plurals.of(Math.ceilDiv(withinMillis, 1_000), "second"),
+            Instant.ofEpochMilli(at));
+  }
+
   /** Nearest first, or else newest first. Says in {@code notes} if the moment has no capture. */
   public List<Epoch> epochs(Archive archive, List<String> notes) throws CannotVerify {
     List<Epoch> all = archive.history().epochs().reversed();
@@ -59,11 +75,10 @@ public record Span(@Nullable Long atMillis, long withinMillis) {
             .toList();
     if (near.isEmpty()) {
       throw new CannotVerify(
-          "%s has no epoch within %s of %s: %s. %s"
+          "%s has no epoch %s: %s. %s"
               .formatted(
                   archive.pipeline(),
-                  Plurals.of(Math.ceilDiv(withinMillis, 60_000), "minute"),
-                  moment,
+                  retained.isEmpty() ? "at " + moment : within(at),
                   why,
                   archive.nearest(moment)));
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.record.MessageLines;
@@ -14,6 +15,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Staged rows of CSV as JSON trees, with a field for each column. One thread owns it. */
 public final class CsvTrees {
+  /** A cell's text, which may stand for a number, since CSV has no types. */
+  public static final class Cell extends TextNode {
+    private static final long serialVersionUID = 1;
+
+    private Cell(String text) {
+      super(text);
+    }
+  }
+
   private final CsvRows rows;
   private final List<String> names;
 
@@ -37,7 +47,7 @@ public final class CsvTrees {
       if (cell != null && (cell.startsWith("{") || cell.startsWith("["))) {
         tree.set(names.get(i), Trees.of(cell));
       } else {
-        tree.put(names.get(i), cell);
+        tree.set(names.get(i), cell == null ? tree.nullNode() : new Cell(cell));
       }
     }
     return tree;

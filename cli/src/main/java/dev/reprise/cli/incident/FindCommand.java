@@ -3,15 +3,17 @@ package dev.reprise.cli.incident;
 import dev.reprise.cli.terminal.Exit;
 import dev.reprise.cli.terminal.FormatOption;
 import dev.reprise.cli.terminal.NearStoreOption;
+import dev.reprise.cli.terminal.Pairs;
 import dev.reprise.cli.terminal.PipelineCommand;
 import dev.reprise.cli.terminal.ProgressNotes;
 import dev.reprise.cli.terminal.SpanOption;
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.history.remote.Remote;
 import dev.reprise.replay.search.Finder;
+import dev.reprise.replay.search.SearchTerms;
 import dev.reprise.store.Store;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -46,8 +48,9 @@ public final class FindCommand extends PipelineCommand {
   @Option(
       names = "--field",
       paramLabel = "NAME=VALUE",
-      description = "A field at any depth, or a path such as lane.depot, and its value.")
-  Map<String, String> fields = new LinkedHashMap<>();
+      description =
+          "A field at any depth, or a path such as lane.depot, and its value. Repeatable.")
+  List<String> fields = new ArrayList<>();
 
   @Option(
       names = "--key",
@@ -90,6 +93,7 @@ public final class FindCommand extends PipelineCommand {
     if (summary.matches() > 0) {
       return Exit.OK;
     }
+    when.span().reach().ifPresent(Terminal::note);
     if (key == null && !inputs && !format.json) {
       Terminal.note("Searching the inputs, as --inputs does:");
       Finder.Summary read =
@@ -107,7 +111,12 @@ public final class FindCommand extends PipelineCommand {
   }
 
   private Finder.Query query(boolean ofInputs, @Nullable String of, int most) {
+    List<SearchTerms.Field> values =
+        fields.stream()
+            .map(it -> Pairs.split("--field", it))
+            .map(it -> new SearchTerms.Field(it.getKey(), it.getValue()))
+            .toList();
     return new Finder.Query(
-        Objects.toString(text, ""), fields, key, ofInputs, of, when.span(), most);
+        Objects.toString(text, ""), false, values, key, ofInputs, of, when.span(), most);
   }
 }

@@ -58,7 +58,7 @@ public final class Finder {
    * What to look for. A match has all that is given.
    *
    * @param text what a line must hold, letter for letter; may be empty
-   * @param fields the values that fields must have. A name is found at any depth, or is a path
+   * @param orEscaped lets the text also match as a string of JSON would hold it
    * @param key searches this key's records and timers, and not output
    * @param inputs searches what the sources read, or what {@code operator} was sent, and not output
    * @param operator searches this one alone
@@ -66,7 +66,8 @@ public final class Finder {
    */
   public record Query(
       String text,
-      Map<String, String> fields,
+      boolean orEscaped,
+      List<SearchTerms.Field> fields,
       @Nullable String key,
       boolean inputs,
       @Nullable String operator,
@@ -78,6 +79,18 @@ public final class Finder {
         throw new IllegalArgumentException(
             "search for part of one line, with a limit of 1 or more");
       }
+    }
+
+    /** One with a text that is taken as it is, and a value for each of some fields. */
+    public Query(
+        String text,
+        Map<String, String> fields,
+        @Nullable String key,
+        boolean inputs,
+        @Nullable String operator,
+        Span span,
+        int limit) {
+      this(text, false, SearchTerms.Field.of(fields), key, inputs, operator, span, limit);
     }
 
     /** Text in the output, within five minutes of {@code at}, or at any time if that is null. */
@@ -166,7 +179,7 @@ public final class Finder {
     this.query = query;
     this.found = found;
     this.progress = progress;
-    this.terms = new SearchTerms(query.text, query.fields);
+    this.terms = new SearchTerms(query.text, query.orEscaped, query.fields);
   }
 
   /** Passes on each match as it is found, on the calling thread. */
@@ -213,7 +226,6 @@ public final class Finder {
     long bytes = epochs.stream().mapToLong(epoch -> epoch.sizes().outputBytes()).sum();
     try (var output = new CommittedOutput(archive)) {
       if (bytes > BYTES_TO_READ_THROUGH && query.text.startsWith("{") && query.text.endsWith("}")) {
-
         List<Epoch> listed = epochs.stream().filter(it -> !it.operators().isEmpty()).toList();
         int searched =
             search(

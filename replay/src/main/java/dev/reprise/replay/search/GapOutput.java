@@ -11,16 +11,18 @@ import dev.reprise.runtime.connect.OutputUrl;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Version;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The output of gaps that have been swept. The manifest no longer lists their parts, so they are
@@ -31,12 +33,17 @@ final class GapOutput {
   private static final Pattern NAME =
       Pattern.compile("-e(\\d{10})-a(\\d{1,18})-(.+)-t(\\d{1,4})-p(\\d{6})\\.jsonl(.*)");
 
-  /** A published part, which was the task's {@code place}th of the epoch. */
+  /**
+   * A published part, which was the task's {@code place}th of the epoch.
+   *
+   * @param outputs those that it may belong to. Its name does not say, so an operator's outputs
+   *     that share a folder can't be told apart
+   */
   private record Part(
       Store folder,
       Store.Listed file,
       Compression compression,
-      String output,
+      List<String> outputs,
       long epoch,
       long attempt,
       String operator,
@@ -44,6 +51,12 @@ final class GapOutput {
       int place) {
     Bytes read() throws IOException {
       return Bytes.of(compression.expand(folder.read(file.name()), MAX_PART_BYTES));
+    }
+
+    /** The same file, which another output's folder has too. */
+    Part orOf(Part other) {
+      var all = Stream.concat(outputs.stream(), other.outputs.stream()).sorted().toList();
+      return new Part(folder, file, compression, all, epoch, attempt, operator, task, place);
     }
 
     /** That of its lines. */
@@ -66,16 +79,18 @@ final class GapOutput {
     if (epoch.sizes().outputBytes() == 0) {
       return List.of();
     }
-    List<Part> parts = new ArrayList<>();
-    for (String output :
-        archive.history().version(epoch.attempt()).submission().outputs().keySet()) {
+    Version version = archive.history().version(epoch.attempt());
+    Map<String, Part> byName = new TreeMap<>();
+    for (String output : version.submission().outputs().keySet()) {
       String url = archive.history().destination(epoch, output).submission().outputs().get(output);
       if (url != null && Connectors.isFolder(url)) {
         listing(output, url).getOrDefault(epoch.number(), List.of()).stream()
             .filter(it -> it.attempt == epoch.attempt())
-            .forEach(parts::add);
+            .filter(it -> routesTo(output, version.plan(), it.operator).length > 0)
+            .forEach(it -> byName.merge(it.file.name(), it, Part::orOf));
       }
     }
+    List<Part> parts = List.copyOf(byName.values());
     long bytes = 0;
     for (Part part : parts) {
       bytes += part.length();
@@ -83,10 +98,14 @@ final class GapOutput {
     if (bytes != epoch.sizes().outputBytes()) {
       unsearched.add(epoch, OutputPart.OUT_OF_REACH);
     }
-    parts.sort(Comparator.comparing(it -> it.file.name()));
     return parts.stream()
         .map(it ->
-            new OutputPart(it.operator, it.output, null, _ -> it.read(), () -> ids(it, parts)))
+            new OutputPart(
+                it.operator,
+                String.join(" or ", it.outputs),
+                null,
+                _ -> it.read(),
+                () -> ids(it, parts)))
         .toList();
   }
 
@@ -104,7 +123,7 @@ final class GapOutput {
                   folder,
                   file,
                   to.compression(),
-                  output,
+                  List.of(output),
                   Long.parseLong(name.group(1)),
                   Long.parseLong(name.group(2)),
                   name.group(3),
@@ -120,7 +139,7 @@ final class GapOutput {
 
   /**
    * A line's id counts those before it on its route. Where that is in doubt, as an earlier part is
-   * gone or two routes lead to the output, the line goes by its file and its number there.
+   * gone or two routes lead to the folder, the line goes by its file and its number there.
    */
   private LongFunction<String> ids(Part part, List<Part> all) throws IOException {
     List<Part> earlier =
@@ -129,23 +148,25 @@ final class GapOutput {
                 it.operator.equals(part.operator) && it.task == part.task && it.place < part.place)
             .toList();
     Plan plan = archive.history().version(part.attempt).plan();
-    List<Plan.Route> routes = plan.routes(plan.tasks(part.operator).getFirst());
-    int[] leadThere =
-        IntStream.range(0, routes.size())
-            .filter(it ->
-                routes.get(it).consumer() == null && routes.get(it).target().equals(part.output))
-            .toArray();
-    if (earlier.size() != part.place || leadThere.length != 1) {
+    int[] leadThere = routesTo(part.outputs.getFirst(), plan, part.operator);
+    if (earlier.size() != part.place || part.outputs.size() != 1 || leadThere.length != 1) {
       return line -> part.file.name() + ":" + (line + 1);
     }
     long before = 0;
     for (Part other : earlier) {
       before +=
-          other.output.equals(part.output)
+          other.outputs.equals(part.outputs)
               ? new ItemCursor(other.read(), true).skip(Long.MAX_VALUE)
               : 0;
     }
     return OutputPart.counting(
         new OutputId(part.operator, part.task, part.attempt, part.epoch, leadThere[0], before));
+  }
+
+  private static int[] routesTo(String output, Plan plan, String operator) {
+    List<Plan.Route> routes = plan.routes(plan.tasks(operator).getFirst());
+    return IntStream.range(0, routes.size())
+        .filter(it -> routes.get(it).consumer() == null && routes.get(it).target().equals(output))
+        .toArray();
   }
 }

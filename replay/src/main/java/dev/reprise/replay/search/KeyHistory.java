@@ -32,7 +32,6 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,10 +54,6 @@ public record KeyHistory(
     boolean later,
     boolean complete,
     List<String> notes) {
-
-  /** Text that is pasted may bring spaces that don't break, or that have no width. */
-  private static final Pattern BLANK_ENDS =
-      Pattern.compile("^[\\s\\p{Z}\\p{Cf}]+|[\\s\\p{Z}\\p{Cf}]+$");
 
   /** Where an event lies among those that are wanted. */
   public enum Side {
@@ -126,7 +121,7 @@ public record KeyHistory(
       Archive archive = Archive.open(store, pipeline);
       new TypedKey(query.key).check(KeyLookup.plans(archive), query.operator);
       KeyHistory history = read(archive, query, progress);
-      String bare = BLANK_ENDS.matcher(query.key).replaceAll("");
+      String bare = SearchTerms.withoutBlankEnds(query.key);
       return history.events.isEmpty() && !bare.equals(query.key)
           ? read(
               archive,

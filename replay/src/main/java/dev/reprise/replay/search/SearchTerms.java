@@ -3,13 +3,16 @@ package dev.reprise.replay.search;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.reprise.replay.describe.CsvTrees;
 import dev.reprise.replay.describe.MessageTrees;
 import dev.reprise.replay.describe.Trees;
 import dev.reprise.store.manifest.Encoding;
 import java.math.BigDecimal;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.regex.MatchResult;
@@ -32,20 +35,52 @@ public final class SearchTerms {
 
   private static final Comparator<JsonNode> BY_VALUE = SearchTerms::compare;
 
+  /** Text that is pasted may bring spaces that don't break, or that have no width. */
+  private static final Pattern BLANK_ENDS =
+      Pattern.compile("^[\\s\\p{Z}\\p{Cf}]+|[\\s\\p{Z}\\p{Cf}]+$");
+
+  /** A value that a field must have. Its name is found at any depth, or is a path. */
+  public record Field(String name, String value) {
+    static List<Field> of(Map<String, String> values) {
+      return values.entrySet().stream().map(it -> new Field(it.getKey(), it.getValue())).toList();
+    }
+  }
+
   private final String text;
-  private final Map<String, String> fields;
+
+  /** The other spelling that the text may have, or the text again. */
+  private final String escaped;
+
+  private final List<Field> fields;
 
   /** Bytes that every match has, as Latin-1, which lets the JDK's vectorised search find them. */
   private final String bytes;
 
   public SearchTerms(String text, Map<String, String> fields) {
+    this(text, false, Field.of(fields));
+  }
+
+  /** With {@code orEscaped}, the text also matches as a string of JSON would hold it. */
+  SearchTerms(String text, boolean orEscaped, List<Field> fields) {
     this.text = text;
+    this.escaped =
+        orEscaped ? new String(JsonStringEncoder.getInstance().quoteAsString(text)) : text;
     this.fields = fields;
     String longest =
-        Stream.concat(Stream.of(text), fields.values().stream().flatMap(SearchTerms::piecesOf))
+        Stream.concat(
+                escaped.equals(text) ? Stream.of(text) : plainPieces(text),
+                fields.stream().map(Field::value).flatMap(SearchTerms::piecesOf))
             .max(Comparator.comparingInt(String::length))
-            .orElseThrow();
+            .orElse("");
     this.bytes = new String(longest.getBytes(UTF_8), ISO_8859_1);
+  }
+
+  public static String withoutBlankEnds(String pasted) {
+    return BLANK_ENDS.matcher(pasted).replaceAll("");
+  }
+
+  private static Stream<String> plainPieces(String typed) {
+    return PLAIN.matcher(typed).results().map(MatchResult::group);
   }
 
   /** Texts that a line has if a field of it has this value, however that is spelt. */
@@ -54,10 +89,7 @@ public final class SearchTerms {
     if (value.isNumber()) {
       return Stream.of(steadyDigits(value.decimalValue())).filter(typed::contains);
     }
-    return PLAIN
-        .matcher(typed)
-        .results()
-        .map(MatchResult::group)
+    return plainPieces(typed)
         .filter(it -> !value.isContainerNode() || it.chars().noneMatch(Character::isDigit));
   }
 
@@ -93,13 +125,17 @@ public final class SearchTerms {
       return false;
     }
     JsonNode tree = fields.isEmpty() ? TextNode.valueOf(line) : parser.apply(line);
-    return fields.entrySet().stream()
+    return fields.stream()
         .allMatch(field ->
-            Trees.fields(tree, field.getKey()).stream().anyMatch(it -> has(it, field.getValue())));
+            Trees.fields(tree, field.name()).stream().anyMatch(it -> has(it, field.value())));
   }
 
   private boolean hasText(String line) {
-    return line.contains(text) || (line.contains(BASE64) && MessageTrees.text(line).contains(text));
+    return holdsText(line) || (line.contains(BASE64) && holdsText(MessageTrees.text(line)));
+  }
+
+  private boolean holdsText(String whole) {
+    return whole.contains(text) || whole.contains(escaped);
   }
 
   /**
@@ -108,7 +144,7 @@ public final class SearchTerms {
   boolean cannotTell(String line) {
     if (fields.isEmpty()
         || !hasText(line)
-        || !fields.values().stream().allMatch(MessageTrees.text(line)::contains)) {
+        || !fields.stream().map(Field::value).allMatch(MessageTrees.text(line)::contains)) {
       return false;
     }
     JsonNode tree = MessageTrees.decoded(line);
@@ -121,13 +157,11 @@ public final class SearchTerms {
         || (value.isArray() && value.valueStream().anyMatch(it -> has(it, typed)));
   }
 
-  /** A cell of CSV is text, even if it is a number. */
-  private static int compare(JsonNode one, JsonNode other) {
-    JsonNode left = one.isTextual() && other.isNumber() ? Trees.of(one.textValue()) : one;
-    JsonNode right = other.isTextual() && one.isNumber() ? Trees.of(other.textValue()) : other;
-    return left.isNumber() && right.isNumber()
-        ? left.decimalValue().compareTo(right.decimalValue())
-        : one.equals(other) ? 0 : 1;
+  private static int compare(JsonNode found, JsonNode wanted) {
+    JsonNode value = found instanceof CsvTrees.Cell ? Trees.of(found.textValue()) : found;
+    return value.isNumber() && wanted.isNumber()
+        ? value.decimalValue().compareTo(wanted.decimalValue())
+        : found.equals(wanted) ? 0 : 1;
   }
 
   /** Where the next possible match is, or -1. It goes by pieces that stay in the cache. */

@@ -1,6 +1,7 @@
 package dev.reprise.replay.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.reprise.formats.Compression;
 import dev.reprise.replay.CannotVerify;
@@ -8,6 +9,7 @@ import dev.reprise.replay.HeldRange;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Recording;
 import dev.reprise.replay.Span;
+import dev.reprise.replay.describe.CsvTrees;
 import dev.reprise.replay.sample.Bank;
 import dev.reprise.store.manifest.Encoding;
 import dev.reprise.store.manifest.Entry;
@@ -45,7 +47,13 @@ class UnsearchedTest {
     run.start(2, Set.of()).feed(List.of(pay(3, "shed"), pay(4, "shed"))).commit();
     run.start(2, Recording.ALL).feed(List.of(pay(5, "kept"))).commit().stop();
     inGap = run.find("\"shed\"");
-    Epoch gap = run.history.epoch(3).orElseThrow();
+    publish(run, 3);
+    run.append(new Entry.Expired(1, 1, 0));
+    run.append(new Entry.Collected(List.of(1L, 3L)));
+  }
+
+  private static void publish(Recording run, long epoch) throws Exception {
+    Epoch gap = run.history.epoch(epoch).orElseThrow();
     for (TaskSnapshot task : run.manifest.snapshots(gap)) {
       for (int place = 0; place < task.staged().size(); place++) {
         StagedPart part = task.staged().get(place);
@@ -53,13 +61,11 @@ class UnsearchedTest {
             part.output().equals(Recording.COMPRESSED) ? Compression.ZSTD : Compression.NONE;
         ByteBuffer file = as.apply(ByteBuffer.wrap(run.store.read(part.object().name())));
         Files.write(
-            Files.createDirectories(dir.resolve(part.output()))
+            Files.createDirectories(run.dir.resolve(part.output()))
                 .resolve(Layout.published(Recording.NAME, gap, task, place) + as.extension()),
             Arrays.copyOf(file.array(), file.limit()));
       }
     }
-    run.append(new Entry.Expired(1, 1, 0));
-    run.append(new Entry.Collected(List.of(1L, 3L)));
   }
 
   private static Bank.Payment pay(long id, String account) {
@@ -152,6 +158,42 @@ class UnsearchedTest {
 
       assertThat(history.earlier()).isTrue();
       assertThat(history.notes()).anyMatch(it -> it.contains("expired: epoch 3"));
+    }
+  }
+
+  @Test
+  void aSweptGapsLineIsFoundOnceThoughOutputsShareItsFolder(@TempDir Path own) throws Exception {
+    try (var shared = new Recording(own, 1)) {
+      Path folder = Files.createDirectory(own.resolve("posted"));
+      Files.createSymbolicLink(own.resolve("large"), folder);
+      shared.start(1, Set.of()).feed(List.of(pay(1, "once"))).commit();
+      shared.feed(List.of(pay(2, "other"))).commit().stop();
+      List<Finder.Match> before = shared.find("\"once\"");
+      publish(shared, 1);
+      shared.append(new Entry.Collected(List.of(1L)));
+
+      assertThat(before).isNotEmpty();
+      assertThat(shared.find("\"once\"")).containsExactlyInAnyOrderElementsOf(before);
+    }
+  }
+
+  @Test
+  void aTextInJsonIsNoNumberButACellOfCsvMayBe() {
+    var terms = new SearchTerms("", Map.of("version", "1.10"));
+    assertThat(terms.matches("{\"version\":\"1.1\"}")).isFalse();
+    assertThat(terms.matches("{\"version\":\"1.10\"}")).isTrue();
+    assertThat(terms.matches("{\"version\":1.1}")).isTrue();
+    assertThat(terms.matches("1.1", new CsvTrees(',', "version")::of)).isTrue();
+    assertThat(new SearchTerms("", Map.of("n", "\"7\"")).matches("{\"n\":7}")).isFalse();
+  }
+
+  @Test
+  void aTimeBeforeAnyEpochIsRefusedWithoutADistance(@TempDir Path own) throws Exception {
+    try (var young = new Recording(own, 1).start(1, Recording.ALL)) {
+      var query = new KeyHistory.Query("ledger", "a", new Span(0L, 1_000_000 * HOUR), 9);
+      assertThatThrownBy(() -> KeyHistory.read(young.store, Recording.NAME, query, Progress.NONE))
+          .hasMessageContaining("has no epoch")
+          .hasMessageNotContaining("minutes");
     }
   }
 }
