@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param idle whether the input of all is idle. Otherwise, the watermark leaves out those whose is
  * @param held what in a source's input keeps the records after it from being read
  * @param live whether it is a source whose input arrives as time passes
+ * @param limited whether it is a source whose {@code rate} keeps records of an unbounded input
+ *     waiting. Unlike one that is {@code behind}, it has time to spare
  */
 public record OperatorGauge(
     String operator,
@@ -35,7 +37,68 @@ public record OperatorGauge(
     boolean behind,
     boolean idle,
     @Nullable String held,
-    boolean live) {
+    boolean live,
+    boolean limited) {
+
+  /** One that no rate limits. */
+  public OperatorGauge(
+      String operator,
+      int tasks,
+      long events,
+      double eventsPerSecond,
+      double busy,
+      double backPressured,
+      double busiest,
+      int busiestTask,
+      long watermark,
+      int slowestTask,
+      long stuckMillis,
+      boolean behind,
+      boolean idle,
+      @Nullable String held,
+      boolean live) {
+    this(
+        operator,
+        tasks,
+        events,
+        eventsPerSecond,
+        busy,
+        backPressured,
+        busiest,
+        busiestTask,
+        watermark,
+        slowestTask,
+        stuckMillis,
+        behind,
+        idle,
+        held,
+        live,
+        false);
+  }
+
+  OperatorGauge limited(boolean byRate) {
+    return new OperatorGauge(
+        operator,
+        tasks,
+        events,
+        eventsPerSecond,
+        busy,
+        backPressured,
+        busiest,
+        busiestTask,
+        watermark,
+        slowestTask,
+        stuckMillis,
+        behind,
+        idle,
+        held,
+        live,
+        byRate);
+  }
+
+  public boolean hasBacklog() {
+    return behind || limited;
+  }
 
   /** One gauge for each operator, in the order that they first appear. */
   public static List<OperatorGauge> byOperator(Stream<OperatorGauge> gauges) {
@@ -63,6 +126,7 @@ public record OperatorGauge(
         behind || other.behind,
         idle && other.idle,
         held != null ? held : other.held,
-        live || other.live);
+        live || other.live,
+        limited || other.limited);
   }
 }

@@ -1,6 +1,7 @@
 package dev.reprise.cli.operate;
 
 import dev.reprise.cli.terminal.Exit;
+import dev.reprise.cli.terminal.Harmless;
 import dev.reprise.cli.terminal.Terminal;
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.protocol.PipelineStatus;
@@ -58,11 +59,13 @@ public final class WaitCommand extends ControlCommand {
     try {
       PipelineStatus status = client.status(name);
       String event = status.crash() == null ? null : status.crash().event();
-      return status.problem() != null
-              && status.state() == PipelineStatus.State.RESTARTING
-              && event != null
-          ? status.problem() + "\n  the last crash was on " + event
-          : status.problem();
+      if (status.problem() == null) {
+        return null;
+      }
+      return Harmless.entry(status.problem())
+          + (status.state() == PipelineStatus.State.RESTARTING && event != null
+              ? "\n  the last crash was on " + Harmless.entry(event)
+              : "");
     } catch (IOException | IllegalArgumentException e) {
       return e.getMessage();
     }

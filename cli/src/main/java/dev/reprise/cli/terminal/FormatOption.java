@@ -9,7 +9,7 @@ public final class FormatOption {
   public boolean json;
 
   public String of(Object result) {
-    return json ? Terminal.json(result) : result.toString();
+    return json ? Terminal.json(result) : Harmless.lines(result.toString());
   }
 
   public String of(PipelineStatus status) {

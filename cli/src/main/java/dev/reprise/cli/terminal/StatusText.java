@@ -33,11 +33,10 @@ final class StatusText {
     if (status.behind() != null) {
       lines.add("behind    " + QuantityText.behind(status.behind()));
     }
-    if (!status.nodes().isEmpty()) {
+    if (status.attempt() > 0) {
       lines.add(
-          "tasks     %d an operator, attempt %d, on %s"
-              .formatted(
-                  status.parallelism(), status.attempt(), String.join(", ", status.nodes())));
+          "tasks     %d an operator, attempt %d".formatted(status.parallelism(), status.attempt())
+              + (status.nodes().isEmpty() ? "" : ", on " + String.join(", ", status.nodes())));
     }
     if (status.epoch() > 0) {
       lines.add(
@@ -112,7 +111,7 @@ final class StatusText {
       }
       advice.steps().forEach(it -> lines.add("          " + it.purpose() + ": " + it.command()));
     }
-    return String.join("\n  ", lines);
+    return String.join("\n  ", lines.stream().map(Harmless::entry).toList());
   }
 
   private static List<String> samples(PipelineStatus status) {
@@ -148,6 +147,6 @@ final class StatusText {
             QuantityText.percent(gauge.busiest()),
             QuantityText.percent(gauge.backPressured() / gauge.tasks()),
             QuantityText.watermark(gauge.watermark()),
-            gauge.behind() ? ", has a backlog" : gauge.idle() ? ", idle" : "");
+            gauge.hasBacklog() ? ", has a backlog" : gauge.idle() ? ", idle" : "");
   }
 }

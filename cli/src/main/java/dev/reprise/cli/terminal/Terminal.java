@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 
 /** Standard output carries a command's results and nothing else; notes go to standard error. */
 public final class Terminal {
@@ -31,13 +32,26 @@ public final class Terminal {
 
   private Terminal() {}
 
-  /** Sends whatever a pipeline's own code prints to standard error, which that code can't close. */
+  /**
+   * Sends whatever a pipeline's own code prints to standard error, which that code can't close. The
+   * log and stack traces go there an entry at a time, and may quote records.
+   */
   public static void claimStandardOutput() {
     var shared =
         new PrintStream(System.err, true, System.err.charset()) {
           @Override
           public void close() {
             flush();
+          }
+
+          @Override
+          public void println(@Nullable String line) {
+            super.println(Harmless.entry(String.valueOf(line)));
+          }
+
+          @Override
+          public void println(@Nullable Object line) {
+            println(String.valueOf(line));
           }
         };
     System.setErr(shared);
@@ -58,7 +72,7 @@ public final class Terminal {
   }
 
   public static void note(Object line) {
-    System.err.println(line);
+    System.err.print(Harmless.lines(String.valueOf(line)) + "\n");
   }
 
   public static String json(Object value) {
