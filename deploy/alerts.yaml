@@ -14,6 +14,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.pipeline }} has stopped committing. Run reprise status {{ $labels.pipeline }}."
+      - alert: RepriseCannotRun
+        expr: reprise_pipeline_state{state="broken"}
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.pipeline }} can't run. Run reprise status {{ $labels.pipeline }}."
       - alert: RepriseCrashLoop
         expr: increase(reprise_attempts_total[5m]) > 5
         labels: {severity: page}

@@ -41,6 +41,9 @@ final class Metrics {
         "Whether status names a problem.",
         of,
         status.problem() == null ? 0 : 1);
+    if (status.state() == PipelineStatus.State.BROKEN) {
+      return; // Its figures are unknown, and a counter at 0 would look reset.
+    }
     PipelineStatus.Behind behind = status.behind();
     gauge(
         "behind_for_seconds",
@@ -49,7 +52,7 @@ final class Metrics {
         behind == null ? 0 : (nowMillis - behind.sinceMillis()) / 1e3);
     Long by = behind == null ? Long.valueOf(0) : behind.byMillis();
     if (by != null) {
-      gauge("behind_by_seconds", "How much input waits, in event time.", of, by / 1e3);
+      gauge("behind_by_seconds", "How long the input now being handled has waited.", of, by / 1e3);
     }
     if (behind != null && behind.catchUpMillis() != null) {
       gauge(
@@ -111,7 +114,7 @@ final class Metrics {
         "The share of their time that tasks waited to send.",
         of,
         it.backPressured() / it.tasks());
-    gauge("operator_backlog", "Whether a source has input waiting.", of, it.behind() ? 1 : 0);
+    gauge("operator_backlog", "Whether a source has input waiting.", of, it.hasBacklog() ? 1 : 0);
     if (it.watermark() != Long.MIN_VALUE && it.watermark() != Long.MAX_VALUE) {
       gauge(
           "operator_lag_seconds",

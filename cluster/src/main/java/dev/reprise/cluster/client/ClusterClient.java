@@ -46,8 +46,6 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Commands for the cluster that runs on a store. Calls block, are thread-safe, and carry on through
@@ -55,7 +53,6 @@ import org.slf4j.LoggerFactory;
  * request can't be met, and {@link NoCluster} if no node is running.
  */
 public final class ClusterClient implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(ClusterClient.class);
   private static final long MAX_JAR_BYTES = 512 << 20;
   private static final long PULSE_AGE_MILLIS = 2_000;
   private static final int UPGRADE_TRIES = 4;
@@ -269,7 +266,8 @@ public final class ClusterClient implements AutoCloseable {
       if (reply instanceof Reply.Done(PipelineStatus status)) {
         all.add(status);
       } else if (reply instanceof Reply.Refused(String why)) {
-        LOG.warn("{} can't run: {}", leaders.get(i).getKey(), why);
+        var led = leaders.get(i);
+        all.add(PipelineStatus.broken(led.getKey(), led.getValue().address(), why));
       }
     }
     return all;

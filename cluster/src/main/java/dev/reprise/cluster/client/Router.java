@@ -30,6 +30,7 @@ final class Router {
   private final Store store;
   private final NodeCalls calls;
   private final StoreProof proof;
+  private final KnownController controller = new KnownController(() -> term().controller());
   private volatile StoreProof.Verdict verdict = StoreProof.Verdict.UNSETTLED;
   private volatile boolean everAnswered;
 
@@ -41,7 +42,7 @@ final class Router {
 
   /** Returns a reply other than {@link Reply.Redirect} and {@link Reply.Retry}. */
   Reply ask(Request request) throws IOException {
-    return ask(request, term().controller());
+    return ask(request, request.onlyReads() ? controller.find() : term().controller());
   }
 
   /**

@@ -18,7 +18,6 @@ import dev.reprise.store.manifest.Epoch;
 import dev.reprise.store.manifest.Fence;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Manifest;
-import dev.reprise.store.manifest.Position;
 import dev.reprise.store.manifest.TaskSnapshot;
 import java.util.List;
 import java.util.Objects;
@@ -466,7 +465,7 @@ public final class Leader {
         pipeline,
         state,
         context.self.address(),
-        now.nodes(),
+        tasksRun() || now.ended() ? now.nodes() : List.of(),
         now.version().width(),
         now.attempt(),
         now.lastEpoch(),
@@ -477,10 +476,7 @@ public final class Leader {
             .filter(it -> now.version().plan().isSource(it.operator()))
             .mapToDouble(OperatorGauge::eventsPerSecond)
             .sum(),
-        now.snapshots().stream()
-            .flatMap(task -> task.positions().stream())
-            .mapToLong(Position::lines)
-            .sum(),
+        now.sourceRecords(),
         now.lateRecords(),
         now.snapshots().stream().mapToLong(TaskSnapshot::droppedTimers).sum(),
         now.epochs().stream().filter(epoch -> epoch.status() == Epoch.Status.LISTED).count(),

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A pipeline as its leader sees it.
  *
- * @param nodes those that its newest attempt runs on
+ * @param nodes those that its tasks run on, or once it has ended, last ran on
  * @param epoch the last committed epoch
  * @param published the last epoch whose output is published
  * @param events the records and timers that this attempt has handled, at most a second ago
@@ -61,10 +61,41 @@ public record PipelineStatus(
     @Nullable String problem,
     @Nullable Crash crash) {
 
+  public static PipelineStatus broken(String name, String leader, String why) {
+    return new PipelineStatus(
+        name,
+        State.BROKEN,
+        leader,
+        List.of(),
+        0,
+        0,
+        0,
+        0,
+        0,
+        List.of(),
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        List.of(),
+        0,
+        null,
+        List.of(),
+        List.of(),
+        null,
+        Setbacks.NONE,
+        why,
+        null);
+  }
+
   /**
    * A lasting backlog of live input.
    *
-   * @param byMillis how much waits, in event time; null if the input has no time
+   * @param byMillis how long the input now being handled has waited; null if the input has no time,
+   *     or its leader has never seen it keep up
    * @param catchUpMillis how long that will take at the present pace; null if it is not shrinking
    */
   public record Behind(long sinceMillis, @Nullable Long byMillis, @Nullable Long catchUpMillis) {}
@@ -107,6 +138,8 @@ public record PipelineStatus(
     /** Keeping its state until it is resumed. */
     STOPPED,
     FINISHED,
-    CANCELLED
+    CANCELLED,
+    /** Unable to run, as when its manifest is damaged. Only its problem is known. */
+    BROKEN
   }
 }

@@ -51,7 +51,8 @@ class StepBackTest {
       eventually(() -> client.status("words").sourceRecords() == 3);
       Files.delete(in.resolve("done"));
       Files.move(in.resolve(name), dir.resolve("kept"));
-      eventually(() -> client.status("words").sourceRecords() == (name.equals("old") ? 0 : 1));
+      var manifest = new Manifest(cluster.store, "words");
+      eventually(() -> lines(manifest) == (name.equals("old") ? 0 : 1));
 
       client.upgrade(
           "words",

@@ -1,5 +1,6 @@
 package dev.reprise.store.manifest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param storedSetbacks null in a summary of release 0.2.0 or earlier
  * @param storedVacancies likewise
  * @param storedDeliveries null until a release after 0.3.0 has published
+ * @param departedRecords the committed input records that no position counts any more, as their
+ *     file has gone, less those that count twice for now, as it is being renamed
  */
 public record History(
     long change,
@@ -47,7 +50,8 @@ public record History(
     long switches,
     @Nullable Setbacks storedSetbacks,
     @Nullable List<Integer> storedVacancies,
-    @Nullable Deliveries storedDeliveries) {
+    @Nullable Deliveries storedDeliveries,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long departedRecords) {
 
   public enum State {
     /** Nothing was submitted under this name. */
@@ -78,7 +82,8 @@ public record History(
           0,
           Setbacks.NONE,
           List.of(),
-          null);
+          null,
+          0);
 
   /**
    * This history with the next change.
@@ -87,6 +92,15 @@ public record History(
    */
   public History after(Change next) {
     return new HistoryFold(this).apply(next).history();
+  }
+
+  /** The input records in all committed epochs, or in those that a restored state stands for. */
+  public long sourceRecords() {
+    return departedRecords + linesOf(snapshots);
+  }
+
+  static long linesOf(List<TaskSnapshot> tasks) {
+    return tasks.stream().flatMap(it -> it.positions().stream()).mapToLong(Position::lines).sum();
   }
 
   public Setbacks setbacks() {

@@ -33,6 +33,7 @@ final class HistoryFold {
   private long lastEpoch;
   private List<TaskSnapshot> snapshots;
   private long lateRecords;
+  private long departedRecords;
   private long published;
   private @Nullable Deliveries deliveries;
   private long lastEviction;
@@ -55,6 +56,7 @@ final class HistoryFold {
     lastEpoch = base.lastEpoch();
     snapshots = base.snapshots();
     lateRecords = base.lateRecords();
+    departedRecords = base.departedRecords();
     published = base.published();
     deliveries = base.storedDeliveries();
     lastEviction = base.lastEviction();
@@ -108,7 +110,8 @@ final class HistoryFold {
         switches,
         setbacks,
         vacancies,
-        deliveries);
+        deliveries,
+        departedRecords);
   }
 
   private void apply(Entry entry, long now) {
@@ -154,8 +157,11 @@ final class HistoryFold {
             pending(listed.epoch()).attempt() == listed.attempt(), "lists another attempt's logs");
         update(listed.epoch(), epoch -> epoch.listed(listed, change + 1));
       }
-      case Entry.Gap gap ->
-          update(pending(gap.epoch()).number(), epoch -> epoch.gap(gap.reasons()));
+      case Entry.Gap gap -> {
+        Epoch settled = pending(gap.epoch()).gap(gap.reasons());
+        update(gap.epoch(), _ -> settled);
+        departedRecords = settled.isRestored() ? 0 : departedRecords;
+      }
       case Entry.Published done -> {
         require(done.epoch() <= lastEpoch, "publishes an epoch that has not committed");
         deliveries = done.epoch() < published ? deliveries : done.deliveries();
@@ -212,6 +218,7 @@ final class HistoryFold {
                 .mapToLong(StoredObject::length)
                 .sum());
     lastEpoch = committed.epoch();
+    departedRecords += History.linesOf(snapshots) + recordsRead(closing) - History.linesOf(closing);
     snapshots = closing;
     lateRecords += closing.stream().mapToLong(TaskSnapshot::late).sum();
     epochs.add(
@@ -227,6 +234,18 @@ final class HistoryFold {
             change + 1,
             0,
             0));
+  }
+
+  private long recordsRead(List<TaskSnapshot> closing) {
+    List<String> sources =
+        history().version(attempt).plan().operators().stream()
+            .filter(it -> it.kind() == Plan.Kind.SOURCE)
+            .map(Plan.Operator::name)
+            .toList();
+    return closing.stream()
+        .filter(it -> sources.contains(it.operator()))
+        .mapToLong(TaskSnapshot::events)
+        .sum();
   }
 
   private void dropOldCrashes(long now) {
