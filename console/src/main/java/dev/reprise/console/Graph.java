@@ -86,7 +86,7 @@ record Graph(int width, int height, List<Box> boxes, List<String> curves) {
                 QuantityText.rate(gauge.eventsPerSecond()), QuantityText.percent(gauge.busiest())),
         "back-pressured "
             + QuantityText.percent(gauge.backPressured() / gauge.tasks())
-            + (gauge.behind() ? ", has a backlog" : ""),
+            + (gauge.hasBacklog() ? ", has a backlog" : ""),
         "watermark " + QuantityText.watermark(gauge.watermark()),
         gauge.watermark() == Long.MAX_VALUE
             ? ""

@@ -41,7 +41,7 @@ public final class QuantityText {
     Long catchUp = behind.catchUpMillis();
     return "since "
         + time(behind.sinceMillis())
-        + (by == null ? "" : ", by " + length(by) + " of input, ")
+        + (by == null ? "" : ", by " + length(by) + ", ")
         + (by == null
             ? ""
             : catchUp == null ? "and not catching up" : "catching up in about " + length(catchUp));
@@ -53,9 +53,7 @@ public final class QuantityText {
         .formatted(
             time(spell.fromMillis()),
             length(spell.toMillis() - spell.fromMillis()),
-            spell.worstMillis() == 0
-                ? ""
-                : ", by up to " + length(spell.worstMillis()) + " of input");
+            spell.worstMillis() == 0 ? "" : ", by up to " + length(spell.worstMillis()));
   }
 
   public static String rate(double perSecond) {

@@ -95,9 +95,13 @@ final class SourceRunner extends TaskRunner {
 
   private boolean discovered;
   private volatile boolean hasPartitions;
+  private volatile boolean ended;
 
   /** When the task last had to wait for input. */
   private volatile long caughtUpAt = System.nanoTime() - BEHIND_AFTER_NANOS;
+
+  /** When it last did so although its rate allowed more. */
+  private volatile long ranOutAt = System.nanoTime();
 
   @SuppressWarnings("NullAway.Init") // The task's own thread sets it first.
   private SourceTask task;
@@ -258,6 +262,7 @@ final class SourceRunner extends TaskRunner {
     }
     if (task.watermark() == Long.MAX_VALUE) {
       held = null;
+      ended = true;
       return ENDED_POLL_NANOS;
     }
     if (now - nextDiscoveryAt >= 0) {
@@ -282,6 +287,7 @@ final class SourceRunner extends TaskRunner {
         // The slowest task sets the pace, and says for itself whether it is behind.
         rate.forgo(now);
         caughtUpAt = now;
+        ranOutAt = now;
       }
       if (now - nextPollAt >= 0) {
         shipper.askForWatermark(now);
@@ -296,6 +302,9 @@ final class SourceRunner extends TaskRunner {
       return 0;
     }
     caughtUpAt = now;
+    if (allowed > 0) {
+      ranOutAt = now;
+    }
     return wait == 0 ? schedule.end(now) : wait;
   }
 
@@ -350,7 +359,16 @@ final class SourceRunner extends TaskRunner {
 
   /** Whether it has been a while since the task ran out of input. */
   boolean behind() {
-    return hasPartitions && System.nanoTime() - caughtUpAt >= BEHIND_AFTER_NANOS;
+    return hasPartitions && !ended && System.nanoTime() - caughtUpAt >= BEHIND_AFTER_NANOS;
+  }
+
+  /** As {@link OperatorGauge#limited}. Any thread may ask. */
+  boolean limited() {
+    return !bounded
+        && !ended
+        && input.rate() > 0
+        && hasPartitions
+        && System.nanoTime() - ranOutAt >= BEHIND_AFTER_NANOS;
   }
 
   /** As {@link OperatorGauge#live}. Any thread may ask. */

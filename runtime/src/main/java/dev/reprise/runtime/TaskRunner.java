@@ -449,7 +449,7 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
       long inEpoch, Throwable thrown, @Nullable String event, @Nullable StoredObject crash) {
     owner.report(
         new Report.Failed(
-            inEpoch, self.operator().name(), self.index(), Thrown.describe(thrown), event, crash));
+            inEpoch, self.operator().name(), self.index(), Thrown.explain(thrown), event, crash));
   }
 
   /** Credit only comes back for batches that were sent, so the shipper exists by then. */
@@ -469,13 +469,15 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
   final OperatorGauge gauge() {
     boolean behind = this instanceof SourceRunner source && source.behind();
     String held = this instanceof SourceRunner source ? source.held() : null;
-    return meter.read(
-        self.operator().name(),
-        self.index(),
-        behind,
-        held,
-        this instanceof SourceRunner source && source.live(),
-        System.nanoTime());
+    return meter
+        .read(
+            self.operator().name(),
+            self.index(),
+            behind,
+            held,
+            this instanceof SourceRunner source && source.live(),
+            System.nanoTime())
+        .limited(this instanceof SourceRunner source && source.limited());
   }
 
   /** Whether its thread has work, as opposed to waiting or having ended. */

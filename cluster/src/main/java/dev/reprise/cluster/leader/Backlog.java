@@ -16,9 +16,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Whether a pipeline is keeping up with its live input.
  *
- * <p>It is behind only while a source always has more to read, so an old watermark on a quiet input
- * means nothing. The watermark says by how much: how far it is behind the clock, beyond the least
- * that it has been while the source kept up.
+ * <p>It is behind only while a source always has more to read, or an operator never runs out of
+ * work, so an old watermark on a quiet input means nothing. The watermark says by how much: how far
+ * it is behind the clock, beyond the least that it has been while the pipeline kept up. No record
+ * has waited since before it last kept up, though.
  */
 final class Backlog {
   private static final long BEHIND_AFTER_MILLIS = 10_000;
@@ -28,7 +29,12 @@ final class Backlog {
   /** Gaining less than this much input for each second is not catching up. */
   private static final double LEAST_GAIN = 0.02;
 
-  private record Reading(long atMillis, long behindMillis) {}
+  /** After a restart the queues are empty, and the shares of busy time take in the start. */
+  private static final long SETTLING_MILLIS = 5_000;
+
+  private static final double NEVER_IDLE = 0.99;
+
+  private record Reading(long atMillis, long behindMillis, long waitedMillis) {}
 
   private final Context context;
   private final Map<String, Long> usualLag = new HashMap<>();
@@ -38,7 +44,13 @@ final class Backlog {
   private @Nullable Boolean waiting;
 
   private long changedAt;
+  private long observedAt;
+  private long keptUpAt;
   private long worstMillis;
+  private boolean inSpell;
+  private long attempt;
+  private boolean restarted;
+  private long settledAt;
 
   Backlog(Context context) {
     this.context = context;
@@ -50,29 +62,55 @@ final class Backlog {
       return;
     }
     long now = context.env.wallMillis();
-    boolean waits = false;
-    long behind = -1;
-    for (OperatorGauge source : gauges.stream().filter(OperatorGauge::live).toList()) {
-      waits |= source.behind();
-      if (source.watermark() == Long.MIN_VALUE || source.watermark() == Long.MAX_VALUE) {
-        continue;
-      }
-      long lag = now - source.watermark();
-      if (source.behind()) {
-        behind = Math.max(behind, Math.max(0, lag - usualLag.getOrDefault(source.operator(), 0L)));
-      } else {
-        usualLag.merge(source.operator(), lag, Math::min);
-      }
+    if (restarted) {
+      restarted = false;
+      settledAt = now + SETTLING_MILLIS;
+    }
+    List<OperatorGauge> slow = withInputWaiting(gauges);
+    boolean waits = !slow.isEmpty();
+    if (!waits && now < settledAt) {
+      return;
     }
     if (waiting == null || waits != waiting) {
       waiting = waits;
       changedAt = now;
     }
-    readings.removeIf(reading -> now - reading.atMillis > TREND_MILLIS);
-    if (behind >= 0) {
-      readings.add(new Reading(now, behind));
-      worstMillis = Math.max(worstMillis, behind);
+    observedAt = now;
+    long excess = -1;
+    for (OperatorGauge gauge : waits ? slow : gauges) {
+      if (gauge.watermark() == Long.MIN_VALUE || gauge.watermark() == Long.MAX_VALUE) {
+        continue;
+      }
+      long lag = now - gauge.watermark();
+      Long usual = usualLag.get(gauge.operator());
+      if (!waits) {
+        usualLag.merge(gauge.operator(), lag, Math::min);
+      } else if (usual != null) {
+        excess = Math.max(excess, Math.max(0, lag - usual));
+      }
     }
+    // A moment's calm within a spell does not show that the backlog has gone.
+    keptUpAt = !waits && (!inSpell || isLevel()) ? now : keptUpAt;
+    readings.removeIf(reading -> now - reading.atMillis > TREND_MILLIS);
+    if (excess >= 0) {
+      var reading = new Reading(now, excess, Math.min(excess, now - keptUpAt));
+      readings.add(reading);
+      worstMillis = Math.max(worstMillis, reading.waitedMillis);
+    }
+  }
+
+  /** Thousands of records can queue before an operator while its source still keeps up. */
+  private static List<OperatorGauge> withInputWaiting(List<OperatorGauge> gauges) {
+    boolean onlyLiveInput =
+        gauges.stream().anyMatch(OperatorGauge::live)
+            && gauges.stream().noneMatch(it -> !it.live() && it.behind());
+    return gauges.stream()
+        .filter(it -> it.live() ? it.hasBacklog() : onlyLiveInput && it.busiest() >= NEVER_IDLE)
+        .toList();
+  }
+
+  private boolean isLevel() {
+    return Boolean.FALSE.equals(waiting) && observedAt - changedAt >= CAUGHT_UP_AFTER_MILLIS;
   }
 
   /** Begins or ends a spell, if the manifest should say otherwise than it does. */
@@ -80,8 +118,14 @@ final class Backlog {
     History history = draft.history();
     Spell open = history.setbacks().open();
     long now = draft.nowMillis();
+    inSpell = open != null;
+    if (attempt != history.attempt()) {
+      attempt = history.attempt();
+      restarted = attempt > 1;
+      waiting = Boolean.TRUE.equals(waiting) ? waiting : null;
+    }
     boolean runs = !history.ended() && !history.stopped();
-    boolean level = Boolean.FALSE.equals(waiting) && now - changedAt >= CAUGHT_UP_AFTER_MILLIS;
+    boolean level = isLevel();
     if (open != null && (level || !runs)) {
       long end = Math.max(open.fromMillis(), level ? changedAt : now);
       draft.add(new Entry.Lagged(new Spell(open.fromMillis(), end, worstMillis)));
@@ -91,7 +135,7 @@ final class Backlog {
       waiting = runs ? waiting : null;
     } else if (open == null
         && Boolean.TRUE.equals(waiting)
-        && now - changedAt >= BEHIND_AFTER_MILLIS) {
+        && observedAt - changedAt >= BEHIND_AFTER_MILLIS) {
       draft.add(new Entry.Lagged(new Spell(changedAt, 0, 0)));
     }
   }
@@ -108,7 +152,7 @@ final class Backlog {
             / (double) Math.max(1, last.atMillis - first.atMillis);
     return new Behind(
         open.fromMillis(),
-        last.behindMillis,
+        last.waitedMillis,
         gain < LEAST_GAIN ? null : Math.round(last.behindMillis / gain));
   }
 }

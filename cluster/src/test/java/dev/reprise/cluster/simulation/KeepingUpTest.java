@@ -100,4 +100,45 @@ class KeepingUpTest {
     assertThat(rig.status("p").behind()).isNull();
     assertThat(rig.status("p").setbacks().restarts()).isEmpty();
   }
+
+  @Test
+  void recordsThatQueueAtAnOperatorAreABacklog() {
+    world.operatorBusy = 0.9;
+    run(30, 0);
+    assertThat(rig.status("p").behind()).isNull();
+    world.operatorBusy = 1;
+    run(15, 0);
+    assertThat(rig.status("p").behind()).isNotNull();
+  }
+
+  @Test
+  void theCalmJustAfterARestartDoesNotEndASpell() {
+    world.behind = true;
+    run(20, 500);
+    long attempt = rig.status("p").attempt();
+    world.kill(rig.except(rig.leader("p")).getFirst(), false);
+    rig.timeUntil(() -> world.ledger("p").history().attempt() > attempt);
+    world.behind = false;
+    run(5, 500);
+    world.behind = true;
+    run(2, 500);
+
+    assertThat(rig.status("p").behind()).isNotNull();
+  }
+
+  @Test
+  void aQuietSpellBeforeABacklogIsNoPartOfIt() {
+    run(600, 1_000);
+    world.behind = true;
+    run(20, 0);
+    assertThat(rig.status("p").behind().byMillis()).isLessThan(22_000);
+  }
+
+  @Test
+  void aLeaderThatNeverSawItKeepUpGivesNoAmount() {
+    world.behind = true;
+    world.kill(rig.leader("p"), false);
+    run(30, 0);
+    assertThat(rig.status("p").behind().byMillis()).isNull();
+  }
 }

@@ -137,25 +137,29 @@ final class ModelTasks implements Deployment {
   public List<OperatorGauge> gauges() {
     Double load = node.world.loads.get(assignment.submission().name());
     return tasks.stream()
-        .filter(task -> load != null && task.operator().kind() == Plan.Kind.SOURCE)
+        .filter(task -> load != null && (isSource(task) || node.world.operatorBusy > 0))
         .map(task ->
             new OperatorGauge(
-                "read",
+                task.operator().name(),
                 1,
                 0,
                 0,
                 load,
                 0,
-                load,
+                isSource(task) ? load : node.world.operatorBusy,
                 task.index(),
                 node.world.watermark.getAsLong(),
                 0,
                 0,
-                node.world.behind,
+                isSource(task) && node.world.behind,
                 false,
                 null,
-                node.world.live))
+                isSource(task) && node.world.live))
         .toList();
+  }
+
+  private static boolean isSource(Plan.Task task) {
+    return task.operator().kind() == Plan.Kind.SOURCE;
   }
 
   @Override

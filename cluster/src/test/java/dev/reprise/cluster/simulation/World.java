@@ -59,6 +59,10 @@ final class World {
   int logRoomEpochs = 100;
 
   double logDamageChance;
+
+  /** How busy the operators after the sources say that they are, if they say. */
+  double operatorBusy;
+
   boolean everFull;
   long storeCalls;
   long folderCalls;

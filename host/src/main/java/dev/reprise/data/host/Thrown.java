@@ -2,6 +2,7 @@ package dev.reprise.data.host;
 
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,32 @@ public final class Thrown {
   public static String describe(Throwable thrown) {
     String text = guarded(thrown::toString);
     return text == null ? thrown.getClass().getName() : clip(text, LONGEST_TEXT);
+  }
+
+  /** The same, and on lines of their own its root cause and its place in the pipeline's code. */
+  public static String explain(Throwable thrown) {
+    Throwable copy = printable(thrown);
+    Throwable root = copy;
+    StackTraceElement place = null;
+    for (Throwable each = copy; each != null; each = each.getCause()) {
+      root = each;
+      place = Stream.of(each.getStackTrace()).filter(Thrown::isPipelines).findFirst().orElse(place);
+    }
+    return place == null
+        ? copy.toString()
+        : copy
+            + (copy.getCause() == null ? "" : "\ncaused by " + root)
+            + "\nat %s.%s(%s:%s)"
+                .formatted(
+                    place.getClassName(),
+                    place.getMethodName(),
+                    place.getFileName(),
+                    place.getLineNumber());
+  }
+
+  /** The JDK's classes are in modules, and Reprise's are on the class path. */
+  private static boolean isPipelines(StackTraceElement frame) {
+    return frame.getModuleName() == null && !"app".equals(frame.getClassLoaderName());
   }
 
   public static @Nullable String message(Throwable thrown) {

@@ -1,0 +1,49 @@
+package dev.reprise.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.api.PipelineDefinition;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A source has a backlog only while it has more to read, whatever holds it back. */
+@Timeout(60)
+class BacklogGaugeTest {
+  record Line(int n) {}
+
+  private static final PipelineDefinition COPY =
+      pipeline -> pipeline.read("in", Line.class).untimed().writeTo("out");
+
+  @TempDir Path in;
+
+  @Test
+  void anInputThatHasEndedHasNone() throws Exception {
+    Files.writeString(in.resolve("a"), "{\"n\":1}\n");
+    try (var run = new LocalPipeline(COPY, in + "?rate=1000").start(1)) {
+      while (run.gauge().watermark() != Long.MAX_VALUE) {
+        Thread.sleep(5);
+      }
+      Thread.sleep(700); // A source is behind half a second after it last looked for input.
+      assertThat(run.gauge().hasBacklog()).isFalse();
+    }
+  }
+
+  @Test
+  void aFollowedInputHasOneForAsLongAsItsRateKeepsRecordsWaiting() throws Exception {
+    Files.writeString(in.resolve("a"), "{\"n\":1}\n".repeat(300));
+    try (var run = new LocalPipeline(COPY, in + "?follow=true&rate=100").start(1)) {
+      while (run.gauge().events() < 150) {
+        Thread.sleep(5);
+      }
+      OperatorGauge halfway = run.gauge();
+      assertThat(halfway.hasBacklog() || halfway.events() == 300).isTrue();
+      while (run.gauge().hasBacklog()) {
+        Thread.sleep(5);
+      }
+      assertThat(run.gauge().events()).isEqualTo(300);
+    }
+  }
+}
