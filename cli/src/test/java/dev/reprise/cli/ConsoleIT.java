@@ -56,6 +56,8 @@ class ConsoleIT {
     Files.writeString(
         Files.createDirectory(dir.resolve("scans")).resolve("a.jsonl"),
         scan.formatted(0, QUOTED.replace("\"", "\\\""), 500)
+            + scan.formatted(3, "back\\\\slash", 500)
+            + scan.formatted(4, "back\\\\\\\\slash", 500)
             + scan.formatted(1, PARCEL, 1000)
             + scan.formatted(2, PARCEL, 5000));
     node =
@@ -149,6 +151,22 @@ class ConsoleIT {
   }
 
   @Test
+  void aSearchFindsBothSpellingsAndAPastedIdAndSaysWhatTimeItCovers() throws Exception {
+    assertThat(page("/find?name=eta&match=", "back\\\\slash").body())
+        .contains("back\\\\slash&quot;", "back\\\\\\\\slash&quot;");
+    assertThat(page("/find?name=eta&match=", "\u00a0" + QUOTED + "\u200b").body())
+        .contains(">History<");
+    assertThat(page("/find?name=eta&match=nobody&at=", "1s ago").body())
+        .contains("Only the epochs within 5 minutes of");
+  }
+
+  @Test
+  void aFieldMayBeGivenTwice() throws Exception {
+    assertThat(shell.run("find", "eta", "--field", "scan_id=1", "--field", "scan_id=2").out())
+        .isEmpty();
+  }
+
+  @Test
   void aBadTimeKeepsTheForm() throws Exception {
     for (String path : List.of("/key?name=eta&key=typed&at=", "/find?name=eta&match=typed&at=")) {
       assertThat(page(path, "teatime").body())
@@ -161,7 +179,7 @@ class ConsoleIT {
     assertThat(shell.ok("state", "get", "eta", PARCEL).out())
         .contains("track", "\"n\":2", "timer at");
     assertThat(shell.ok("state", "scan", "eta", "--operator", "track", "--json").out())
-        .hasLineCount(2);
+        .hasLineCount(4);
     assertThat(shell.run("state", "get", "eta", "nobody").code()).isEqualTo(1);
   }
 
@@ -204,7 +222,7 @@ class ConsoleIT {
     assertThat(get(port.resolve("/metrics"), "").statusCode()).isEqualTo(401);
     assertThat(get(port.resolve("/find?name=eta&match=scan"), token).statusCode()).isEqualTo(404);
     String metrics = get(port.resolve("/metrics"), token).body();
-    assertThat(metrics).contains("reprise_source_records_total{pipeline=\"eta\"} 3.0");
+    assertThat(metrics).contains("reprise_source_records_total{pipeline=\"eta\"} 5.0");
     assertThat(
             Pattern.compile("reprise_\\w+")
                 .matcher(Files.readString(Shell.REPOSITORY.resolve("deploy/alerts.yaml")))

@@ -1,6 +1,5 @@
 package dev.reprise.console;
 
-import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.Progress;
 import dev.reprise.replay.Selection;
@@ -9,6 +8,7 @@ import dev.reprise.replay.TimeParser;
 import dev.reprise.replay.fetch.BundleFetcher;
 import dev.reprise.replay.search.Finder;
 import dev.reprise.replay.search.KeyHistory;
+import dev.reprise.replay.search.SearchTerms;
 import dev.reprise.replay.stored.Archive;
 import dev.reprise.replay.verify.NarratedEvent;
 import dev.reprise.store.Store;
@@ -21,9 +21,12 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,20 +72,21 @@ record CaptureRequest(Store store, PageAddress address, Site.Reply reply) {
   }
 
   void find() throws IOException {
-    String match = address.get("match").strip();
-    Plan plan = Archive.open(store, pipeline()).history().version().plan();
+    String match = SearchTerms.withoutBlankEnds(address.get("match"));
     List<Hit> hits = new ArrayList<>();
     String summary = "";
     String refusal = "";
-    // A quote or a backslash in an id is escaped in the lines that have it.
-    var spellings =
-        Stream.of(match, new String(JsonStringEncoder.getInstance().quoteAsString(match)));
     try {
-      for (String text : spellings.distinct().toList()) {
-        if (!text.isEmpty() && hits.isEmpty()) {
-          var query = new Finder.Query(text, at(), ROWS);
-          summary = Finder.find(store, pipeline(), query, it -> hits.add(hit(it, plan))).toString();
-        }
+      Span span = Span.around(at(), Span.AROUND);
+      if (!match.isEmpty()) {
+        List<Finder.Match> found = new ArrayList<>();
+        // A quote or a backslash in an id is escaped in the lines that have it.
+        var query = new Finder.Query(match, true, List.of(), null, false, null, span, ROWS);
+        summary =
+            Finder.find(store, pipeline(), query, found::add)
+                + span.reach().map(it -> "\n" + it + " Clear the time to search all.").orElse("");
+        Set<String> keyed = keyedOperators(Archive.open(store, pipeline()));
+        found.forEach(it -> hits.add(hit(it, keyed)));
       }
     } catch (IllegalArgumentException | CannotVerify e) {
       refusal = String.valueOf(e.getMessage());
@@ -90,14 +94,14 @@ record CaptureRequest(Store store, PageAddress address, Site.Reply reply) {
     send("find", "Search", refusal, new Search(match, address.get("at"), hits, summary, refusal));
   }
 
-  private Hit hit(Finder.Match found, Plan plan) {
+  private Hit hit(Finder.Match found, Set<String> keyed) {
     if (!found.status().equals("listed")) {
       return new Hit(found, "", "");
     }
     return new Hit(
         found,
         PageAddress.link("bundle", "name", pipeline(), "output", found.id()),
-        plan.isSource(found.operator())
+        !keyed.contains(found.operator())
             ? ""
             : PageAddress.link("key", "name", pipeline(), "output", found.id()) + "#focus");
   }
@@ -130,10 +134,16 @@ record CaptureRequest(Store store, PageAddress address, Site.Reply reply) {
   }
 
   private static List<Choice> operators(Archive archive, String chosen) {
-    return archive.history().version().plan().operators().stream()
+    return keyedOperators(archive).stream().map(it -> new Choice(it, it.equals(chosen))).toList();
+  }
+
+  /** The newest version's, and then those that upgrades have dropped. */
+  private static Set<String> keyedOperators(Archive archive) {
+    return archive.history().versions().reversed().stream()
+        .flatMap(version -> version.plan().operators().stream())
         .filter(it -> it.keySchema() != null)
-        .map(it -> new Choice(it.name(), it.name().equals(chosen)))
-        .toList();
+        .map(Plan.Operator::name)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
   private KeyHistory.Query query(Archive archive) throws CannotVerify {

@@ -28,7 +28,7 @@ public record CrashAdvice(Crash crash, boolean over, List<Step> steps) {
     if (crash.evidence() != null) {
       steps.add(new Step("to reproduce it", "reprise fetch " + name + " --crash -o crash.bundle"));
     }
-    if (!over && status.state() == PipelineStatus.State.RESTARTING) {
+    if (recurs(status)) {
       steps.add(
           crash.exception().startsWith(BadLine.class.getName())
               ? new Step(
@@ -37,5 +37,13 @@ public record CrashAdvice(Crash crash, boolean over, List<Step> steps) {
               : new Step("to go on with fixed code", "reprise upgrade " + name + " FIXED.jar"));
     }
     return new CrashAdvice(crash, over, steps);
+  }
+
+  /** Whether it is yet to get past its last crash, though an attempt may be running towards it. */
+  static boolean recurs(PipelineStatus status) {
+    return status.crash() != null
+        && status.crash().epoch() > status.epoch()
+        && (status.state() == PipelineStatus.State.RESTARTING
+            || (status.state() == PipelineStatus.State.RUNNING && status.problem() != null));
   }
 }

@@ -9,7 +9,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /**
  * A stretch of a pipeline's epochs, with the restarts and crashes among them.
@@ -36,12 +35,11 @@ record EpochTimeline(List<Cell> cells, List<Cell> incidents, String span, String
     int first = Math.max(0, all.size() - EPOCHS);
     List<Cell> cells = new ArrayList<>();
     for (int i = first; i < all.size(); i++) {
-      Epoch epoch = all.get(i);
-      cells.add(
-          cell(pipeline, history, epoch, i > 0 && all.get(i - 1).attempt() != epoch.attempt()));
+      cells.add(cell(pipeline, history, all, i));
     }
     long open = history.lastEpoch() + 1;
-    List<String> failures = crashes(history, open);
+    List<String> failures = new ArrayList<>(crashes(history, open));
+    failures.addAll(restarts(history, all.isEmpty() ? 0 : all.getLast().attempt(), Long.MAX_VALUE));
     if (open <= upToEpoch && !failures.isEmpty()) {
       cells.add(new Cell(open, "open", true, false, "not committed", "", "", failures));
     }
@@ -58,14 +56,15 @@ record EpochTimeline(List<Cell> cells, List<Cell> incidents, String span, String
             : PageAddress.link("pipeline", "name", pipeline, "to", all.get(first - 1).number()));
   }
 
-  private static Cell cell(String pipeline, History history, Epoch epoch, boolean restarted) {
+  private static Cell cell(String pipeline, History history, List<Epoch> all, int index) {
+    Epoch epoch = all.get(index);
+    long attemptBefore = index == 0 ? 0 : all.get(index - 1).attempt();
+    List<String> restarts = restarts(history, attemptBefore, epoch.attempt());
+    boolean restarted = !restarts.isEmpty() || (index > 0 && attemptBefore != epoch.attempt());
     List<String> notes = new ArrayList<>(crashes(history, epoch.number()));
-    if (restarted) {
-      notes.add(
-          history.setbacks().restarts().stream()
-              .filter(restart -> restart.attempt() == epoch.attempt())
-              .map(restart -> ": " + restart.reason())
-              .collect(Collectors.joining("", "attempt " + epoch.attempt() + " began here", "")));
+    notes.addAll(restarts);
+    if (restarted && restarts.isEmpty()) {
+      notes.add("attempt " + epoch.attempt() + " began here");
     }
     List<Setbacks.Spell> spells =
         history.setbacks().spells().stream().filter(spell -> spell.overlaps(epoch)).toList();
@@ -75,11 +74,7 @@ record EpochTimeline(List<Cell> cells, List<Cell> incidents, String span, String
         notes.add("it had been behind " + QuantityText.behind(spell));
       }
     }
-    var missing = new TreeMap<String, List<String>>();
-    new TreeMap<>(epoch.gaps())
-        .forEach((name, why) -> missing.computeIfAbsent(why, _ -> new ArrayList<>()).add(name));
-    missing.forEach(
-        (why, names) -> notes.add("no capture of " + String.join(", ", names) + ": " + why));
+    notes.addAll(gaps(all, index));
     boolean partial = epoch.status() == Epoch.Status.LISTED && !epoch.gaps().isEmpty();
     return new Cell(
         epoch.number(),
@@ -95,6 +90,39 @@ record EpochTimeline(List<Cell> cells, List<Cell> incidents, String span, String
         notes);
   }
 
+  /** Those of the attempts after one and up to another, whether or not they committed. */
+  private static List<String> restarts(History history, long after, long upTo) {
+    return history.setbacks().restarts().stream()
+        .filter(it -> after < it.attempt() && it.attempt() <= upTo)
+        .map(it ->
+            "attempt %s began at %s: %s"
+                .formatted(it.attempt(), QuantityText.time(it.timeMillis()), it.reason()))
+        .toList();
+  }
+
+  /** Of a run of epochs that lack the same captures for the same reasons, the last tells of all. */
+  private static List<String> gaps(List<Epoch> all, int index) {
+    Epoch epoch = all.get(index);
+    if (index + 1 < all.size() && continues(epoch, all.get(index + 1))) {
+      return List.of();
+    }
+    int first = index;
+    while (first > 0 && continues(all.get(first - 1), all.get(first))) {
+      first--;
+    }
+    String since = first == index ? "" : " since epoch " + all.get(first).number();
+    var missing = new TreeMap<String, List<String>>();
+    new TreeMap<>(epoch.gaps())
+        .forEach((name, why) -> missing.computeIfAbsent(why, _ -> new ArrayList<>()).add(name));
+    return missing.entrySet().stream()
+        .map(it -> "no capture of " + String.join(", ", it.getValue()) + since + ": " + it.getKey())
+        .toList();
+  }
+
+  private static boolean continues(Epoch earlier, Epoch later) {
+    return later.number() == earlier.number() + 1 && later.gaps().equals(earlier.gaps());
+  }
+
   private static List<String> crashes(History history, long epoch) {
     return history.crashes().stream()
         .filter(crash -> crash.epoch() == epoch)
@@ -104,6 +132,8 @@ record EpochTimeline(List<Cell> cells, List<Cell> incidents, String span, String
   }
 
   private static String describe(Crash crash) {
-    return "%s[%d] threw %s".formatted(crash.operator(), crash.task(), crash.exception());
+    return "%s[%d] threw %s"
+        .formatted(
+            crash.operator(), crash.task(), crash.exception().lines().findFirst().orElse(""));
   }
 }

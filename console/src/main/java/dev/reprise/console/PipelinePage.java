@@ -21,11 +21,14 @@ record PipelinePage(
     History history = Archive.open(store, status.name()).history();
     return new PipelinePage(
         Troubles.state(status),
-        "%s an operator on %s, %s, %s of captures"
+        "%s an operator on %s, %s%s, %s of captures"
             .formatted(
                 Plurals.of(status.parallelism(), "task"),
                 Plurals.of(status.nodes().stream().distinct().count(), "node"),
                 Plurals.of(status.sourceRecords(), "input record"),
+                status.lateRecords() == 0
+                    ? ""
+                    : ", " + Plurals.of(status.lateRecords(), "late record"),
                 Plurals.ofBytes(status.captureBytes())),
         Troubles.of(status),
         CrashAdvice.of(status),

@@ -8,11 +8,14 @@ import java.util.List;
 final class Troubles {
   private Troubles() {}
 
-  /** The state, unless the pipeline is running but behind. */
+  /** The state, unless the pipeline is running but not well. */
   static String state(PipelineStatus status) {
-    return status.behind() != null && status.state() == PipelineStatus.State.RUNNING
-        ? "behind"
-        : QuantityText.lowerCase(status.state());
+    if (status.state() != PipelineStatus.State.RUNNING) {
+      return QuantityText.lowerCase(status.state());
+    } else if (status.problem() != null) {
+      return CrashAdvice.recurs(status) ? "crashing" : "troubled";
+    }
+    return status.behind() != null ? "behind" : "running";
   }
 
   static List<String> of(PipelineStatus status) {

@@ -1,0 +1,161 @@
+package dev.reprise.console;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.store.MemoryStore;
+import dev.reprise.store.Store;
+import dev.reprise.store.StoredObject;
+import dev.reprise.store.manifest.Crash;
+import dev.reprise.store.manifest.Entry;
+import dev.reprise.store.manifest.Fence;
+import dev.reprise.store.manifest.History;
+import dev.reprise.store.manifest.Manifest;
+import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Setbacks;
+import dev.reprise.store.manifest.Submission;
+import dev.reprise.store.manifest.TaskSnapshot;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What the pages say of a pipeline that is not well. */
+class PagesTest {
+  private static final StoredObject OBJECT = new StoredObject("object", 1, 1);
+
+  private final Store store = new MemoryStore();
+  private final Manifest manifest = new Manifest(store, "p");
+  private History history = History.EMPTY;
+
+  @BeforeEach
+  void submit() throws IOException {
+    var source =
+        new Plan.Operator("read", Plan.Kind.SOURCE, 1, "", null, null, List.of(), List.of());
+    var submission = new Submission("p", OBJECT, Map.of(), Map.of(), Map.of(), 30_000, List.of());
+    append(new Entry.Submitted("request", submission, new Plan(8, List.of(source))));
+    start("submitted");
+  }
+
+  private void append(Entry... entries) throws IOException {
+    history = manifest.append(history, new Fence(1, 1), 1_000, List.of(entries)).history();
+  }
+
+  private void start(String reason) throws IOException {
+    append(new Entry.AttemptStarted(history.attempt() + 1, List.of("node"), reason));
+  }
+
+  private void commit() throws IOException {
+    long epoch = history.lastEpoch() + 1;
+    var task = new TaskSnapshot("read", 0, 0, List.of(), List.of(), List.of(), 0, 0, false);
+    append(
+        new Entry.EpochCommitted(history.attempt(), epoch, 0, List.of(task)),
+        new Entry.Gap(epoch, Map.of("read", "it is not captured")));
+  }
+
+  private String pipelinePage(String problem, Crash crash, long late) throws IOException {
+    var status =
+        new PipelineStatus(
+            "p",
+            PipelineStatus.State.RUNNING,
+            "node",
+            List.of("node"),
+            1,
+            history.attempt(),
+            history.lastEpoch(),
+            history.lastEpoch(),
+            0,
+            List.of(),
+            0,
+            0,
+            late,
+            0,
+            0,
+            0,
+            0,
+            List.of(),
+            0,
+            null,
+            List.of(),
+            List.of(),
+            null,
+            Setbacks.NONE,
+            problem,
+            crash);
+    var html = new ByteArrayOutputStream();
+    PipelinePage page = PipelinePage.of(store, status, Long.MAX_VALUE);
+    Pages.send(_ -> html, 200, "pipeline", new Pages.Frame("p", "p", true), page);
+    return html.toString(UTF_8);
+  }
+
+  @Test
+  void everyRestartIsListedWhetherOrNotItsAttemptCommitted() throws IOException {
+    start("first death");
+    commit();
+    start("second death");
+    start("third death");
+    commit();
+    start("fourth death");
+
+    assertThat(pipelinePage(null, null, 0))
+        .containsOnlyOnce("first death")
+        .containsOnlyOnce("second death")
+        .containsOnlyOnce("third death")
+        .containsOnlyOnce("fourth death");
+  }
+
+  @Test
+  void aRunOfGapsWithOneReasonIsOneRow() throws IOException {
+    for (int i = 0; i < 5; i++) {
+      commit();
+    }
+    assertThat(pipelinePage(null, null, 0))
+        .containsOnlyOnce("it is not captured")
+        .contains("no capture of read since epoch 1");
+  }
+
+  @Test
+  void anAttemptThatRunsTowardsTheSameCrashIsNotWell() throws IOException {
+    var crash = new Crash(1, 1, 0, "read", 0, "Boom", "line 9", OBJECT);
+    start("read[0] failed: Boom");
+
+    assertThat(pipelinePage("read[0] failed: Boom", crash, 0))
+        .contains("state crashing", "reprise upgrade p FIXED.jar");
+    assertThat(pipelinePage("the store is full", null, 0)).contains("state troubled");
+    assertThat(pipelinePage(null, crash, 0))
+        .as("after an upgrade")
+        .contains("state running")
+        .doesNotContain("FIXED.jar");
+  }
+
+  @Test
+  void aCrashsBundleIsFetchedOutsideTheTabThatRefreshes() throws IOException {
+    assertThat(pipelinePage(null, new Crash(1, 1, 0, "read", 0, "Boom", null, OBJECT), 0))
+        .contains("crash=true\" target=\"_blank\"");
+  }
+
+  @Test
+  void anOperatorThatWasDroppedStillHasAHistory() throws IOException {
+    var keyed =
+        new Plan.Operator(
+            "old", Plan.Kind.PROCESS, 1, "", "\"string\"", null, List.of(), List.of());
+    Submission submission = history.version().submission();
+    Plan without = history.version().plan();
+    append(new Entry.Upgraded("with", submission, new Plan(8, List.of(keyed))));
+    start("upgraded");
+    append(new Entry.Upgraded("without", submission, without));
+    var html = new ByteArrayOutputStream();
+    new CaptureRequest(store, PageAddress.of(URI.create("/key?name=p")), _ -> html).key();
+
+    assertThat(html.toString(UTF_8)).contains("<option>old</option>");
+  }
+
+  @Test
+  void lateRecordsAreCounted() throws IOException {
+    assertThat(pipelinePage(null, null, 7)).contains("7 late records");
+  }
+}
