@@ -3,6 +3,7 @@ package dev.reprise.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.reprise.cluster.net.Strangers;
 import dev.reprise.console.Site;
 import dev.reprise.console.WebServer;
 import java.io.IOException;
@@ -44,6 +45,14 @@ class WebServerTest {
   void healthIsToldBesideRequestsThatNeverEnd() throws IOException {
     for (int i = 0; i < 80; i++) {
       send("GET /metrics HT");
+    }
+    assertThat(status(send("GET /healthz HTTP/1.1\r\n\r\n"))).isEqualTo("HTTP/1.1 200");
+  }
+
+  @Test
+  void healthIsToldBesideMoreSilentCallersThanThePortHasRoomFor() throws IOException {
+    for (int i = 0; i <= Strangers.mostSockets(); i++) {
+      send("");
     }
     assertThat(status(send("GET /healthz HTTP/1.1\r\n\r\n"))).isEqualTo("HTTP/1.1 200");
   }
