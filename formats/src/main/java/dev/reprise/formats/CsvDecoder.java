@@ -164,9 +164,10 @@ final class CsvDecoder<T> implements Decoder<T> {
               .formatted(cells.size(), header == null ? "record" : "header", width));
     }
     encoded.clear();
+    FieldDefaults.Lacking lacking = defaults.lackingIn(shape);
     for (int i = 0; i < cellOf.length; i++) {
       if (cellOf[i] == ABSENT) {
-        defaults.writeAbsent(shape, i, shape.member(i).jsonName(), encoded);
+        lacking.write(i, shape.member(i).jsonName(), encoded);
         continue;
       }
       try {

@@ -386,6 +386,7 @@ final class ForeignAvro {
     private void reorder(int[] bounds, int start, ByteReader in, ByteWriter out, int depth) {
       byte[] values = Arrays.copyOfRange(out.array(), start, out.size());
       out.size(start);
+      FieldDefaults.Lacking lacking = initial.lackingIn(wanted);
       for (int i = 0; i < sources.length; i++) {
         AvroCopier byDefault = defaults.get(i);
         if (sources[i] != ABSENT) {
@@ -393,7 +394,7 @@ final class ForeignAvro {
         } else if (byDefault != null) {
           byDefault.copy(in, out, depth);
         } else {
-          initial.writeAbsent(wanted, i, wanted.member(i).name(), out);
+          lacking.write(i, wanted.member(i).name(), out);
         }
       }
     }

@@ -241,4 +241,54 @@ class InitializersTest {
       RulesInForce.leave();
     }
   }
+
+  static final class Payment {
+    Boolean held;
+    String reason;
+
+    Payment(long cents) {
+      if (cents > 1000) {
+        held = true;
+        reason = "fraud";
+      }
+    }
+  }
+
+  static final class Tender {
+    final String kind;
+
+    Tender(long cents) {
+      kind = "cash";
+    }
+
+    Tender(String card) {
+      kind = "card";
+    }
+  }
+
+  @Test
+  void whatDependsOnAConstructorsArgumentsIsNoDefault() {
+    assertThat(copied(Payment.class, Format.json(), "{}"))
+        .containsExactly("{'held':null,'reason':null}");
+    assertThat(copied(Tender.class, Format.json(), "{}")).containsExactly("{'kind':null}");
+  }
+
+  static final class Traced {
+    String parcel;
+    UUID id = UUID.randomUUID();
+    UUID correlation = id;
+  }
+
+  @Test
+  void aRecordsDefaultsComeFromOneInstanceOfItsOwn() {
+    for (var input : Map.of(Format.json(), "{}\n{}", Format.csv(), "parcel\na\na").entrySet()) {
+      try (var test = copying(Traced.class, input.getKey(), Format.json())) {
+        assertThat(test.sendLines("in", input.getValue()).output("out", Traced.class))
+            .hasSize(2)
+            .allMatch(it -> it.id.equals(it.correlation))
+            .extracting(it -> it.id)
+            .doesNotHaveDuplicates();
+      }
+    }
+  }
 }

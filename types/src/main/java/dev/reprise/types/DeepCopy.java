@@ -1,7 +1,6 @@
 package dev.reprise.types;
 
 import java.lang.reflect.Array;
-import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
@@ -9,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -97,6 +97,8 @@ public final class DeepCopy {
   private final Predicate<Object> mayBeShared;
 
   private int depth;
+  private boolean stored;
+  private Class<?> root = Object.class;
 
   /** Whether the object in hand lies within one that was found small. */
   private boolean small;
@@ -116,8 +118,14 @@ public final class DeepCopy {
     return AS_MADE.get(type);
   }
 
+  /** For a value of a type that is stored, and so has no reference data in it. */
   public static <T extends @Nullable Object> T of(T value) {
-    return isFixed(value) ? value : new DeepCopy(_ -> true, _ -> false).whole(value);
+    if (isFixed(value)) {
+      return value;
+    }
+    var made = new DeepCopy(_ -> true, _ -> false);
+    made.stored = true;
+    return made.whole(value);
   }
 
   /**
@@ -139,6 +147,7 @@ public final class DeepCopy {
 
   @SuppressWarnings({"unchecked", "NullAway"}) // Only null has null for a copy.
   private <T extends @Nullable Object> T whole(T value) {
+    root = value.getClass();
     try {
       return (T) copy(value);
     } catch (ReflectiveOperationException e) {
@@ -158,10 +167,12 @@ public final class DeepCopy {
     boolean wasSmall = small;
     boolean inner = depth > 0 && !isContainer(value);
     boolean measured = inner && !small && mayBeShared.test(value);
-    if (ObjectParts.isConstant(value)
+    if ((!stored
+            && (ObjectParts.isConstant(value, value.getClass())
+                || ObjectParts.isConstant(value, root)))
         || (measured
-            && ObjectParts.exceed(
-                MOST_VALUES, value, it -> isFixed(it) || copies.containsKey(it)))) {
+            && ObjectParts.exceed(MOST_VALUES, value, it -> isFixed(it) || copies.containsKey(it)))
+        || !leadsToNeeded(value)) {
       copies.put(value, value);
       return value;
     }
@@ -180,6 +191,13 @@ public final class DeepCopy {
               : () -> areSame(before, ObjectParts.of(value)));
     }
     return made;
+  }
+
+  private boolean leadsToNeeded(Object value) {
+    Predicate<Object> changeable =
+        it -> needed.test(it) && !(it instanceof Collection<?> all && EmptyLike.isFrozen(all));
+    return changeable.test(value)
+        || ObjectParts.leadTo(changeable, value, MOST_VALUES, DeepCopy::isFixed);
   }
 
   /** Whether the copy that was just made of an object has nothing that needs it. */
@@ -269,7 +287,6 @@ public final class DeepCopy {
   @SuppressWarnings("ReferenceEquality")
   private Object record(Object value) throws ReflectiveOperationException {
     List<@Nullable Object> parts = new ArrayList<>();
-    List<Class<?>> types = new ArrayList<>();
     boolean same = true;
     for (RecordComponent component : value.getClass().getRecordComponents()) {
       Field field =
@@ -279,16 +296,15 @@ public final class DeepCopy {
               .orElseThrow();
       Object held = field.get(value);
       parts.add(copy(held));
-      types.add(component.getType());
       same &= parts.getLast() == held;
     }
     if (same) {
       return value;
     }
-    Constructor<?> constructor =
-        value.getClass().getDeclaredConstructor(types.toArray(Class[]::new));
-    constructor.setAccessible(true);
-    return constructor.newInstance(parts.toArray());
+    // Decoding runs the constructor of a stored record again in any case.
+    return stored || RecordCopies.isRepeatable(value.getClass())
+        ? RecordCopies.of(value, parts)
+        : value;
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -332,6 +348,9 @@ public final class DeepCopy {
     Map<@Nullable Object, @Nullable Object> made = EmptyLike.map(value);
     if (made == null || (isBareView(value, value.keySet()) && isBareView(value, value.values()))) {
       return value;
+    }
+    if (made.getClass() == LinkedHashMap.class && value.getClass() != LinkedHashMap.class) {
+      made = new CopyOfView(value, it -> copies.getOrDefault(it, it));
     }
     copies.put(value, made);
     for (Map.Entry<?, ?> entry : value.entrySet()) {

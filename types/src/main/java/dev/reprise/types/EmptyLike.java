@@ -1,11 +1,14 @@
 package dev.reprise.types;
 
+import java.lang.reflect.Modifier;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -39,8 +42,9 @@ final class EmptyLike {
     return FROZEN.get(value.getClass());
   }
 
+  @SuppressWarnings("JdkObsolete") // It makes what it was given.
   static @Nullable Collection<@Nullable Object> collection(Collection<?> value) {
-    if (value instanceof Cloneable
+    if (hasOwnClone(value)
         && cloneOrSame(value) instanceof Collection clone
         && isNew(clone, value)) {
       clone.clear();
@@ -51,6 +55,7 @@ final class EmptyLike {
           case PriorityQueue<?> it -> new PriorityQueue<>(it.comparator());
           case SortedSet<?> it -> new TreeSet<>(it.comparator());
           case Set<?> _ -> new LinkedHashSet<>();
+          case LinkedList<?> _ -> new LinkedList<>();
           case List<?> _ -> new ArrayList<>();
           default -> null;
         };
@@ -58,9 +63,7 @@ final class EmptyLike {
   }
 
   static @Nullable Map<@Nullable Object, @Nullable Object> map(Map<?, ?> value) {
-    if (value instanceof Cloneable
-        && cloneOrSame(value) instanceof Map clone
-        && isNew(clone, value)) {
+    if (hasOwnClone(value) && cloneOrSame(value) instanceof Map clone && isNew(clone, value)) {
       clone.clear();
       return clone;
     }
@@ -68,7 +71,17 @@ final class EmptyLike {
         value instanceof SortedMap<?, ?> it
             ? new TreeMap<>((Comparator) it.comparator())
             : new LinkedHashMap<>();
-    return standsFor(plain, value) ? plain : (Map) constructed(value);
+    return value instanceof CopyOfView || standsFor(plain, value)
+        ? plain
+        : (Map) constructed(value);
+  }
+
+  /** A subclass's clone shares its fields, and a view's shares the collection behind it. */
+  private static boolean hasOwnClone(Object value) {
+    Class<?> type = value.getClass();
+    return value instanceof Cloneable
+        && TypeGraph.isJdks(type)
+        && (Modifier.isPublic(type.getModifiers()) || value instanceof EnumSet);
   }
 
   /** Only the JDK's own clones are known to share nothing with their originals. */

@@ -17,6 +17,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,36 +36,44 @@ final class InitialValue {
 
   private InitialValue() {}
 
-  /** A handle that takes nothing and gives the value, or null if the class gives the field none. */
+  /** The constructor without parameters, if there is one. */
+  static @Nullable Constructor<?> bare(Class<?> type) {
+    return Stream.of(type.getDeclaredConstructors())
+        .filter(it -> it.getParameterCount() == 0)
+        .findAny()
+        .orElse(null);
+  }
+
+  /**
+   * A handle that gives the value, or null if the class gives the field none. It takes what the
+   * {@link #bare} constructor made, or anything if there is none.
+   */
   static @Nullable MethodHandle of(Class<?> type, Field field) throws ReflectiveOperationException {
     List<List<Instruction>> initializers = initializers(field);
-    Constructor<?> bare =
-        Stream.of(type.getDeclaredConstructors())
-            .filter(it -> it.getParameterCount() == 0)
-            .findAny()
-            .orElse(null);
-    if (bare != null) {
+    if (bare(type) != null) {
       // A primitive's zero is a default only if the class says so.
       return initializers.isEmpty() && !maySet(type, field)
           ? null
-          : unlessZero(
-              Handles.then(Handles.of(bare), Handles.getter(field)), initializers.isEmpty());
+          : unlessZero(Handles.getter(field), initializers.isEmpty());
     }
     Class<?> owner = field.getDeclaringClass();
     // What only some constructors set is theirs, and no default.
     long undelegated =
         CompiledClasses.constructors(owner).stream().filter(it -> !delegates(it, owner)).count();
-    if (initializers.isEmpty() || initializers.size() < undelegated) {
+    if (initializers.size() < undelegated
+        || initializers.stream().map(Object::toString).distinct().count() != 1) {
       return null;
     }
     MethodHandle constant = constant(initializers.getFirst(), field);
-    return constant != null
-        ? constant
-        : MethodHandles.throwException(Object.class, IllegalArgumentException.class)
-            .bindTo(
-                new IllegalArgumentException(
-                    "its default is no constant, and %s has no constructor without parameters"
-                        .formatted(type.getSimpleName())));
+    MethodHandle value =
+        constant != null
+            ? constant
+            : MethodHandles.throwException(Object.class, IllegalArgumentException.class)
+                .bindTo(
+                    new IllegalArgumentException(
+                        "its default is no constant, and %s has no constructor without parameters"
+                            .formatted(type.getSimpleName())));
+    return MethodHandles.dropArguments(value, 0, Object.class);
   }
 
   private static MethodHandle unlessZero(MethodHandle value, boolean zeroIsNone)
@@ -132,11 +141,23 @@ final class InitialValue {
               && start > 0
               && code.get(start - 1) instanceof LoadInstruction load
               && load.slot() == 0;
-      if (alone && (start < 2 || endsStatement(code.get(start - 2)))) {
+      if (alone
+          && (start < 2 || endsStatement(code.get(start - 2)))
+          && !mayBeSkipped(code.subList(0, start))) {
         found.add(code.subList(start, end));
       }
     }
     return found;
+  }
+
+  /** Initializers come first, so their own branches precede any use of a parameter. */
+  private static boolean mayBeSkipped(List<Instruction> before) {
+    return before.stream()
+        .dropWhile(it -> !(it instanceof LoadInstruction load && load.slot() != 0))
+        .map(it -> it.opcode().kind())
+        .anyMatch(
+            Set.of(Opcode.Kind.BRANCH, Opcode.Kind.TABLE_SWITCH, Opcode.Kind.LOOKUP_SWITCH)
+                ::contains);
   }
 
   private static boolean sets(Instruction instruction, Field field) {

@@ -69,7 +69,7 @@ final class ObjectParts {
                 .flatMap(it -> Stream.of(it.getDeclaredFields()))
                 .filter(it ->
                     Modifier.isStatic(it.getModifiers()) && Modifier.isFinal(it.getModifiers()))
-                .filter(it -> it.getType().isAssignableFrom(type) && it.trySetAccessible())
+                .filter(it -> !it.getType().isPrimitive() && it.trySetAccessible())
                 .toList();
           } catch (LinkageError _) {
             return List.of();
@@ -84,11 +84,11 @@ final class ObjectParts {
     return FIELDS.get(type);
   }
 
-  /** Whether its class, or the outermost one around that, has it in a static final field. */
+  /** Whether a class, or the outermost one around that, has it in a static final field. */
   @SuppressWarnings("ReferenceEquality")
-  static boolean isConstant(Object value) throws IllegalAccessException {
-    for (Field field : CONSTANTS.get(value.getClass())) {
-      if (field.get(null) == value) {
+  static boolean isConstant(Object value, Class<?> of) throws IllegalAccessException {
+    for (Field field : CONSTANTS.get(of)) {
+      if (field.getType().isInstance(value) && field.get(null) == value) {
         return true;
       }
     }
@@ -131,13 +131,7 @@ final class ObjectParts {
     int count = 0;
     while (!waiting.isEmpty()) {
       Object next = waiting.remove();
-      int size =
-          switch (next) {
-            case Object[] it -> it.length;
-            case Collection<?> it -> it.size();
-            case Map<?, ?> it -> it.size();
-            default -> 0;
-          };
+      int size = sizeOf(next);
       List<@Nullable Object> held = size > most ? null : of(next);
       count += held == null ? size : held.size();
       if (count > most) {
@@ -151,5 +145,51 @@ final class ObjectParts {
       }
     }
     return false;
+  }
+
+  private static int sizeOf(Object value) {
+    return switch (value) {
+      case Object[] it -> it.length;
+      case Collection<?> it -> it.size();
+      case Map<?, ?> it -> it.size();
+      default -> 0;
+    };
+  }
+
+  /**
+   * Whether it refers to a wanted object, at any depth. A collection or a map of more than so many
+   * is judged by its first entry, so that a large table is not walked for each record.
+   */
+  static boolean leadTo(
+      Predicate<Object> wanted, Object value, int most, Predicate<Object> closed) {
+    Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    var waiting = new ArrayDeque<>(List.of(value));
+    while (!waiting.isEmpty()) {
+      for (Object it : sample(waiting.remove(), most)) {
+        if (it != null && !closed.test(it) && seen.add(it)) {
+          if (wanted.test(it)) {
+            return true;
+          }
+          waiting.add(it);
+        }
+      }
+    }
+    return false;
+  }
+
+  private static List<?> sample(Object value, int most) {
+    boolean large = sizeOf(value) > most;
+    return switch (value) {
+      case Optional<?> it -> it.stream().toList();
+      case Collection<?> it when large -> Collections.singletonList(it.iterator().next());
+      case Map<?, ?> it when large -> {
+        Map.Entry<?, ?> first = it.entrySet().iterator().next();
+        yield Arrays.asList(first.getKey(), first.getValue());
+      }
+      default -> {
+        List<@Nullable Object> held = of(value);
+        yield held == null ? List.of() : held;
+      }
+    };
   }
 }

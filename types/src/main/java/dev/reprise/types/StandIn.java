@@ -2,6 +2,7 @@ package dev.reprise.types;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +44,14 @@ public final class StandIn {
    * What a plain class puts in a field that nobody sets.
    *
    * @param record the class's stand-in
-   * @param value gives it anew, as the stand-in has it, or null if there is none
+   * @param instance makes one of the class, from which all of a record's defaults are taken
+   * @param value takes that, and gives the field as the stand-in has it, or null if there is none
    */
-  public record Initial(Class<?> record, int field, Supplier<@Nullable Object> value) {}
+  public record Initial(
+      Class<?> record,
+      int field,
+      Supplier<Object> instance,
+      Function<Object, @Nullable Object> value) {}
 
   private final Class<?> type;
   private final Transform to;

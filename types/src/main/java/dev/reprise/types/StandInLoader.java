@@ -40,6 +40,7 @@ import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.TypeDescriptor;
+import java.lang.reflect.Constructor;
 import java.lang.runtime.ObjectMethods;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -126,10 +127,20 @@ final class StandInLoader extends ClassLoader {
               i++) {
             MethodHandle value = it.initialValue(i);
             if (value != null) {
-              Transform make = Transform.by(MethodHandles.dropArguments(value, 0, Object.class));
+              Transform make = Transform.by(value);
+              Constructor<?> bare = InitialValue.bare(named.type());
+              Transform create =
+                  bare == null
+                      ? Transform.NONE
+                      : Transform.by(
+                          MethodHandles.dropArguments(Handles.of(bare), 0, Object.class));
               Transform store = transforms.of(named.fields.get(i));
               found.add(
-                  new StandIn.Initial(standIn(named), i, () -> store.ofNullable(make.of(named))));
+                  new StandIn.Initial(
+                      standIn(named),
+                      i,
+                      () -> create.of(named),
+                      made -> store.ofNullable(make.of(made))));
             }
           }
         } catch (ReflectiveOperationException e) {

@@ -51,11 +51,9 @@ public final class FieldDefaults {
     return all.isEmpty() ? null : all.get(List.of(record.fullName(), field));
   }
 
-  /** Encodes a field that the input lacks, or throws a {@link BadLine} that has this name. */
-  public void writeAbsent(Shape record, int field, String name, ByteWriter out) {
-    if (!write(record, field, name, out)) {
-      writeNull(record.member(field).shape(), name, out);
-    }
+  /** For one record of the input. */
+  public Lacking lackingIn(Shape record) {
+    return new Lacking(record);
   }
 
   static void writeNull(Shape held, String name, ByteWriter out) {
@@ -65,16 +63,31 @@ public final class FieldDefaults {
     Scalars.writeIndex(held.nullBranch(), out);
   }
 
-  private boolean write(Shape record, int field, String name, ByteWriter out) {
-    Default found = find(record, field);
-    try {
-      Object value = found == null ? null : found.initial.value().get();
-      if (found != null && value != null) {
-        found.coder.write(value, out, 0);
+  /** The fields that one record lacks. Their defaults come from one instance of its class. */
+  public final class Lacking {
+    private final Shape record;
+    private @Nullable Object instance;
+
+    private Lacking(Shape record) {
+      this.record = record;
+    }
+
+    /** Encodes such a field, or throws a {@link BadLine} that has this name. */
+    public void write(int field, String name, ByteWriter out) {
+      Default found = find(record, field);
+      try {
+        if (found != null) {
+          instance = instance == null ? found.initial.instance().get() : instance;
+          Object value = found.initial.value().apply(instance);
+          if (value != null) {
+            found.coder.write(value, out, 0);
+            return;
+          }
+        }
+      } catch (RuntimeException e) {
+        throw new BadLine("it is missing, and its class gave no default: " + e, e).inField(name);
       }
-      return value != null;
-    } catch (RuntimeException e) {
-      throw new BadLine("it is missing, and its class gave no default: " + e, e).inField(name);
+      writeNull(record.member(field).shape(), name, out);
     }
   }
 }

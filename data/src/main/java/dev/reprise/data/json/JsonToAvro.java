@@ -16,8 +16,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Turns JSON into a shape's canonical bytes: the reverse of {@link AvroToJson}. */
 final class JsonToAvro {
@@ -149,8 +150,7 @@ final class JsonToAvro {
             new MemberNames(shape),
             new ArrayList<>(),
             new ArrayList<>(),
-            (field, out) ->
-                defaults.writeAbsent(shape, field, shape.member(field).jsonName(), out));
+            () -> defaults.lackingIn(shape));
     Step step =
         (in, out, depth) -> {
           if (depth >= Shape.MAX_DEPTH && !in.isOwn) {
@@ -168,22 +168,19 @@ final class JsonToAvro {
 
   private Fields fields(List<String> names, List<Shape> shapes) {
     return new Fields(
-        new MemberNames(names),
-        shapes,
-        shapes.stream().map(this::step).toList(),
-        (field, out) -> FieldDefaults.writeNull(shapes.get(field), names.get(field), out));
+        new MemberNames(names), shapes, shapes.stream().map(this::step).toList(), () -> null);
   }
 
   /**
    * An object's fields, which may come in any order but are encoded in one.
    *
-   * @param absent encodes a field that the object lacks
+   * @param absent begins on the fields that an object lacks, or gives null if it is no record
    */
   private record Fields(
       MemberNames names,
       List<Shape> shapes,
       List<Step> steps,
-      BiConsumer<Integer, ByteWriter> absent)
+      Supplier<FieldDefaults.@Nullable Lacking> absent)
       implements Step {
     @Override
     public void copy(JsonInput in, ByteWriter out, int depth) {
@@ -224,12 +221,17 @@ final class JsonToAvro {
       byte[] values = Arrays.copyOfRange(out.array(), start, out.size());
       out.size(start);
       int second = start;
+      FieldDefaults.Lacking lacking = absent.get();
       for (int i = 0; i < from.length; i++) {
         if (from[i] >= 0) {
           out.write(values, from[i], to[i] - from[i]);
         } else {
           in.countAbsent();
-          absent.accept(i, out);
+          if (lacking == null) {
+            FieldDefaults.writeNull(shapes.get(i), names.get(i), out);
+          } else {
+            lacking.write(i, names.get(i), out);
+          }
         }
         second = i == 0 ? out.size() : second;
       }

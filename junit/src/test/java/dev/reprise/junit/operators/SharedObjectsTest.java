@@ -12,9 +12,14 @@ import dev.reprise.api.Windows;
 import dev.reprise.junit.TestPipeline;
 import java.nio.ByteBuffer;
 import java.util.AbstractList;
+import java.util.AbstractMap;
+import java.util.AbstractSet;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -26,6 +31,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -564,5 +571,138 @@ class SharedObjectsTest {
                         new Seen(
                             (it.before.equals(NONE) ? 1 : 0) + (it.link.equals(link) ? 10 : 0)));
     assertThat(run(steps, 1, 2)).containsExactly(11L, 10L);
+  }
+
+  static final class Listing {
+    List<String> routes = new ArrayList<>();
+  }
+
+  /** What the next step makes of each result of an operator whose state has a list. */
+  private static <R> List<Long> behindAList(
+      Class<R> type, Supplier<R> result, ToLongFunction<R> look, long... times) {
+    return run(
+        events ->
+            events
+                .keyBy(Event::key)
+                .process("op", Listing.class, type, (_, _, out) -> out.emit(result.get()))
+                .map(Seen.class, it -> new Seen(look.applyAsLong(it))),
+        times);
+  }
+
+  static final class Distinct extends ArrayList<String> {
+    private static final long serialVersionUID = 1;
+    private final transient Set<String> seen = new HashSet<>();
+
+    @Override
+    public boolean add(String it) {
+      return seen.add(it) && super.add(it);
+    }
+  }
+
+  @Test
+  void aSubclassOfAListKeepsItsElements() {
+    record Route(List<String> stops) {}
+    var stops = new Distinct();
+    stops.add("A");
+    assertThat(behindAList(Route.class, () -> new Route(stops), it -> it.stops.size(), 1))
+        .containsExactly(1L);
+  }
+
+  @Test
+  void aRecordsConstructorChangesNoCopy() {
+    record Notice(String html, List<String> to) {
+      Notice {
+        html = html.replace("&", "&amp;");
+      }
+    }
+    record Signed(List<String> to) {
+      Signed {
+        to.add("me");
+      }
+    }
+    assertThat(
+            behindAList(
+                Notice.class, () -> new Notice("&", new ArrayList<>()), it -> it.html.length(), 1))
+        .containsExactly(5L);
+    assertThat(
+            behindAList(Signed.class, () -> new Signed(new ArrayList<>()), it -> it.to.size(), 1))
+        .containsExactly(1L);
+  }
+
+  @Test
+  void aCopyOfAViewFindsWhatTheViewFinds() {
+    record Call(Map<String, List<Long>> headers) {}
+    Map<String, List<Long>> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    headers.put("A", new ArrayList<>(List.of(7L)));
+    assertThat(
+            behindAList(
+                Call.class,
+                () -> new Call(Collections.unmodifiableMap(headers)),
+                it -> it.headers.getOrDefault("a", new ArrayList<>(List.of(0L))).removeFirst(),
+                1,
+                2))
+        .containsExactly(7L, 7L);
+  }
+
+  private static final List<String> DEPOTS = new ArrayList<>(List.of("LDS"));
+
+  @Test
+  @SuppressWarnings("ReferenceEquality")
+  void aCycleThatStateCouldNotHoldAndAConstantListKeepTheirIdentity() {
+    record At(Link hub, List<String> depots, List<String> own) {}
+    var hub = new Link(null);
+    hub.next = new Link(hub);
+    assertThat(
+            behindAList(
+                At.class,
+                () -> new At(hub, DEPOTS, new ArrayList<>()),
+                it -> (it.hub == hub ? 1 : 0) + (it.depots == DEPOTS ? 10 : 0),
+                1))
+        .containsExactly(11L);
+  }
+
+  @Test
+  void aLargeTableInAResultIsNotWalked() {
+    record Priced(Map<Long, Long> rates) {}
+    var walked = new AtomicBoolean();
+    var rates =
+        new AbstractMap<Long, Long>() {
+          @Override
+          public Set<Entry<Long, Long>> entrySet() {
+            return new AbstractSet<>() {
+              @Override
+              public int size() {
+                return 5000;
+              }
+
+              @Override
+              public Iterator<Entry<Long, Long>> iterator() {
+                return LongStream.range(0, size())
+                    .peek(n -> walked.compareAndSet(false, n > 100))
+                    .mapToObj(n -> Map.entry(n, n))
+                    .iterator();
+              }
+            };
+          }
+        };
+    assertThat(
+            behindAList(
+                Priced.class,
+                () -> new Priced(Collections.unmodifiableMap(rates)),
+                _ -> walked.get() ? 1 : 0,
+                1))
+        .containsExactly(0L);
+  }
+
+  @Test
+  @SuppressWarnings("JdkObsolete")
+  void copyingAReversedViewLeavesItsListAlone() {
+    record Latest(List<Long> stops) {}
+    var stops = new LinkedList<>(List.of(1L, 2L));
+    assertThat(
+            behindAList(
+                Latest.class, () -> new Latest(stops.reversed()), it -> it.stops.removeFirst(), 1))
+        .containsExactly(2L);
+    assertThat(stops).containsExactly(1L, 2L);
   }
 }
