@@ -74,7 +74,7 @@ public final class GainedFields {
       }
     }
     for (Stage stage : last == null ? List.<Stage>of() : Code.define(code, last).stages()) {
-      gained.add(stage);
+      schemas(stage).forEach(schema -> addRecords(schema, gained.records));
     }
     return gained;
   }
@@ -139,16 +139,18 @@ public final class GainedFields {
     return names;
   }
 
-  private void add(Stage stage) {
-    addRecords(stage.logic().input().schema(), records);
+  /** The types of a stage's input, its state and its outputs. */
+  static List<Schema> schemas(Stage stage) {
+    List<Schema> all = new ArrayList<>(List.of(stage.logic().input().schema()));
     if (stage.logic() instanceof Logic.Keyed keyed) {
-      addRecords(keyed.stateSchema(), records);
+      all.add(keyed.stateSchema());
     }
     for (FusedStep step : FusedStep.leaves(stage.steps())) {
       if (step instanceof FusedStep.ToSink<?> sink) {
-        addRecords(Codecs.of(sink.type()).schema(), records);
+        all.add(Codecs.of(sink.type()).schema());
       }
     }
+    return all;
   }
 
   /** Adds the JSON names of the fields of each record that a type holds. */

@@ -2,49 +2,91 @@ package dev.reprise.replay.keep;
 
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.Shape;
-import dev.reprise.store.manifest.Plan;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.constantpool.StringEntry;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
 import org.apache.avro.Schema;
 
 /** Which of a pipeline's fields are maps. In JSON their keys, which are data, look like names. */
 final class MapFields {
-  private final Map<String, Integer> depths = new HashMap<>();
+  /** Keys of other kinds, such as enums and dates, can have no stand-in. */
+  private static final Set<Kind> FREE =
+      Set.of(Kind.STRING, Kind.INT, Kind.LONG, Kind.UUID, Kind.BIG_INTEGER);
 
-  void add(Plan plan) {
-    Set<Shape> seen = new HashSet<>();
-    plan.operators().stream()
-        .flatMap(it -> Stream.of(it.inputSchema(), it.keySchema(), it.stateSchema()))
-        .filter(Objects::nonNull)
-        .forEach(schema -> add(Shape.of(new Schema.Parser().parse(schema)), seen));
+  /** A key of an object that no class would have as a field, such as an address or a number. */
+  private static final Pattern NOT_A_NAME = Pattern.compile("\\d.*|.+[@.].*");
+
+  private final Map<String, List<Kind>> keys = new HashMap<>();
+  private final Set<Shape> seen = new HashSet<>();
+  private final Set<String> constants = new HashSet<>();
+
+  void add(Schema schema) {
+    add(Shape.of(schema));
   }
 
-  /** How many maps lie directly within one another in a field of this name. */
-  int depthOf(String field) {
-    return depths.getOrDefault(plain(field.substring(field.lastIndexOf('.') + 1)), 0);
+  /** A key that the code spells out, as in {@code contact.get("email")}, is no secret. */
+  void addConstantsOf(byte[] jar) throws IOException {
+    try (var entries = new ZipInputStream(new ByteArrayInputStream(jar))) {
+      for (ZipEntry entry; (entry = entries.getNextEntry()) != null; ) {
+        if (entry.getName().endsWith(".class")) {
+          for (var constant : ClassFile.of().parse(entries.readAllBytes()).constantPool()) {
+            if (constant instanceof StringEntry text) {
+              constants.add(text.stringValue());
+            }
+          }
+        }
+      }
+    }
   }
 
-  private void add(Shape shape, Set<Shape> seen) {
+  /** The kinds of the keys of the maps that lie directly within one another in such a field. */
+  List<Kind> keysOf(String field) {
+    return keys.getOrDefault(plain(field.substring(field.lastIndexOf('.') + 1)), List.of());
+  }
+
+  /** Whether an object's key is data. {@code maps} is empty if the object is no declared map. */
+  boolean isData(String key, List<Kind> maps) {
+    return !constants.contains(key)
+        && (maps.isEmpty() ? NOT_A_NAME.matcher(key).matches() : FREE.contains(maps.getFirst()));
+  }
+
+  private void add(Shape shape) {
     if (!seen.add(shape)) {
       return;
     }
     if (hasElements(shape)) {
-      add(shape.element(), seen);
+      add(shape.element());
       return;
     }
     for (Shape.Member member : shape.members()) {
-      int depth = 0;
+      List<Kind> maps = new ArrayList<>();
       for (Shape at = member.shape(); hasElements(at); at = at.element()) {
-        depth += at.kind() == Kind.MAP ? 1 : 0;
+        if (at.kind() == Kind.MAP) {
+          maps.add(at.key().kind());
+        }
       }
-      depths.merge(plain(member.jsonName()), depth, Math::max);
-      add(member.shape(), seen);
+      // Where classes disagree, hiding too much is the safer mistake.
+      keys.merge(
+          plain(member.jsonName()),
+          maps,
+          (one, other) -> freeIn(one) < freeIn(other) || one.isEmpty() ? other : one);
+      add(member.shape());
     }
+  }
+
+  private static long freeIn(List<Kind> maps) {
+    return maps.stream().filter(FREE::contains).count();
   }
 
   private static boolean hasElements(Shape shape) {

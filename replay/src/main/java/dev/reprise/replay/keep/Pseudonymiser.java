@@ -17,6 +17,7 @@ import dev.reprise.data.record.TableChange;
 import dev.reprise.engine.task.TableCopies;
 import dev.reprise.replay.CannotVerify;
 import dev.reprise.replay.ChainParts;
+import dev.reprise.replay.Code;
 import dev.reprise.replay.Scratch;
 import dev.reprise.replay.bundle.Bundle;
 import dev.reprise.replay.bundle.Contents;
@@ -66,14 +67,19 @@ public record Pseudonymiser(
   static Pseudonymiser of(List<Path> test, Bundle fetched, List<String> fields, UserData data)
       throws IOException, CannotVerify {
     var maps = new MapFields();
-    for (Path file : test) {
-      try (Bundle bundle = Bundle.open(file);
-          ChainParts parts = ChainParts.of(bundle, data.scratch());
-          Tape tape = parts.all().getFirst().tape()) {
-        if (tape.next() instanceof Frame.Opening opening) {
-          maps.add(opening.plan());
+    try (ChainParts parts = ChainParts.of(fetched, data.scratch());
+        Tape tape = parts.all().getFirst().tape()) {
+      if (tape.next() instanceof Frame.Opening opening) {
+        for (Supplier<PipelineDefinition> code : data.versions()) {
+          Code.define(code, opening)
+              .stages()
+              .forEach(it -> GainedFields.schemas(it).forEach(maps::add));
         }
       }
+    }
+    byte[] jar = fetched.code();
+    if (jar != null) {
+      maps.addConstantsOf(jar);
     }
     var pseudonyms = new Pseudonyms(fields, maps);
     List<String> left = new SensitiveValues(pseudonyms, test, fetched, data).textsLeft();

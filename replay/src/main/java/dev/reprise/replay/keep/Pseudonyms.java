@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.reprise.data.codec.Kind;
 import dev.reprise.replay.describe.Trees;
 import dev.reprise.store.Json;
 import java.security.SecureRandom;
@@ -33,9 +34,6 @@ final class Pseudonyms {
 
   private static final int TRIES = 1000;
   private static final SecureRandom RANDOM = new SecureRandom();
-
-  /** A key of an object that no class would have as a field, such as an address or a number. */
-  private static final Pattern NOT_A_NAME = Pattern.compile("\\d.*|.+[@.].*");
 
   private final List<String> names;
   private final MapFields maps;
@@ -78,30 +76,33 @@ final class Pseudonyms {
     for (String name : names) {
       for (JsonNode value : Trees.fields(tree, name)) {
         met.add(name);
-        noteAll(value, maps.depthOf(name), wanted);
+        noteAll(value, maps.keysOf(name), wanted);
       }
     }
   }
 
-  /** The objects down to {@code mapDepth} are maps. */
-  private void noteAll(JsonNode value, int mapDepth, Predicate<String> wanted) {
+  /** The outermost objects are maps, with keys of these kinds. */
+  private void noteAll(JsonNode value, List<Kind> keys, Predicate<String> wanted) {
     if (value.isTextual() && wanted.test(value.textValue())) {
       texts.add(value.textValue());
     } else if (value.isNumber() && wanted.test(value.asText())) {
       numbers.add(value.asText());
     }
     if (value.isArray()) {
-      value.forEach(it -> noteAll(it, mapDepth, wanted));
+      value.forEach(it -> noteAll(it, keys, wanted));
     }
     for (var field : value.properties()) {
       String key = field.getKey();
-      if ((mapDepth > 0 || NOT_A_NAME.matcher(key).matches()) && wanted.test(key)) {
+      if (maps.isData(key, keys) && wanted.test(key)) {
         texts.add(key);
         if (key.matches("-?[1-9][0-9]*")) {
           numbers.add(key); // It must still be a number.
         }
       }
-      noteAll(field.getValue(), mapDepth > 0 ? mapDepth - 1 : maps.depthOf(key), wanted);
+      noteAll(
+          field.getValue(),
+          keys.isEmpty() ? maps.keysOf(key) : keys.subList(1, keys.size()),
+          wanted);
     }
   }
 

@@ -48,7 +48,9 @@ class LeaksTest {
             "sales,two@example.com,-200,0770022"));
     run = new Recording(dir, 1).use(Reviews.class, Map.of("claims", claims.toString()));
     run.start(
-        1, Set.of("in", "approvers", "notify", "history", "split", "limits", "rank", "claims"));
+        1,
+        Set.of(
+            "in", "approvers", "notify", "history", "split", "limits", "rank", "cards", "claims"));
     pay(0, "team", "approver@example.com", -3000);
     pay(1, "team", "first@example.com", 10);
     run.commit();
@@ -114,6 +116,20 @@ class LeaksTest {
     Keeper.Kept kept = keep(new Selection.Key("rank", 2, 2, "again"), "rank", "branch");
 
     assertThat(all(kept)).contains("limits").doesNotContain("approver@", "first@");
+  }
+
+  @Test
+  void keysThatTheirTypeOrTheCodeFixesStay() throws Exception {
+    Keeper.Kept kept = keep(new Selection.Key("cards", 2, 2, "cards"), "cards", "days", "contact");
+
+    assertThat(all(kept)).contains("MONDAY", "email").doesNotContain("512345", "example.com");
+  }
+
+  @Test
+  void aMapThatOnlyTheOutputHasLeavesNoKeyInSilence() {
+    assertThatExceptionOfType(CannotVerify.class)
+        .isThrownBy(() -> keep(new Selection.Key("cards", 2, 2, "cards"), "cards", "payees"))
+        .withMessageContaining("can't be replaced");
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.reprise.api.Format;
 import dev.reprise.api.Pipeline;
 import dev.reprise.api.StateField;
 import dev.reprise.replay.sample.Bank.Payment;
+import java.time.DayOfWeek;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
@@ -14,6 +15,10 @@ import java.util.UUID;
  */
 public class Reviews extends Bank {
   public record Split(String account, Map<String, Integer> shares) {}
+
+  public record Card(String owner, Map<DayOfWeek, Long> days, Map<String, String> contact) {}
+
+  public record Statement(String to, Map<String, String> payees) {}
 
   public record Claim(String team, String email, long cents) {}
 
@@ -78,6 +83,23 @@ public class Reviews extends Bank {
             Long.class,
             Split.class,
             (it, _, out) -> out.emit(fix.equals("split") ? new Split("all", it.shares()) : it))
+        .writeTo("large");
+    payments
+        .map(
+            Card.class,
+            it ->
+                new Card(
+                    it.branch(), Map.of(DayOfWeek.MONDAY, 512_345L), Map.of("email", it.branch())))
+        .keyBy(_ -> "cards")
+        .process(
+            "cards",
+            Long.class,
+            Statement.class,
+            (it, _, out) ->
+                out.emit(
+                    new Statement(
+                        it.contact().get("email") + (fix.equals("cards") ? "!" : ""),
+                        Map.of("Alice " + it.owner().length(), ""))))
         .writeTo("large");
     var limits =
         payments.keyBy(Payment::branch).broadcast("limits", Integer.class, (it, _) -> it.amount());
