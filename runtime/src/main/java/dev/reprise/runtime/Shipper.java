@@ -61,6 +61,7 @@ final class Shipper {
   private final long lingerNanos;
   private long flushedAt = System.nanoTime();
   private long watermarksSentAt = flushedAt;
+  private long leastWatermark = Long.MIN_VALUE;
   private boolean allKnowAwake;
   private volatile boolean asked;
 
@@ -186,7 +187,7 @@ final class Shipper {
     }
     long idleness = records.length() == 0 ? idleness() : Idleness.AWAKE;
     allKnowAwake &= idleness == Idleness.AWAKE;
-    long watermark = edge.outlet.toSay(task.emittedWatermark(), idleness);
+    long watermark = edge.outlet.toSay(watermark(), idleness);
     if (watermark == Long.MAX_VALUE && edge.outlet.isBehind(runner.lastWatermark())) {
       edge.outlet.send(Batch.copyOf(records, runner.lastWatermark(), null));
       records = Bytes.EMPTY;
@@ -200,6 +201,15 @@ final class Shipper {
 
   private long overdraft() {
     return edges.stream().mapToLong(edge -> edge.outlet.overdraft()).sum();
+  }
+
+  private long watermark() {
+    return Math.max(task.emittedWatermark(), leastWatermark);
+  }
+
+  /** Has consumers told this watermark from now on, until the task's own is higher. */
+  void sayAtLeast(long watermark) {
+    leastWatermark = Math.max(leastWatermark, watermark);
   }
 
   private long idleness() {
@@ -277,7 +287,7 @@ final class Shipper {
   }
 
   private boolean hasNews(Edge edge) {
-    return edge.outlet.isNews(task.emittedWatermark(), idleness());
+    return edge.outlet.isNews(watermark(), idleness());
   }
 
   void flushIfOverdue(long now) {

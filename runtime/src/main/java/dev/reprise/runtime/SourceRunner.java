@@ -94,6 +94,12 @@ final class SourceRunner extends TaskRunner {
   private long readUntil = System.nanoTime();
 
   private boolean discovered;
+
+  /**
+   * The watermark of a partition that went in an earlier attempt, if it was ahead of all others.
+   */
+  private final long departedWatermark;
+
   private volatile boolean hasPartitions;
   private volatile boolean ended;
 
@@ -113,6 +119,7 @@ final class SourceRunner extends TaskRunner {
   SourceRunner(RunningTasks owner, Plan.Task self, int rank) {
     super(owner, self);
     this.rank = rank;
+    this.departedWatermark = departedWatermark(restored());
     this.url =
         Objects.requireNonNull(owner.assignment.submission().inputs().get(self.operator().name()));
     this.input = InputUrl.parse(url);
@@ -124,6 +131,22 @@ final class SourceRunner extends TaskRunner {
             () -> objectName(Layout.Kind.SEEN));
     this.lead = new SourceLeadLimit(owner.assignment.tasksOf(self.operator()));
     this.hasPartitions = self.index() < self.operator().partitions().size();
+  }
+
+  private static long departedWatermark(List<TaskSnapshot> restored) {
+    long highest = highestWatermark(restored);
+    boolean isStillThere =
+        restored.stream()
+            .flatMap(it -> it.positions().stream())
+            .anyMatch(it -> it.watermark() >= highest);
+    return isStillThere ? Long.MIN_VALUE : highest;
+  }
+
+  private static long highestWatermark(List<TaskSnapshot> ofSource) {
+    return ofSource.stream()
+        .map(TaskSnapshot::lastWatermark)
+        .filter(Objects::nonNull)
+        .reduce(Long.MIN_VALUE, Math::max);
   }
 
   @Override
@@ -169,12 +192,11 @@ final class SourceRunner extends TaskRunner {
   /** The highest that this input has committed, on any task. */
   private long committedWatermark() {
     try {
-      return new Manifest(owner.worker.store, owner.pipeline())
-          .read().snapshots().stream()
-              .filter(it -> it.operator().equals(self.operator().name()))
-              .map(TaskSnapshot::lastWatermark)
-              .filter(Objects::nonNull)
-              .reduce(Long.MIN_VALUE, Math::max);
+      return highestWatermark(
+          new Manifest(owner.worker.store, owner.pipeline())
+              .read().snapshots().stream()
+                  .filter(it -> it.operator().equals(self.operator().name()))
+                  .toList());
     } catch (IOException e) {
       LOG.warn("{} can't read its last commit", self, e);
       return Long.MIN_VALUE; // The next attempt is given it.
@@ -243,6 +265,10 @@ final class SourceRunner extends TaskRunner {
   @Override
   long step(long now) throws IOException {
     seenFiles.write(now);
+    if (intake.idle() && hasPartitions) {
+      // The task's own watermark goes only by the partitions that are still there.
+      shipper.sayAtLeast(Math.max(task.lastWatermark(), departedWatermark));
+    }
     // Consumers take a task's first word for whether it has a partition.
     boolean early = (!bounded && !discovered) || (now - readUntil < 0 && behind());
     Barrier barrier = early ? null : barriers.poll();

@@ -147,6 +147,27 @@ class IdlenessTest {
         .allMatch(OperatorGauge::idle);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(20)
+  void aDeletedFileLeavesItsWatermarkForWhenTheRestAreIdle(boolean restarts) throws Exception {
+    write("behind", 1, 10);
+    write("ahead", 100, 200);
+    String options = restarts ? "?follow=true&idle=never" : "?follow=true&idle=2s";
+    try (var run = new LocalPipeline(TWO_STEPS, in + options).start(1)) {
+      until(run, () -> lines(run) == 111);
+      run.announceCommit();
+      Files.delete(in.resolve("ahead"));
+      until(run, () -> run.snapshots.stream().mapToInt(it -> it.positions().size()).sum() == 1);
+      if (restarts) {
+        assertThat(watermark(run.snapshots)).isEqualTo(9);
+        run.input = in + "?follow=true&idle=50ms";
+        run.start(2);
+      }
+      until(run, () -> watermark(run.snapshots) == 199);
+    }
+  }
+
   @Test
   void aTimerThatIsDueFiresBeforeTheRecordsOfAFileThatWakes() throws Exception {
     PipelineDefinition alerts =
