@@ -123,6 +123,7 @@ final class RunningTasks implements LocalTasks, Recording.Load {
   @Override
   public void inject(Barrier barrier) {
     injected = barrier.epoch();
+    uploads.committed(); // In a backlog, a barrier is the only news of the commit before it.
     uploads.barrier();
     sources.forEach(source -> source.inject(barrier));
   }

@@ -1,0 +1,53 @@
+package dev.reprise.runtime;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.reprise.api.PipelineDefinition;
+import dev.reprise.store.MemoryStore;
+import dev.reprise.store.Store;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class OverlappingEpochsTest {
+  private static final PipelineDefinition COPY =
+      pipeline -> pipeline.read("in", Long.class).untimed().writeTo("out");
+
+  /** Each barrier is the first news of the commit before it, as in a backlog. */
+  @Test
+  void logsGetATurnAtEachCommitThoughEveryCheckpointIsSlow(@TempDir Path in) throws Exception {
+    var objects = new MemoryStore();
+    var slowOutput =
+        (Store)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Store.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("put")
+                      && arguments[0].toString().contains("OUTPUT")) {
+                    Thread.sleep(1100);
+                  }
+                  return method.invoke(objects, arguments);
+                });
+    Path file = Files.createFile(in.resolve("a"));
+
+    try (var run = new LocalPipeline(COPY, in + "?follow=true", slowOutput, 64 << 20)) {
+      run.start(1, "in");
+      for (int lines = 1; lines <= 4; lines++) {
+        Files.write(file, List.of("1"), APPEND);
+        while (run.gauge().events() < lines) {
+          Thread.sleep(5);
+        }
+        run.commit();
+      }
+
+      assertThat(run.recordings).extracting(Report.Recorded::epoch).contains(2L);
+    }
+  }
+}
