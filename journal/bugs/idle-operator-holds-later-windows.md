@@ -17,3 +17,8 @@ If it does not, the other branch waits. A window has one result, so no design se
 `anIdleOperatorsOpenWindowIsNotPassedAndHoldsNothingEarlierBack` demanded the wait. It keeps its assertions, as `aWindowThatIsAlsoPublishedIsNotPassedAndHoldsNothingEarlierBack`, for the shape that still waits.
 
 **Cost.** The records of an input that wakes behind a live one are late at its own window, as they would be in a plain union. `repair` follows the recorded watermarks, and does not move an operator on by itself. Speed was not measured.
+
+## A bug of the fix
+
+`spread-window-moved-on-drops-totals` was found by a tester of this fix, a model. A window with `spreading` was moved on, but its `-hot` operator owed nothing and stayed behind. That one then added up records as on time, and the window threw their total away, so they were in neither a result nor `lateTo`.
+The `-hot` operator of a window that may be moved on now names its own watermark as its limit, so it is always moved on first. `IdlenessTest.aSpreadWindowThatIsMovedOnReportsItsHotKeysLateRecords` found no late output before that.

@@ -3,6 +3,7 @@ package dev.reprise.runtime;
 import dev.reprise.capture.log.LogEntry;
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.engine.graph.Dataflow;
+import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.task.ClockTimerIndex;
 import dev.reprise.engine.task.InputPacer;
 import dev.reprise.engine.task.KeyedTask;
@@ -48,6 +49,7 @@ final class KeyedRunner extends TaskRunner {
   private @Nullable Long owedAfter;
 
   private Set<Integer> waitingPorts = Set.of();
+  private boolean goesFirst;
   private long told = Long.MIN_VALUE;
   private Runnable restoreCalls = () -> {};
 
@@ -89,6 +91,7 @@ final class KeyedRunner extends TaskRunner {
         });
 
     pacer = new InputPacer(dataflow, plan, self.operator());
+    goesFirst = WaitingConsumers.mustGoFirst(dataflow, plan, self.operator());
     waitingPorts = WaitingConsumers.of(dataflow, plan, self.operator());
     String source = pacer.source();
     if (source != null) {
@@ -219,7 +222,9 @@ final class KeyedRunner extends TaskRunner {
   /** A clock timer's results come just after the watermark, so then consumers must wait there. */
   @Override
   long owedAfter() {
-    if (owedAfter == null) {
+    if (goesFirst) {
+      owedAfter = Math.max(task.emittedWatermark(), -Logic.MAX_TIME);
+    } else if (owedAfter == null) {
       owedAfter =
           clockTimerIndex != null && !clockTimerIndex.isEmpty()
               ? task.emittedWatermark()

@@ -250,6 +250,38 @@ class IdlenessTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  @Timeout(20)
+  void aSpreadWindowThatIsMovedOnReportsItsHotKeysLateRecords(int parallelism, @TempDir Path other)
+      throws Exception {
+    PipelineDefinition code =
+        pipeline ->
+            countByFifties(
+                pipeline
+                    .read("in", Tick.class)
+                    .eventTime(Tick::ts, Duration.ZERO)
+                    .keyBy(tick -> tick.ts() == 150 ? "hot" : "cold")
+                    .window(Windows.tumbling(Duration.ofMillis(100)))
+                    .lateTo("late")
+                    .spreading("hot"::equals)
+                    .aggregate(
+                        "first", Tick.class, Aggregate.count(), (_, w, _) -> new Tick(w.start()))
+                    .union(pipeline.read("other", Tick.class).eventTime(Tick::ts, Duration.ZERO)));
+    try (var run = besideALiveInput(code, other).start(parallelism)) {
+      until(run, () -> lines(run) == 2 && watermark(run.snapshots) == 499);
+      append(in.resolve("a"), 150, 900);
+      append(other.resolve("a"), 900);
+      until(
+          run,
+          () ->
+              run.snapshots.stream()
+                  .allMatch(it -> it.watermark() >= 899 || it.operator().matches("in|other")));
+
+      assertThat(run.committed.get("late")).containsExactly("{\"ts\":150}");
+    }
+  }
+
   @Test
   @Timeout(20)
   void anIdleOperatorsClockTimerHoldsNoWindowBack(@TempDir Path other) throws Exception {

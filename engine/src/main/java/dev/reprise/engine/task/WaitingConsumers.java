@@ -29,6 +29,16 @@ public final class WaitingConsumers {
         : Set.of();
   }
 
+  /**
+   * Whether the operator adds up the hot keys of a window that may be moved on. That window must
+   * not pass it, or would drop the totals of records that were never called late.
+   */
+  public static boolean mustGoFirst(Dataflow dataflow, Plan plan, Plan.Operator operator) {
+    return dataflow.stage(operator.name()).logic() instanceof Logic.Windowed<?, ?, ?> it
+        && it.result() instanceof Logic.PassingLate
+        && !of(dataflow, plan, plan.operator(operator.ports().getFirst().target())).isEmpty();
+  }
+
   /** Whether anything from this port on goes by the watermark. */
   private static boolean waits(Dataflow dataflow, Plan plan, Plan.Port port) {
     if (port.sink()) {
