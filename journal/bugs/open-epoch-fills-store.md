@@ -13,3 +13,9 @@
 **What was set aside.** A barrier as soon as the store is full comes too late, since the parts before it can't land. A fixed bound on an epoch's bytes would need the store's size, which S3 does not tell.
 
 **Cost.** The epoch's work is done again, after a wait of 10 to 20 s in which neighbours may wait too. A new leader starts with the usual length, and may have to learn again. State that fills the store within one epoch is not counted. Not measured.
+
+## The next epoch's output
+
+A tester of this fix, a model, found `next-epochs-output-fills-the-store`. While one slow task holds an epoch open, the others fill the store with the next. The leader now counts and deletes that output too, and `StorageTest.soDoesOneThatWaitsWhileTheNextOnesOutputFillsIt` saw no commit before.
+
+**That helps only if the task is quicker at the next attempt,** so [the case](../../faults/known/core/next-epochs-output-fills-the-store.sh) stays open. Its task is slow every time. A cure must keep tasks from staging far into the next epoch, without taking the memory that the slow task needs to finish. That was not tried.

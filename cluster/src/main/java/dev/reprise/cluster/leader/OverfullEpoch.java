@@ -8,6 +8,7 @@ import dev.reprise.store.Store;
 import dev.reprise.store.manifest.History;
 import dev.reprise.store.manifest.Layout;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -115,7 +116,11 @@ final class OverfullEpoch {
 
   /** Blocks. */
   private List<Store.Listed> uncommitted(long number, long after) throws IOException {
-    return context.env.store().list(Layout.data(pipeline, number, after + 1), "").stream()
+    Store store = context.env.store();
+    var objects = new ArrayList<>(store.list(Layout.data(pipeline, number, after + 1), ""));
+    // Tasks that have passed the barrier go on while the others hold its epoch open.
+    objects.addAll(store.list(Layout.data(pipeline, number, after + 2), ""));
+    return objects.stream()
         .filter(it ->
             Layout.parseData(it.name())
                 .filter(data -> data.kind() == Layout.Kind.OUTPUT)

@@ -126,6 +126,20 @@ class StorageTest {
   }
 
   @Test
+  void soDoesOneThatWaitsWhileTheNextOnesOutputFillsIt() throws Exception {
+    rig.status(World.submission("p", 3, Rig.ENDLESS, 30_000, World.OPERATORS, Retention.DEFAULT));
+    Ledger ledger = world.ledger("p");
+    rig.time.run(8_000);
+    world.shared.put(Layout.data("p", 1, 2, Layout.Kind.OUTPUT, "early"), new byte[20 << 20]);
+    world.everFull = true;
+    world.shared.capacityBytes = world.shared.usedBytes();
+
+    rig.timeUntil(() -> ledger.history().lastEpoch() >= 2);
+
+    assertThat(ledger.history().attempt()).isEqualTo(2);
+  }
+
+  @Test
   void aClusterThatIsRestartedOnAFullStoreMakesRoom() {
     Ledger ledger = rig.start("p", 3);
     rig.time.run(100_000);
