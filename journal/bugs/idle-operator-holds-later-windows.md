@@ -16,9 +16,15 @@ If it does not, the other branch waits. A window has one result, so no design se
 **Tests.** `IdlenessTest.anIdleOperatorsOpenWindowFiresBeforeThoseThatItWouldHoldBack` and `anIdleOperatorsClockTimerHoldsNoWindowBack` both "timed out after 20 seconds" before the fix.
 `anIdleOperatorsOpenWindowIsNotPassedAndHoldsNothingEarlierBack` demanded the wait. It keeps its assertions, as `aWindowThatIsAlsoPublishedIsNotPassedAndHoldsNothingEarlierBack`, for the shape that still waits.
 
-**Cost.** The records of an input that wakes behind a live one are late at its own window, as they would be in a plain union. `repair` follows the recorded watermarks, and does not move an operator on by itself. Speed was not measured.
+**Cost.** The records of an input that wakes behind a live one are late at its own window, as they would be in a plain union. Speed was not measured.
 
 ## A bug of the fix
 
 `spread-window-moved-on-drops-totals` was found by a tester of this fix, a model. A window with `spreading` was moved on, but its `-hot` operator owed nothing and stayed behind. That one then added up records as on time, and the window threw their total away, so they were in neither a result nor `lateTo`.
 The `-hot` operator of a window that may be moved on now names its own watermark as its limit, so it is always moved on first. `IdlenessTest.aSpreadWindowThatIsMovedOnReportsItsHotKeysLateRecords` found no late output before that.
+
+The same tester found two more.
+
+- `try-never-moves-an-idle-operator-on`: once a fix changed an idle operator's watermarks, `try` and `repair` left it where it was, and withdrew the windows behind it. They now move it on wherever production did. `MovedOnTest` found those withdrawals before that.
+  **Half of this is open:** if only the fixed code gives the idle operator a window, production never moved it, and a trial still withdraws the later windows. A trial runs each task before its consumers, so it would have to learn their wishes ahead. That was not tried. [The case](../../faults/known/time-fixes/try-never-moves-an-idle-operator-on.sh) stays.
+- `second-reader-keeps-idle-window-from-moving`: an operator with two readers stays if one of them has no other input. That is the conflict under "What can't be mended", since that reader would lose records. The manual now says so.

@@ -7,7 +7,9 @@ import dev.reprise.engine.graph.Dataflow;
 import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.task.TableCopies;
+import dev.reprise.engine.task.WaitingConsumers;
 import dev.reprise.replay.bundle.Step;
+import dev.reprise.runtime.exchange.Batch;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.manifest.Plan;
 import java.util.ArrayList;
@@ -45,6 +47,12 @@ final class RecordedMerge {
 
   final Feed feed = new Feed();
 
+  /** The highest watermark that any of production's channels has brought. */
+  private long highestHeard;
+
+  /** How far beyond that production's consumers moved the task on while it was idle. */
+  private long movedTo = Long.MIN_VALUE;
+
   private long was;
   private long is;
   private long clock;
@@ -54,6 +62,7 @@ final class RecordedMerge {
 
   private long epochStart;
 
+  private final boolean movable;
   private final boolean ownEnd;
   private final boolean skipsSilent;
   private final boolean paces;
@@ -78,6 +87,8 @@ final class RecordedMerge {
     this.paces = paces;
     this.ownEnd = ownEnd;
     this.skipsSilent = skipsSilent;
+    this.movable = !WaitingConsumers.of(dataflow, wiring.is, task.operator()).isEmpty();
+    this.highestHeard = was;
     this.was = was;
     this.is = is;
     Set<Integer> timeless =
@@ -125,6 +136,12 @@ final class RecordedMerge {
       inlet.takeRecorded(step, batch, feed);
     } else if (inlet != null) {
       inlet.take(step, batch, feed);
+    }
+    if (batch.channelWatermark() != Batch.IDLE) {
+      highestHeard = Math.max(highestHeard, EndOfInput.last(batch.channelWatermark()));
+    }
+    if (movable && rises && was > highestHeard && !EndOfInput.is(was) && isIdle()) {
+      movedTo = was;
     }
     if (rises) {
       timed.forEach(it -> it.passedBy = it.was < EndOfInput.plain(was));
@@ -174,7 +191,7 @@ final class RecordedMerge {
   }
 
   private LogEntry.Input input(int channel) {
-    long lowest = lowestWatermark();
+    long lowest = Math.max(lowestWatermark(), movedTo);
     for (Inlet inlet : timed) {
       lowest = inlet.allowed(lowest);
     }
