@@ -271,6 +271,11 @@ class IdlenessTest {
     try (var run = besideALiveInput(code, other).start(parallelism)) {
       until(run, () -> lines(run) == 2 && watermark(run.snapshots) == 499);
       append(in.resolve("a"), 150, 900);
+      until(
+          run,
+          () ->
+              run.snapshots.stream()
+                  .anyMatch(it -> it.operator().equals("in") && it.watermark() == 899));
       append(other.resolve("a"), 900);
       until(
           run,
