@@ -16,3 +16,8 @@ Scripts: `operators/large-cold-values-fill-the-heap`, `core/merging-large-values
 **What was set aside.** A budget alone would not do for merges, since one merge of 24 layers of 16 MiB is larger than a small heap.
 
 **Cost.** A merge reads values of over 512 KiB twice. Cold values of tens of kilobytes overlap fewer reads on a small heap. A stream of records or values of over 256 KiB allocates for each. None was measured.
+
+## A bug of the fix
+
+A tester of it, a model, found `cold-keys-of-some-size-are-read-singly`: 2,000 cold values of 20 kB on S3 took 39 s, and 5 s in 0.3.0. The keys that a fetch left out were each read alone. They now go with the next fetch.
+`LargeValuesTest.theKeysThatWereLeftOutAreReadTogetherLater` counts the waits, and had over 200 before.

@@ -2,6 +2,7 @@ package dev.reprise.state;
 
 import static dev.reprise.state.KeyedState.NO_WAKE;
 
+import dev.reprise.data.bytes.Bytes;
 import dev.reprise.data.host.Interrupts;
 import dev.reprise.state.memory.CellTable;
 import dev.reprise.state.memory.Generation;
@@ -20,7 +21,9 @@ import java.io.InterruptedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -54,6 +57,7 @@ final class Residency {
 
   private static final Logger LOG = LoggerFactory.getLogger(Residency.class);
   private static final int GROWTH_BETWEEN_CHECKS = 128 * 1024;
+  private static final int MOST_LEFT_OUT = 512;
   private static final int PAGES_TIDIED_AT_ONCE = 8;
 
   /** Sorting a generation takes up to half its size of heap. */
@@ -73,6 +77,10 @@ final class Residency {
   private final ArrayDeque<Flush> flushing = new ArrayDeque<>();
   private final ReadTogether reads;
   private final KeyBatchReader misses;
+
+  /** Keys that a fetch had no room for. They go with the next, so as not to be read one by one. */
+  private final Map<Bytes, Long> leftOut = new LinkedHashMap<>();
+
   private LayerStack.View view;
   private Mode mode = Mode.COMPLETE;
   private @Nullable WarmUp warmUp;
@@ -143,12 +151,20 @@ final class Residency {
         stack.setLookedUp(true);
       }
       long start = System.nanoTime();
+      leftOut.forEach((key, hash) -> want(key.array(), 0, key.length(), hash));
+      leftOut.clear();
       misses.run(view.layers());
       if (warmUp != null) {
         warmUp.missed(System.nanoTime() - start);
       }
-      misses.forEach(this::loadIfAbsent);
+      misses.forEach(this::loadIfAbsent, this::leaveOut);
       misses.clear();
+    }
+  }
+
+  private void leaveOut(byte[] key, long hash) {
+    if (leftOut.size() < MOST_LEFT_OUT) {
+      leftOut.put(Bytes.of(key), hash);
     }
   }
 

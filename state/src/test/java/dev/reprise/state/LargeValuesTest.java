@@ -34,7 +34,7 @@ class LargeValuesTest {
     return new Cell(("key" + number).getBytes(UTF_8), value, number);
   }
 
-  private Store telling(Consumer<ByteBuffer> largeReads) {
+  private Store telling(int leastBytes, Consumer<ByteBuffer> largeReads) {
     return (Store)
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
@@ -42,7 +42,7 @@ class LargeValuesTest {
             (_, method, arguments) -> {
               if (method.getName().equals("read")
                   && arguments[2] instanceof ByteBuffer into
-                  && into.remaining() >= MIB) {
+                  && into.remaining() >= leastBytes) {
                 largeReads.accept(into);
               }
               return method.invoke(objects, arguments);
@@ -59,7 +59,7 @@ class LargeValuesTest {
     }
     var read = new AtomicLong();
     try (var engine =
-            new StateEngine(telling(it -> read.addAndGet(it.remaining())), null, 8 * MIB, 0);
+            new StateEngine(telling(MIB, it -> read.addAndGet(it.remaining())), null, 8 * MIB, 0);
         var state = StateRig.open(engine, runs)) {
       StateRig.prefetch(state, IntStream.range(0, 64).mapToObj(i -> cell(i, 0).key()).toList());
       assertThat(read).hasValueLessThanOrEqualTo(16 * MIB);
@@ -78,13 +78,15 @@ class LargeValuesTest {
     Set<byte[]> buffers = Collections.newSetFromMap(new WeakHashMap<>());
     var mostHeld = new AtomicInteger();
     Store store =
-        telling(into -> {
-          synchronized (buffers) {
-            buffers.add(into.array());
-            System.gc();
-            mostHeld.accumulateAndGet(buffers.toArray().length, Math::max);
-          }
-        });
+        telling(
+            MIB,
+            into -> {
+              synchronized (buffers) {
+                buffers.add(into.array());
+                System.gc();
+                mostHeld.accumulateAndGet(buffers.toArray().length, Math::max);
+              }
+            });
     List<Run> runs;
     try (var engine = new StateEngine(store, null, 1024 * MIB, 0);
         var state = StateRig.open(engine, List.of())) {
@@ -106,6 +108,33 @@ class LargeValuesTest {
         Cell expected = cell(key, key == 0 ? 6 : 0);
         assertEquals(expected, StateRig.get(state, expected.key()));
       }
+    }
+  }
+
+  @Test
+  void theKeysThatWereLeftOutAreReadTogetherLater() {
+    List<Cell> cells =
+        IntStream.range(0, 256)
+            .mapToObj(i -> new Cell(cell(i, 0).key(), new byte[200_000], i))
+            .toList();
+    List<Run> runs;
+    try (var engine = new StateEngine(objects, null, 1024 * MIB, 0);
+        var state = StateRig.open(engine, List.of())) {
+      cells.forEach(cell -> StateRig.put(state, cell));
+      runs = state.snapshot(1).join();
+    }
+    var reads = new AtomicInteger();
+    try (var engine =
+            new StateEngine(telling(200_000, _ -> reads.incrementAndGet()), null, 48 * MIB, 0);
+        var state = StateRig.open(engine, runs)) {
+      StateRig.prefetch(state, cells.stream().map(Cell::key).toList());
+      int waits = 0;
+      for (Cell cell : cells) {
+        int before = reads.get();
+        assertEquals(cell, StateRig.get(state, cell.key()));
+        waits += reads.get() > before ? 1 : 0;
+      }
+      assertThat(waits).isBetween(1, 64);
     }
   }
 }

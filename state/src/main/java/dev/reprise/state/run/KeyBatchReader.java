@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,12 +123,14 @@ public final class KeyBatchReader {
     void take(byte[] key, int offset, int length, long hash, @Nullable StoredCell cell);
   }
 
-  /** Gives the keys that were settled. A key that was added alone always is. */
+  /** Gives each key that was settled, as the first always is, and a copy of each other. */
   @SuppressWarnings("ReferenceEquality")
-  public void forEach(Result result) {
+  public void forEach(Result result, ObjLongConsumer<byte[]> leftOut) {
     for (int k = 0; k < count; k++) {
       if (found[k] != UNREAD) {
         result.take(keys[k], offsets[k], lengths[k], hashes[k], found(k));
+      } else {
+        leftOut.accept(Arrays.copyOfRange(keys[k], offsets[k], offsets[k] + lengths[k]), hashes[k]);
       }
     }
   }
@@ -298,7 +301,7 @@ public final class KeyBatchReader {
       int k = passed[i];
       boolean shared = kept > 0 && sameBlock(k, passed[kept - 1]);
       int bytes = shared ? 0 : distance(k, 0) - distance(k, 1);
-      if (shared || count == 1 || bytesRead == 0 || bytesRead + bytes <= MOST_BYTES) {
+      if (shared || k == 0 || bytesRead + bytes <= MOST_BYTES) {
         bytesRead += bytes;
         passed[kept++] = k;
       } else {
