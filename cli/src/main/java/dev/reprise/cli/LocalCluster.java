@@ -56,7 +56,6 @@ final class LocalCluster implements AutoCloseable {
   static final String SETTINGS = "cluster.json";
 
   private static final Duration START_LIMIT = Duration.ofMinutes(2);
-  private static final Duration STOP_LIMIT = Duration.ofSeconds(10);
 
   private static final Duration DRAIN_LIMIT = Duration.ofSeconds(30);
 
@@ -126,12 +125,12 @@ final class LocalCluster implements AutoCloseable {
   }
 
   /**
-   * Asks the nodes to stop, kills those that have not in ten seconds, and returns how many there
+   * Asks the nodes to stop, kills those that have not in 30 seconds, and returns how many there
    * were.
    */
   int down() throws IOException, InterruptedException {
     List<LocalNode> nodes = running();
-    stop(nodes, STOP_LIMIT);
+    stop(nodes);
     return nodes.size();
   }
 
@@ -139,16 +138,15 @@ final class LocalCluster implements AutoCloseable {
   void restart(LocalNode node, Settings settings, Store store)
       throws IOException, InterruptedException {
     EarlierRelease.refuseIfRunning(store);
-    stop(List.of(node), DRAIN_LIMIT);
+    stop(List.of(node));
     up(settings, store);
   }
 
-  private void stop(List<LocalNode> nodes, Duration limit)
-      throws IOException, InterruptedException {
+  private void stop(List<LocalNode> nodes) throws IOException, InterruptedException {
     for (LocalNode node : nodes) {
       node.process().ifPresent(ProcessHandle::destroy);
     }
-    while (!await(limit, () -> Collections.disjoint(running(), nodes))) {
+    while (!await(DRAIN_LIMIT, () -> Collections.disjoint(running(), nodes))) {
       for (LocalNode node : nodes) {
         node.process().ifPresent(ProcessHandle::destroyForcibly);
       }

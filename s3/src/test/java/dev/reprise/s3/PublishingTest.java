@@ -371,6 +371,28 @@ class PublishingTest {
             OutputFolder.join(store, "p", "out", folder).hide(epoch, first, files.get(first)));
   }
 
+  @Test
+  void uploadsThatAreAllAbortedBetweenTwoLeadersAreNotTakenForMovedFiles() throws IOException {
+    try (var folder = claimed((Deferring) newFolder())) {
+      publish(folder, 1);
+      takeFiles(folder);
+      Interruption death =
+          method -> {
+            if (method.getName().equals("redeem")) {
+              throw new IOException("died");
+            }
+          };
+      assertThatIOException().isThrownBy(() -> publish(interrupted(folder, death), 2));
+      for (String name : List.of("p-2-put", "p-2-copy", ".reprise/p/out/.0000000002-witness")) {
+        folder.discard(name);
+      }
+
+      assertThatIOException()
+          .isThrownBy(() -> publish(folder, 2))
+          .withMessageContaining("can't tell whether");
+    }
+  }
+
   private void takeFiles(Store folder) throws IOException {
     for (Store.Listed file : folder.list("p-", "")) {
       assertThat(folder.read(file.name())).asString(UTF_8).isEqualTo(file.name());

@@ -13,13 +13,16 @@ import dev.reprise.store.Parallel;
 import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Run;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +81,24 @@ public final class SnapshotReader implements Iterable<Cell> {
     List<Optional<Cell>> found =
         Parallel.map(THREADS, keys, key -> Optional.ofNullable(read(key, Runs.hash(key))));
     return found.stream().flatMap(Optional::stream).toList();
+  }
+
+  /** Gives every key, as {@code rewrite} alone changes it, to a state that holds nothing. */
+  public void copyTo(KeyedState state, CellRewrite rewrite) throws IOException {
+    CellCursor cursor = layers.cells(HashRange.ALL, false);
+    var neighbours = new TreeMap<byte[], MovingKey>(Arrays::compareUnsigned);
+    for (boolean more = cursor.next(); more; neighbours.clear()) {
+      for (HashRange near = PartKeys.range(cursor.hash); more && near.contains(cursor.hash); ) {
+        if (Thread.currentThread().isInterrupted()) {
+          throw new InterruptedIOException("the task was closed while its state was rewritten");
+        }
+        StoredCell cell = cursor.whole().copy();
+        byte[] owner = PartKeys.isPart(cell) ? PartKeys.owner(cell) : cell.key();
+        neighbours.computeIfAbsent(owner, key -> new MovingKey(state, key)).add(cell);
+        more = cursor.next();
+      }
+      neighbours.values().forEach(key -> key.finish(rewrite));
+    }
   }
 
   /** Every cell, in {@link Runs#ORDER}. A failed read throws {@link UncheckedIOException}. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.reprise.runtime.UpgradeCheck;
 import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.runtime.connect.FolderUrl;
+import dev.reprise.runtime.connect.Servers;
 import dev.reprise.runtime.source.ReadInFolder;
 import dev.reprise.store.Damaged;
 import dev.reprise.store.DirectoryStore;
@@ -21,8 +22,8 @@ import dev.reprise.store.manifest.Version;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -33,7 +34,7 @@ import java.util.stream.Stream;
 
 /** Where one pipeline writes or has written, however each URL is spelt. */
 record OutputPlaces(History history, Set<String> urls) {
-  private static final Pattern REMOTE = Pattern.compile("([^:/]+)://([^/]*)(.*)");
+  private static final RealPaths PATHS = new RealPaths(Path::toRealPath, Duration.ofSeconds(3));
   private static final Pattern ENDPOINT = Pattern.compile("[?&]endpoint=([^&]*)");
 
   /** Those of its versions, and the folders that the store has noted, which outlast them. */
@@ -147,38 +148,18 @@ record OutputPlaces(History history, Set<String> urls) {
   }
 
   static boolean areSame(String one, String other) {
-    Matcher first = REMOTE.matcher(place(one));
-    Matcher second = REMOTE.matcher(place(other));
-    if (!first.matches() || !second.matches()) {
-      return place(one).equals(place(other));
-    }
-    return first.group(1).equals(second.group(1))
-        && first.group(3).equals(second.group(3))
-        && !Collections.disjoint(servers(first), servers(second));
-  }
-
-  /** Any of a cluster's brokers stands for it. */
-  private static List<String> servers(Matcher url) {
-    return List.of(url.group(2).split(",", -1));
+    return Servers.leadToOnePlace(place(one), place(other));
   }
 
   private static String place(String url) {
     String place = UpgradeCheck.place(url);
     if (Connectors.isFolder(url) && !place.isEmpty() && !url.startsWith("s3:")) {
       try (Store folder = Stores.open(place)) {
-        return folder instanceof DirectoryStore ? real(Path.of(folder.url())).toString() : place;
+        return folder instanceof DirectoryStore
+            ? PATHS.of(Path.of(folder.url())).toString()
+            : place;
       }
     }
     return place;
-  }
-
-  /** With its links resolved, as far as it exists here. */
-  private static Path real(Path path) {
-    try {
-      return path.toRealPath();
-    } catch (IOException _) {
-      Path parent = path.getParent();
-      return parent == null ? path : real(parent).resolve(path.getFileName());
-    }
   }
 }

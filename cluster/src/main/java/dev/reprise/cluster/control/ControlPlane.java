@@ -142,11 +142,17 @@ public final class ControlPlane {
       drain.begin();
       heartbeat();
     }
-    if (drain.over()) {
+    if (drain.over(this::capturesWait)) {
       over.run();
     } else {
       context.env.schedule(Context.TICK_MILLIS / 5, () -> drain(over));
     }
+  }
+
+  private boolean capturesWait() {
+    return !workers.pipelines().isEmpty()
+        || heldLogs.anyOfACommit()
+        || leaders.values().stream().anyMatch(Leader::capturesWait);
   }
 
   private List<String> work() {

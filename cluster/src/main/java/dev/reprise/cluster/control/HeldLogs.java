@@ -16,6 +16,7 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,9 @@ final class HeldLogs {
     private long offeredAt = context.now();
     private boolean running = true;
 
+    /** The pipeline's last commit, as a leader has told it since the tasks stopped. */
+    private long lastCommit = Long.MAX_VALUE;
+
     private Part(Member leader, ControlMessage.Deploy deploy, AttemptLogs logs) {
       this.leader = leader;
       this.logs = logs;
@@ -79,6 +83,7 @@ final class HeldLogs {
 
     private void answered(Member by, WantedLogs wanted) {
       leader = by;
+      lastCommit = running ? lastCommit : wanted.lastEpoch();
       answeredAt = context.now();
       logs.keepOnly(epoch -> wanted.includes(attempt, epoch));
       ended.removeIf(epoch -> !wanted.includes(attempt, epoch));
@@ -128,10 +133,17 @@ final class HeldLogs {
 
   /** The pipelines that would lose a capture if this node left. */
   List<String> pipelines() {
+    return awaited().map(part -> part.pipeline).toList();
+  }
+
+  /** Whether any of those has an epoch that may have committed. */
+  boolean anyOfACommit() {
+    return awaited().anyMatch(part -> part.ended.first() <= part.lastCommit);
+  }
+
+  private Stream<Part> awaited() {
     return parts.stream()
-        .filter(part -> !part.ended.isEmpty() && part.unansweredMillis() < 3 * SILENCE_MILLIS)
-        .map(part -> part.pipeline)
-        .toList();
+        .filter(part -> !part.ended.isEmpty() && part.unansweredMillis() < 3 * SILENCE_MILLIS);
   }
 
   void wanted(Member leader, String pipeline, WantedLogs wanted) {

@@ -9,6 +9,7 @@ import dev.reprise.runtime.UpgradeCheck;
 import dev.reprise.runtime.connect.Connectors;
 import dev.reprise.runtime.connect.OutputUrl;
 import dev.reprise.runtime.connect.ReadSince;
+import dev.reprise.runtime.connect.Servers;
 import dev.reprise.runtime.sink.CommittedParts;
 import dev.reprise.runtime.sink.Destination;
 import dev.reprise.runtime.sink.ForeignEpoch;
@@ -40,6 +41,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +53,10 @@ final class EpochDelivery {
   private static final Logger LOG = LoggerFactory.getLogger(EpochDelivery.class);
 
   private static final Pattern ENDPOINT = Pattern.compile("[?&]endpoint=([^&]*)");
+
+  private static final long HANDOVER_MILLIS = 10_000;
+
+  private record Handover(Destination from, long begunMillis) {}
 
   private final Context context;
   private final Manifest manifest;
@@ -65,6 +71,9 @@ final class EpochDelivery {
 
   private final Map<String, Habit> habits = new ConcurrentHashMap<>();
   private final Set<Destination> handedOver = ConcurrentHashMap.newKeySet();
+
+  /** One that is under way, to a connector's place from which the epoch has been redirected. */
+  private final AtomicReference<@Nullable Handover> leaving = new AtomicReference<>();
 
   /** {@code own} says whether this leader committed the epoch. */
   EpochDelivery(
@@ -105,6 +114,16 @@ final class EpochDelivery {
       targets.add(Target.of(to, name, requireNonNull(to.outputs().get(name))));
     }
     return targets;
+  }
+
+  /** Whether it has just given up a handover that hangs, so that the try must be abandoned. */
+  boolean givesUpHandover() {
+    Handover slow = leaving.get();
+    if (slow == null || context.env.monotonicMillis() - slow.begunMillis < HANDOVER_MILLIS) {
+      return false;
+    }
+    leaving.compareAndSet(slow, null);
+    return handedOver.add(slow.from);
   }
 
   /** A try that may still be running has been given up. */
@@ -291,9 +310,19 @@ final class EpochDelivery {
       return;
     }
     for (var output : new TreeMap<>(parent.outputs()).entrySet()) {
-      Target heir = heir(targets, output.getValue());
-      if (heir != null) {
-        var to = new Destination(parent.name(), output.getKey(), output.getValue());
+      // However it is named, a folder knows whether it is the parent's.
+      boolean isFolder = Connectors.isFolder(output.getValue());
+      List<Target> heirs =
+          isFolder
+              ? targets.stream().filter(target -> Connectors.isFolder(target.url())).toList()
+              : targets.stream()
+                  .filter(target -> samePlace(target.url(), output.getValue()))
+                  .limit(1)
+                  .toList();
+      for (Target heir : heirs) {
+        var to =
+            new Destination(
+                parent.name(), output.getKey(), isFolder ? heir.url() : output.getValue());
         handOver(
             history,
             sinks,
@@ -309,7 +338,7 @@ final class EpochDelivery {
   }
 
   static boolean samePlace(String url, String other) {
-    return UpgradeCheck.place(url).equals(UpgradeCheck.place(other))
+    return Servers.leadToOnePlace(UpgradeCheck.place(url), UpgradeCheck.place(other))
         && endpoint(url).equals(endpoint(other));
   }
 
@@ -330,10 +359,15 @@ final class EpochDelivery {
     if (handedOver.contains(old.to())) {
       return;
     }
+    boolean redirected = history.destination(epoch, heir.output()).firstAttempt() > epoch.attempt();
+    var own = new Handover(old.to(), context.env.monotonicMillis());
+    if (redirected && !Connectors.isFolder(old.url())) {
+      leaving.set(own);
+    }
     try {
       sinks.use(history, old, sink -> sink.handOver(next));
     } catch (ForeignEpoch e) {
-      if (history.destination(epoch, heir.output()).firstAttempt() <= epoch.attempt()) {
+      if (!redirected) {
         throw ForeignEpoch.inherited(heir.to(), old.to());
       }
     } catch (IOException | IllegalArgumentException e) {
@@ -346,6 +380,8 @@ final class EpochDelivery {
           old.output(),
           old.to().pipeline(),
           e.toString());
+    } finally {
+      leaving.compareAndSet(own, null);
     }
     handedOver.add(old.to());
   }

@@ -61,6 +61,7 @@ public final class Leader {
   private final Backlog backlog;
   private final RestartPolicy restarts;
   private final OverfullEpoch overfull;
+  private final MissingObjects missing;
   private @Nullable History history;
   private List<Epoch> pending = List.of();
   private long wroteAt;
@@ -92,6 +93,7 @@ public final class Leader {
     backlog = new Backlog(context);
     overfull = new OverfullEpoch(context, pipeline, this::step);
     restarts = new RestartPolicy(context, pipeline, this::step);
+    missing = new MissingObjects(context, manifest, this::step);
   }
 
   public Fence fence() {
@@ -110,6 +112,11 @@ public final class Leader {
   /** Whether it has read the manifest, and found no reason to stop. */
   public boolean inOffice() {
     return history != null;
+  }
+
+  /** Whether it has yet to list an epoch, or may yet commit one. */
+  public boolean capturesWait() {
+    return !stopped && (tasksRun() || !pending.isEmpty());
   }
 
   /** Null unless the pipeline is running, or about to. */
@@ -225,6 +232,7 @@ public final class Leader {
     }
     if (now.state() != History.State.ABSENT) {
       housekeeper.step(now, attempt);
+      missing.step(now, Stream.of(restarts.failure(), publisher.problem()));
     }
     clients.answer(now, now.fence().equals(fence) ? verifiedAt : -1, tasksRun(), () -> status(now));
     if (writer.idle()) {
@@ -311,6 +319,9 @@ public final class Leader {
       current.close(Outcome.ended("its output could not be published"));
     }
     overfull.step(current, now);
+    if (context.shuttingDown() && current.commit(now) == null) {
+      current.close(Outcome.ended("every node was stopped"));
+    }
     current.step(now, !publisher.backlogFull(now));
     restarts.observe(current);
   }
@@ -388,6 +399,7 @@ public final class Leader {
         || next.drained()
         || next.stopped()
         || tasksRun()
+        || context.shuttingDown()
         || !restarts.due()
         || movePolicy.leaderLeaves()
         || publisher.holdsAttemptsBack(next)) {
@@ -450,6 +462,7 @@ public final class Leader {
     String problem =
         Stream.of(
                 writer.problem(),
+                missing.problem(),
                 publisher.problem(),
                 writer.delay(),
                 publisher.delay(),

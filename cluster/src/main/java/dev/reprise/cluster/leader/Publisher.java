@@ -149,8 +149,14 @@ final class Publisher {
     if (history.fence().equals(fence)) {
       inherited = Math.min(inherited, history.lastEpoch());
     }
-    if (next != null && !job.idle() && !next.targets(history).equals(tried)) {
+    if (next != null
+        && !job.idle()
+        && (!next.targets(history).equals(tried) || next.givesUpHandover())) {
       abandonTry(next);
+    } else if (next == null && published < history.lastEpoch() && job.delay() != null) {
+      // It hangs on a folder that the epoch may not even need.
+      prepareAgainAt = Long.MAX_VALUE;
+      abandonCall();
     }
     if (published == history.lastEpoch()) {
       movedAt = context.now();
@@ -197,14 +203,18 @@ final class Publisher {
   /** The epoch has been redirected, perhaps from a sink that never returns. */
   private void abandonTry(EpochDelivery delivery) {
     if (job.running()) {
-      OutputSinks old = sinks;
-      sinks = new OutputSinks(context.env);
-      old.abandon();
+      abandonCall();
       delivery.abandonTry();
-      job.cancel(() -> context.env.io(() -> closeAll(old), _ -> {}, _ -> {}));
     } else {
       job.cancel(() -> {});
     }
+  }
+
+  private void abandonCall() {
+    OutputSinks old = sinks;
+    sinks = new OutputSinks(context.env);
+    old.abandon();
+    job.cancel(() -> context.env.io(() -> closeAll(old), _ -> {}, _ -> {}));
   }
 
   /** Closes the sinks, unless they are in use. The job wakes its owner to call this again. */

@@ -35,6 +35,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements PacketRea
 
   private String closeReason = "it closed the connection without authenticating";
 
+  /** Counted one by one, so that a pause of this process, however long, adds only one. */
+  private int silentSeconds;
+
   private Connection(Transport transport, Channel channel, @Nullable Link link) {
     this.transport = transport;
     this.channel = channel;
@@ -84,7 +87,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements PacketRea
     channel
         .pipeline()
         .addAfter("handshake", null, new PacketReader(this))
-        .addAfter("handshake", null, new IdleStateHandler(SILENCE_SECONDS, KEEP_ALIVE_SECONDS, 0));
+        .addAfter("handshake", null, new IdleStateHandler(1, KEEP_ALIVE_SECONDS, 0));
     if (link != null) {
       write(channel, new PacketWriter().hello(transport.self()).finish(channel.alloc()));
       link.attach(channel);
@@ -136,7 +139,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements PacketRea
       if (idle.state() == IdleState.WRITER_IDLE) {
         write(channel, new PacketWriter().finish(channel.alloc()));
       } else {
-        close("nothing was heard from it for " + SILENCE_SECONDS + " s");
+        silentSeconds = idle.isFirst() ? 1 : silentSeconds + 1;
+        if (silentSeconds >= SILENCE_SECONDS) {
+          close("nothing was heard from it for " + SILENCE_SECONDS + " s");
+        }
       }
     }
   }

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * link writes to one socket only and never reconnects: when it closes, each of its streams is told,
  * and later traffic takes a new link. So a batch can't arrive after an earlier one was lost.
  *
- * <p>Messages go first, and streams take turns. Batches wait here until the socket has room, so a
- * message queues behind at most the socket's buffers.
+ * <p>Messages go first, and streams take turns. Batches wait here until the socket has room, and a
+ * large one goes in pieces, so a message queues behind at most the socket's buffers.
  *
  * <p>A quiet link sends at once. A busy one is flushed by its event loop's own timer, or when a
  * packet is full, so that tasks seldom pay for waking the loop, and small batches and grants share
@@ -50,6 +50,9 @@ final class Link {
 
   /** The first is written to. There is a second only if both ends called at the same moment. */
   private final List<Channel> sockets = new ArrayList<>();
+
+  /** A large batch of which some has been sent. Only messages pass it. */
+  private @Nullable Sending sending;
 
   private long queuedBytes;
   private boolean called;
@@ -198,14 +201,21 @@ final class Link {
   }
 
   private boolean takeFromStreams() {
-    boolean any = !waiting.isEmpty();
+    boolean any = !waiting.isEmpty() || sending != null;
+    if (sending != null && !packet.isFull()) {
+      sendMore(sending);
+    }
     while (!waiting.isEmpty() && !packet.isFull()) {
       Stream stream = waiting.remove();
       packet.attempt(stream.attempt);
       do {
         Frame frame = stream.frames.remove();
         queuedBytes -= frame.bytes();
-        frame.writeTo(packet);
+        if (frame instanceof Delivery large && large.bytes() > 2 * PacketWriter.FULL_BYTES) {
+          sendMore(new Sending(stream.attempt, large, 0));
+        } else {
+          frame.writeTo(packet);
+        }
       } while (!stream.frames.isEmpty() && !packet.isFull());
       if (!stream.frames.isEmpty()) {
         waiting.add(stream);
@@ -213,6 +223,20 @@ final class Link {
     }
     return any;
   }
+
+  /** A piece fills the packet, so no other batch follows until this one has ended. */
+  private void sendMore(Sending large) {
+    Delivery whole = large.delivery;
+    if (whole.bytes() - large.sent > PacketWriter.FULL_BYTES) {
+      packet.piece(whole.batch, large.sent);
+      sending = new Sending(large.attempt, whole, large.sent + PacketWriter.FULL_BYTES);
+    } else {
+      packet.attempt(large.attempt).deliver(whole.task, whole.channel, whole.batch, large.sent);
+      sending = null;
+    }
+  }
+
+  private record Sending(String attempt, Delivery delivery, int sent) {}
 
   private sealed interface Frame {
     int bytes();

@@ -14,6 +14,7 @@ package dev.reprise.cluster.net;
  * BARRIER  | 5 | as BATCH | epoch | count | that many operators' names |
  * GRANT    | 6 | task | route | watermark | bytes |
  * QUERY    | 7 | name | payload length |                 is answered by an attempt of that name
+ * PIECE    | 8 | payload length |                        goes in front of the next batch's payload
  * </pre>
  *
  * <p>Numbers are varints, and text is its length and its UTF-8. A watermark is the zigzag of its
@@ -29,6 +30,7 @@ final class PacketFormat {
   static final int BARRIER = 5;
   static final int GRANT = 6;
   static final int QUERY = 7;
+  static final int PIECE = 8;
 
   static final int MAX_HEADERS_BYTES = 1 << 20;
   static final int MAX_PAYLOAD_BYTES = 128 << 20;

@@ -11,6 +11,7 @@ import dev.reprise.runtime.exchange.Peer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -55,6 +56,8 @@ final class PacketReader extends ByteToMessageDecoder {
   private final Frames frames;
   private final ByteReader headers = new ByteReader();
   private @Nullable Peer attempt;
+  private final List<byte[]> pieces = new ArrayList<>();
+  private int pieceBytes;
   private long watermark;
   private @Nullable Unfinished unfinished;
   private boolean failed;
@@ -126,6 +129,11 @@ final class PacketReader extends ByteToMessageDecoder {
         String name = readText();
         unfinished = new Unfinished(readPayloadLength(), request -> frames.query(name, request));
       }
+      case PacketFormat.PIECE -> {
+        int length = readPayloadLength();
+        pieceBytes = bounded(pieceBytes + length, PacketFormat.MAX_PAYLOAD_BYTES);
+        unfinished = new Unfinished(length, pieces::add);
+      }
       default -> throw new Malformed("unknown frame type " + type);
     }
   }
@@ -142,11 +150,18 @@ final class PacketReader extends ByteToMessageDecoder {
       tasks.grant(task, channelOrRoute, readInt(), watermark);
       return;
     }
-    int length = readPayloadLength();
+    int length = bounded(pieceBytes + readPayloadLength(), PacketFormat.MAX_PAYLOAD_BYTES);
     Barrier barrier = type == PacketFormat.BARRIER ? readBarrier() : null;
     Batch batch = Batch.blank(length, watermark, barrier);
-    unfinished =
+    var rest =
         new Unfinished(batch.array(), length, _ -> tasks.deliver(task, channelOrRoute, batch));
+    for (byte[] piece : pieces) {
+      System.arraycopy(piece, 0, rest.payload, rest.filled, piece.length);
+      rest.filled += piece.length;
+    }
+    pieces.clear();
+    pieceBytes = 0;
+    unfinished = rest;
   }
 
   private Barrier readBarrier() {

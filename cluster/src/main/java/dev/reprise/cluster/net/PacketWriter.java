@@ -54,13 +54,29 @@ final class PacketWriter implements Peer {
 
   @Override
   public void deliver(int task, int channel, Batch batch) {
+    deliver(task, channel, batch, 0);
+  }
+
+  /** Sends a packet's worth of a large batch, from that offset, ahead of the batch itself. */
+  void piece(Batch batch, int from) {
+    headers.writeByte(PacketFormat.PIECE);
+    writePayload(slice(batch, from, FULL_BYTES));
+  }
+
+  private static Bytes slice(Batch batch, int from, int length) {
+    Bytes records = batch.records();
+    return new Bytes(records.array(), records.from() + from, records.from() + from + length);
+  }
+
+  /** The batch's first {@code sent} bytes have gone as pieces. */
+  void deliver(int task, int channel, Batch batch, int sent) {
     Barrier barrier = batch.barrier();
     writeStart(
         barrier == null ? PacketFormat.BATCH : PacketFormat.BARRIER,
         task,
         channel,
         batch.watermark());
-    writePayload(batch.records());
+    writePayload(sent == 0 ? batch.records() : slice(batch, sent, batch.length() - sent));
     batches.add(batch);
     if (barrier != null) {
       headers.writeVarint(barrier.epoch());

@@ -33,7 +33,9 @@ public final class BlockingJob {
     this(context, purpose, PAUSE_MILLIS, wake);
   }
 
-  /** After a minute of failures, its pauses grow further with their length, up to the longest. */
+  /**
+   * After two minutes of failures, its pauses grow further with their length, up to the longest.
+   */
   public BlockingJob(Context context, String purpose, long longestPauseMillis, Runnable wake) {
     this.longestPauseMillis = longestPauseMillis;
     this.context = context;
@@ -97,8 +99,8 @@ public final class BlockingJob {
             return;
           }
           failingSince = failures == 0 ? context.now() : failingSince;
-          long longest =
-              Math.clamp((context.now() - failingSince) / 60, PAUSE_MILLIS, longestPauseMillis);
+          long beyondAMinute = context.now() - failingSince - 60_000;
+          long longest = Math.clamp(beyondAMinute / 60, PAUSE_MILLIS, longestPauseMillis);
           running = false;
           resting = true;
           failure = thrown;

@@ -25,6 +25,7 @@ public final class Context {
 
   private Roster roster = Roster.NONE;
   private boolean storeFullElsewhere;
+  private boolean shuttingDown;
   private boolean recordsWaitElsewhere;
   private long recordsWaitUntil;
   private long tickedAt;
@@ -73,6 +74,15 @@ public final class Context {
   public void roster(Roster newest) {
     roster = newest;
     placement.roster(newest, now());
+  }
+
+  /** Whether this node is about to stop, and no other could take its work. */
+  public boolean shuttingDown() {
+    return shuttingDown;
+  }
+
+  void shuttingDown(boolean now) {
+    shuttingDown = now;
   }
 
   /** Whether any node has lately been refused a write for lack of space. */

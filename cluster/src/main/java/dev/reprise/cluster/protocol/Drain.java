@@ -1,6 +1,7 @@
 package dev.reprise.cluster.protocol;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +28,13 @@ public final class Drain {
     wanted = true;
   }
 
-  /** Whether there is nothing to wait for: the work has gone, or has nowhere to go. */
-  public boolean over() {
-    return work.get().isEmpty() || noOtherNode();
+  /**
+   * Whether a node that is to stop has nothing to wait for. If its work has nowhere to go, its
+   * leaders end their attempts, and it waits only while {@code capturesWait}.
+   */
+  public boolean over(BooleanSupplier capturesWait) {
+    context.shuttingDown(noOtherNode());
+    return context.shuttingDown() ? !capturesWait.getAsBoolean() : work.get().isEmpty();
   }
 
   /** The answer, or null if it must wait. */

@@ -23,6 +23,11 @@ final class Party implements Transport.Listener, Peer, AutoCloseable {
 
   static final int MOST_STRANGERS = 32;
 
+  /**
+   * A message that holds up all of its receiver's connections, for longer than one may be silent.
+   */
+  static final String PAUSE = "pause";
+
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
   /** Messages as strings, and frames, in order of arrival. */
@@ -62,6 +67,9 @@ final class Party implements Transport.Listener, Peer, AutoCloseable {
   @Override
   public void received(Member from, byte[] message) {
     received.add(new String(message, UTF_8));
+    if (new String(message, UTF_8).equals(PAUSE)) {
+      pause();
+    }
   }
 
   @Override
@@ -93,5 +101,14 @@ final class Party implements Transport.Listener, Peer, AutoCloseable {
   @Override
   public void close() {
     transport.close();
+  }
+
+  private void pause() {
+    try {
+      Thread.sleep(7_500);
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+    received.add("awake");
   }
 }

@@ -49,6 +49,11 @@ final class Relay implements AutoCloseable {
     flowing.acquire();
   }
 
+  /** Whether it has bytes that wait for {@link #resume}. */
+  boolean holdsBytes() {
+    return flowing.hasQueuedThreads();
+  }
+
   void resume() {
     flowing.release();
   }

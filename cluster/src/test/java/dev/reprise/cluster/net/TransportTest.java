@@ -25,12 +25,13 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class TransportTest {
+  private Secret secret;
   private Party a;
   private Party b;
 
   @BeforeEach
   void start() throws IOException {
-    Secret secret = Secret.readOrCreate(new MemoryStore());
+    secret = Secret.readOrCreate(new MemoryStore());
     a = new Party(secret);
     b = new Party(secret);
   }
@@ -215,5 +216,45 @@ class TransportTest {
     b.say(new Member(a.member.id(), "", 0, 0), "reply");
 
     assertThat(next(a.received)).isEqualTo("reply");
+  }
+
+  @Test
+  void aMessagePassesALargeBatchThatIsUnderWay() throws Exception {
+    try (Relay relay = new Relay(b.member)) {
+      b.join("p/1");
+      Peer peer = a.join("p/1").peer(relay.member());
+      peer.grant(0, 0, 1, 0);
+      next(b.received);
+      relay.stall();
+      peer.deliver(1, 0, new Batch(new byte[48 << 20], 0, null));
+      while (!relay.holdsBytes()) {
+        Thread.sleep(1);
+      }
+      a.say(relay.member(), "alive");
+      relay.resume();
+
+      assertThat(next(b.received)).isEqualTo("alive");
+      assertThat(((Delivered) next(b.received)).records().remaining()).isEqualTo(48 << 20);
+    }
+  }
+
+  @Test
+  void twoEndsThatArePausedTogetherKeepTheirConnection() throws Exception {
+    b.join("p/1");
+    Peer peer = a.join("p/1").peer(b.member);
+    peer.grant(0, 0, 1, 0);
+    next(b.received);
+    try (var third = new Party(secret)) {
+      third.say(a.member, Party.PAUSE);
+      third.say(b.member, Party.PAUSE);
+      for (Party each : List.of(a, b)) {
+        assertThat(List.of(next(each.received), next(each.received)))
+            .containsExactly(Party.PAUSE, "awake");
+      }
+    }
+    peer.grant(0, 0, 2, 0);
+
+    assertThat(next(b.received)).isEqualTo(new Granted(0, 0, 2, 0));
+    assertThat(a.losses.poll(500, TimeUnit.MILLISECONDS)).isNull();
   }
 }

@@ -11,6 +11,7 @@ import dev.reprise.cluster.protocol.PipelineStatus;
 import dev.reprise.store.MemoryStore;
 import dev.reprise.store.Store;
 import dev.reprise.store.Stores;
+import dev.reprise.store.manifest.Layout;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -56,7 +57,8 @@ class RestoredStoreTest {
 
   /** After the backup, the pipeline carries on in the same place in some way. */
   @ParameterizedTest
-  @ValueSource(strings = {"fork", "renamed output", "own sink", "marks without times"})
+  @ValueSource(
+      strings = {"fork", "fork by a link", "renamed output", "own sink", "marks without times"})
   void whateverWasPublishedSinceTheBackupIsNoticed(String how) throws Exception {
     var backup = new MemoryStore();
     var table = new Table(dir);
@@ -66,9 +68,11 @@ class RestoredStoreTest {
       table.awaitPublished(client, "p");
       client.stop("p");
       copy(cluster.store, backup);
-      if (how.equals("fork")) {
+      if (how.startsWith("fork")) {
         client.cancel("p");
-        client.fork("p", "next", Upgrade.of(null, Map.of(), Map.of()));
+        Path link = Files.createSymbolicLink(dir.resolve("link"), table.folder);
+        var place = Map.of("out", "" + (how.equals("fork") ? table.folder : link));
+        client.fork("p", "next", Upgrade.of(null, Map.of(), place));
       } else {
         if (how.equals("renamed output")) {
           var place = Map.of("other", table.folder.toString());
@@ -77,7 +81,7 @@ class RestoredStoreTest {
         client.resume("p");
       }
       table.send();
-      table.awaitPublished(client, how.equals("fork") ? "next" : "p");
+      table.awaitPublished(client, how.startsWith("fork") ? "next" : "p");
     }
     // Whichever epoch the restored store puts the rows in, the place has it or a later one.
     if (how.equals("own sink")) {
@@ -290,6 +294,43 @@ class RestoredStoreTest {
       client.resume("p");
       eventually(() -> Table.rows(again).size() >= due.size());
       assertThat(Table.rows(again)).containsExactlyInAnyOrderElementsOf(due);
+    }
+  }
+
+  /** Its manifest was copied later than its data. */
+  @Test
+  void aCopyThatLacksItsStateSaysSoAndNamesAnEpochToGoOnFrom() throws Exception {
+    var backup = new MemoryStore();
+    try (var cluster = new TestCluster(dir, 1)) {
+      cluster.client.submit(cluster.job("words", cluster.jar(Counting.class), 1, 2_000, 400));
+      eventually(() -> cluster.client.status("words").epoch() >= 4);
+      cluster.client.stop("words");
+      copy(cluster.store, backup);
+    }
+    for (Store.Listed object : backup.list(Layout.data("words"), "")) {
+      if (Layout.parseData(object.name()).orElseThrow().epoch() >= 3) {
+        backup.delete(object.name());
+      }
+    }
+    Files.move(dir.resolve("node-0"), dir.resolve("cache that went with the store"));
+    restore(backup);
+
+    try (var cluster = new TestCluster(dir, 1)) {
+      ClusterClient client = cluster.client;
+      client.resume("words");
+      eventually(() -> String.valueOf(client.status("words").problem()).contains("--from-epoch"));
+      assertThat(client.status("words").problem()).contains("while nodes ran", "--from-epoch 3 ");
+
+      var again = Map.of("counts", dir.resolve("out-next").toString());
+      client.fork(
+          "words",
+          "next",
+          new Upgrade(
+              null, Map.of(), Map.of(), again, 0, null, it -> it, List.of(), 3, false, List.of(),
+              List.of()));
+      client.await("next");
+      assertThat(TestCluster.counts(2_000)).containsAll(cluster.output("next"));
+      assertThat(cluster.output("next")).contains("{\"word\":\"w0\",\"n\":20}");
     }
   }
 

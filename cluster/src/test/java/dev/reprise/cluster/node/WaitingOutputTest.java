@@ -9,15 +9,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.reprise.cluster.client.ClusterClient;
 import dev.reprise.cluster.client.Upgrade;
 import dev.reprise.cluster.protocol.PipelineStatus;
+import dev.reprise.store.manifest.Layout;
 import dev.reprise.store.manifest.Manifest;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Committed epochs that a sink does not take yet are never overtaken, and have a way out. */
@@ -193,5 +197,54 @@ class WaitingOutputTest {
     cluster.stop(cluster.nodes.getFirst().member().address());
 
     assertThatThrownBy(upgrade::get).hasMessageContainingAll("had been taken", "no cluster is up");
+  }
+
+  /** A pipe in place of the store's note of the folder makes the leader's claim block. */
+  @Test
+  @Timeout(150)
+  void aRedirectGetsPastAClaimThatNeverReturns() throws Exception {
+    table.submit(client, table.folder.toString());
+    table.awaitPublished(client, "p");
+    Path note =
+        dir.resolve("store").resolve(cluster.store.list(Layout.folders("p"), "").getFirst().name());
+    client.stop("p");
+    cluster.close();
+    Files.delete(note);
+    assertThat(new ProcessBuilder("mkfifo", "" + note).start().waitFor()).isZero();
+    cluster = new TestCluster(dir, 1);
+    client = cluster.client;
+    Path pipe = Files.createLink(dir.resolve("pipe"), note);
+    try {
+      Table.awaitProblem(client, "has been trying to publish");
+      Files.delete(note);
+      Path rescued = dir.resolve("rescued");
+      client.upgrade(
+          "p", Upgrade.of(null, Map.of(), Map.of("out", "" + rescued)).redirecting(List.of("out")));
+      client.resume("p");
+      table.send();
+
+      table.awaitPublished(client, "p");
+      assertThat(Table.rows(rescued)).containsExactly(table.sent().getLast());
+    } finally {
+      FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE).close();
+    }
+  }
+
+  @Test
+  void aRedirectGetsPastAHandoverThatNeverReturns() throws Exception {
+    table.submit(client, table.url());
+    table.awaitPublished(client, "p");
+    Path fails = Files.createFile(table.folder.resolve("fails"));
+    Files.createFile(table.folder.resolve("hangs-in-handover"));
+    table.send();
+    Table.awaitProblem(client, "locked");
+
+    var standby = Upgrade.of(null, Map.of(), Map.of("out", table.url() + "?server=standby"));
+    client.upgrade("p", standby.redirecting(List.of("out")));
+    eventually(() -> Files.exists(table.folder.resolve("hanging")));
+    Files.delete(fails);
+
+    table.awaitPublished(client, "p");
+    assertThat(Files.readAllLines(table.folder.resolve("rows"))).isEqualTo(table.sent());
   }
 }

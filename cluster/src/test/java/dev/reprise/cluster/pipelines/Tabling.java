@@ -72,6 +72,13 @@ public final class Tabling implements PipelineDefinition, Connector {
       answer();
     }
 
+    @Override
+    public void handOver(Output next) throws IOException {
+      if (Files.exists(folder.resolve("hangs-in-handover"))) {
+        hang();
+      }
+    }
+
     private void answer() throws IOException {
       if (Files.exists(folder.resolve("mute"))) {
         throw new IOException("the table gave no answer");

@@ -147,6 +147,25 @@ class LateCaptureTest {
     assertThat(worker.room.used() * world.logRoomEpochs).isBetween(3.0, 7.0);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 300, 700, 1_100, 1_500, 1_900})
+  void nodesThatAreAllToldToStopWaitForTheirLogs(long delay) {
+    List<SimulatedNode> nodes = List.copyOf(world.nodes);
+    nodes.forEach(node -> node.logDelayMillis = 3_000);
+    rig.time.run(3 * EPOCH_MILLIS + delay);
+
+    List<SimulatedNode> gone = new ArrayList<>();
+    for (SimulatedNode node : nodes) {
+      node.terminate(() -> {
+        gone.add(node);
+        rig.time.after(0, () -> world.kill(node, false));
+      });
+    }
+
+    assertThat(rig.timeUntil(() -> gone.size() == nodes.size())).isLessThan(15_000);
+    assertThat(captures()).as(rig.time::story).matches("#+");
+  }
+
   private void stick(SimulatedNode node, int epochs) {
     node.logsStuck = true;
     rig.time.run(epochs * EPOCH_MILLIS);

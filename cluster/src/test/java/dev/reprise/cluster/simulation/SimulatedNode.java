@@ -51,6 +51,11 @@ final class SimulatedNode extends Host implements Environment {
     after(0, plane::start);
   }
 
+  /** As SIGTERM does, but for its limit of time. */
+  void terminate(Runnable over) {
+    after(0, () -> plane.drain(over));
+  }
+
   void sawFullStore() {
     fullUntil = time.now() + 2_000;
   }

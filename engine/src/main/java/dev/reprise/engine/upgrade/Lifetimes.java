@@ -6,6 +6,7 @@ import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.operator.FieldsLogic;
 import dev.reprise.state.Cell;
+import dev.reprise.state.CellRewrite;
 import dev.reprise.state.collection.TreeSchemas;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.TaskSnapshot;
@@ -50,10 +51,7 @@ public final class Lifetimes {
    * release may lack a lifetime that its code had, so that is not taken for a change.
    */
   public static @Nullable UnaryOperator<Cell> inReplay(
-      @Nullable UnaryOperator<Cell> types,
-      Plan.Operator recorded,
-      Plan.Operator is,
-      LogHeader log) {
+      @Nullable CellRewrite types, Plan.Operator recorded, Plan.Operator is, LogHeader log) {
     return log.follows(Rule.EXPIRY)
             && (Rule.EXPIRY.isIn(recorded.rules()) || of(recorded) != FOR_EVER)
         ? around(types, recorded, is, log.watermark())
@@ -61,28 +59,32 @@ public final class Lifetimes {
   }
 
   /** Adds to the upgrade of a key's {@code types}, which is null if they stay as they are. */
-  static @Nullable UnaryOperator<Cell> around(
-      @Nullable UnaryOperator<Cell> types, Plan.Operator was, Plan.Operator is, long watermark) {
+  static @Nullable CellRewrite around(
+      @Nullable CellRewrite types, Plan.Operator was, Plan.Operator is, long watermark) {
     long before = of(was);
     long after = of(is);
     long now = EndOfInput.last(watermark);
     if (after == before || (after < before && before != FOR_EVER) || now == Long.MIN_VALUE) {
       return types;
     }
-    UnaryOperator<Cell> retype = types == null ? UnaryOperator.identity() : types;
+    CellRewrite retype = types == null ? (cell, _) -> cell : types;
     Schema from = StateUpgrade.parse(was.stateSchema());
     Schema to = StateUpgrade.parse(is.stateSchema());
     if (after > before) {
-      return cell -> retype.apply(withoutExpired(from, cell, now, before));
+      return (cell, parts) -> retype.apply(withoutExpired(from, cell, parts, now, before), parts);
     }
     boolean hadTimes = TreeSchemas.isWithFields(from);
-    return stored -> {
-      Cell cell = retype.apply(stored);
-      if (cell.value() == null
-          || (hadTimes && was.rules() == 0 && isSweptAfter(after, from, stored))) {
+    return (stored, parts) -> {
+      boolean swept =
+          hadTimes
+              && was.rules() == 0
+              && stored.value() != null
+              && isSweptAfter(after, from, stored, parts);
+      Cell cell = retype.apply(stored, parts);
+      if (cell.value() == null || swept) {
         return cell;
       }
-      var timed = new TimedCell(to, cell);
+      var timed = new TimedCell(to, cell, parts);
       return (hadTimes ? timed.renew(now) : timed.date(now)).close();
     };
   }
@@ -95,15 +97,16 @@ public final class Lifetimes {
       return UnaryOperator.identity();
     }
     Schema schema = StateUpgrade.parse(operator.stateSchema());
-    return cell -> withoutExpired(schema, cell, now, lifetime);
+    return (CellRewrite) (cell, parts) -> withoutExpired(schema, cell, parts, now, lifetime);
   }
 
   /** Time stands still at a timer that has yet to fire, as it does for the operator. */
-  private static Cell withoutExpired(Schema schema, Cell cell, long now, long lifetime) {
+  private static Cell withoutExpired(
+      Schema schema, Cell cell, CellRewrite.PartMap parts, long now, long lifetime) {
     if (cell.value() == null) {
       return cell;
     }
-    var timed = new TimedCell(schema, cell);
+    var timed = new TimedCell(schema, cell, parts);
     return timed
         .expire(Math.max(Math.min(now, timed.firstDue()), -2 * Logic.MAX_TIME) - lifetime)
         .close();
@@ -112,8 +115,9 @@ public final class Lifetimes {
   /**
    * A plan of release 0.2.0 has no lifetime even where state expired, but a key's timer shows it.
    */
-  private static boolean isSweptAfter(long lifetime, Schema schema, Cell cell) {
-    var timed = new TimedCell(schema, cell);
+  private static boolean isSweptAfter(
+      long lifetime, Schema schema, Cell cell, CellRewrite.PartMap parts) {
+    var timed = new TimedCell(schema, cell, parts);
     return cell.wake() < timed.firstDue()
         && timed.earliestWritten() <= Logic.MAX_TIME
         && cell.wake() == FieldsLogic.sweepTime(timed.earliestWritten(), lifetime);

@@ -3,6 +3,7 @@ package dev.reprise.engine.upgrade;
 import dev.reprise.data.record.Rule;
 import dev.reprise.engine.graph.EndOfInput;
 import dev.reprise.state.Cell;
+import dev.reprise.state.CellRewrite;
 import dev.reprise.state.KeyedState;
 import dev.reprise.state.Runs;
 import dev.reprise.state.SnapshotReader;
@@ -10,6 +11,8 @@ import dev.reprise.store.Store;
 import dev.reprise.store.manifest.Plan;
 import dev.reprise.store.manifest.Run;
 import dev.reprise.store.manifest.TaskSnapshot;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -20,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param upgrade null unless the snapshot's bytes are of another version
  */
-public record StartingState(int keyGroups, List<Run> runs, @Nullable UnaryOperator<Cell> upgrade) {
+public record StartingState(int keyGroups, List<Run> runs, @Nullable CellRewrite upgrade) {
   /** {@code written} is the plan that took the snapshots, which are of any operators. */
   public static StartingState of(
       Plan written, List<TaskSnapshot> all, Plan.Operator operator, int firstGroup, int lastGroup) {
@@ -37,26 +40,25 @@ public record StartingState(int keyGroups, List<Run> runs, @Nullable UnaryOperat
    * A quiet key is erased by its timer, which was set for the old lifetime or not at all. So with a
    * shorter one every key is woken once, and then sets the timer that it needs.
    */
-  public static @Nullable UnaryOperator<Cell> rewrite(
-      Plan.Operator was, Plan.Operator is, long watermark) {
+  public static @Nullable CellRewrite rewrite(Plan.Operator was, Plan.Operator is, long watermark) {
     return rewrite(was, is, watermark, is.rules());
   }
 
   /** The same, by the version of the {@code rules} under which the upgrade was made. */
-  public static @Nullable UnaryOperator<Cell> rewrite(
+  public static @Nullable CellRewrite rewrite(
       Plan.Operator was, Plan.Operator is, long watermark, int rules) {
     StateUpgrade types = StateUpgrade.between(was, is, watermark);
-    UnaryOperator<Cell> timed =
+    CellRewrite timed =
         Rule.EXPIRY.isIn(rules) ? Lifetimes.around(types, was, is, watermark) : types;
     if (Lifetimes.of(is) >= Lifetimes.of(was)) {
       return timed;
     }
     long soon = Math.min(EndOfInput.plain(watermark), KeyedState.NO_WAKE - 2) + 1;
-    return stored -> {
-      Cell cell = timed == null ? stored : timed.apply(stored);
+    return (stored, parts) -> {
+      Cell cell = timed == null ? stored : timed.apply(stored, parts);
       return cell.value() == null || cell.wake() <= soon
           ? cell
-          : new Cell(cell.key(), cell.value(), soon, cell.parts());
+          : new Cell(cell.key(), cell.value(), soon);
     };
   }
 
@@ -75,13 +77,11 @@ public record StartingState(int keyGroups, List<Run> runs, @Nullable UnaryOperat
     }
     KeyedState state = opener.apply(List.of());
     try {
-      for (Cell cell : reader(store)) {
-        if (Thread.currentThread().isInterrupted()) {
-          throw new IllegalStateException("the task was closed while its state was rewritten");
-        }
-        state.put(cell);
-      }
+      new SnapshotReader(store, keyGroups, runs).copyTo(state, upgrade);
       return state;
+    } catch (IOException e) {
+      state.close();
+      throw new UncheckedIOException(e);
     } catch (RuntimeException | Error e) {
       state.close();
       throw e;

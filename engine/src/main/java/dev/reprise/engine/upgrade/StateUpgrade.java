@@ -9,13 +9,12 @@ import dev.reprise.data.codec.SameBytes;
 import dev.reprise.engine.graph.Logic;
 import dev.reprise.engine.graph.ZoneHistory;
 import dev.reprise.state.Cell;
+import dev.reprise.state.CellRewrite;
 import dev.reprise.state.collection.TreeSchemas;
 import dev.reprise.state.collection.TreeUpgrade;
 import dev.reprise.store.manifest.Plan;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.apache.avro.Schema;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Rewrites a key's state for another version of its operator. An upgrade, the replay of the epoch
  * after it, and a kept test all use this, so they see the same bytes. It is thread-safe.
  */
-public final class StateUpgrade implements UnaryOperator<Cell> {
+public final class StateUpgrade implements CellRewrite {
   private static final int ABSENT = 0;
   private static final int PRESENT = 1;
 
@@ -102,21 +101,17 @@ public final class StateUpgrade implements UnaryOperator<Cell> {
   }
 
   @Override
-  public Cell apply(Cell stored) {
+  public Cell apply(Cell stored, PartMap parts) {
     Cell cell = wraps ? wrap(stored) : stored;
     byte[] value = cell.value();
     if (value == null) {
       return cell;
     }
-    Map<Long, byte[]> before = new HashMap<>();
-    Map<Long, byte[]> after = new HashMap<>();
-    cell.parts().forEach(part -> before.put(part.id(), part.bytes()));
-    byte[] rewritten = values.apply(trees.apply(value, before, after));
+    byte[] rewritten = values.apply(trees.apply(value, parts));
     if (unwraps) {
       return unwrap(cell.key(), new ByteReader(rewritten));
     }
-    var parts = after.entrySet().stream().map(it -> new Cell.Part(it.getKey(), it.getValue()));
-    return new Cell(cell.key(), rewritten, cell.wake(), parts.toList());
+    return new Cell(cell.key(), rewritten, cell.wake());
   }
 
   /** Gives a plain value the form of {@link TreeSchemas#withFields}. */

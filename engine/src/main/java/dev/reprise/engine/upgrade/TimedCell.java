@@ -6,6 +6,7 @@ import dev.reprise.data.bytes.ByteReader;
 import dev.reprise.data.bytes.ByteWriter;
 import dev.reprise.data.codec.AvroSkip;
 import dev.reprise.state.Cell;
+import dev.reprise.state.CellRewrite;
 import dev.reprise.state.collection.PartTree;
 import dev.reprise.state.collection.Parts;
 import dev.reprise.state.collection.TimerSet;
@@ -13,16 +14,14 @@ import dev.reprise.state.collection.TreeSchemas;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** One key's state in the form of {@link TreeSchemas#withFields}, opened to change its times. */
 final class TimedCell implements Parts {
   private final Cell cell;
-  private final Map<Long, byte[]> parts = new TreeMap<>();
+  private final CellRewrite.PartMap parts;
   private final List<PartTree> trees = new ArrayList<>();
   private final List<PartTree> collections = new ArrayList<>();
   private final long wake;
@@ -31,10 +30,10 @@ final class TimedCell implements Parts {
   private long valueTime;
   private byte @Nullable [] value;
 
-  /** The cell must have a value. */
-  TimedCell(Schema schema, Cell cell) {
+  /** The cell must have a value. Its parts are changed in place. */
+  TimedCell(Schema schema, Cell cell, CellRewrite.PartMap parts) {
     this.cell = cell;
-    cell.parts().forEach(part -> parts.put(part.id(), part.bytes()));
+    this.parts = parts;
     var in = new ByteReader(Objects.requireNonNull(cell.value()));
     nextId = in.readZigzag();
     firstDue = wake = in.readZigzag() == 0 ? NO_WAKE : in.readZigzag();
@@ -108,8 +107,7 @@ final class TimedCell implements Parts {
       out.write(value);
     }
     trees.forEach(tree -> tree.writeOptional(out));
-    var kept = parts.entrySet().stream().map(it -> new Cell.Part(it.getKey(), it.getValue()));
-    return new Cell(cell.key(), out.toArray(), cell.wake(), kept.toList());
+    return new Cell(cell.key(), out.toArray(), cell.wake());
   }
 
   @Override
@@ -119,12 +117,12 @@ final class TimedCell implements Parts {
 
   @Override
   public void write(long id, byte[] bytes) {
-    parts.put(id, bytes);
+    parts.set(id, bytes);
   }
 
   @Override
   public void remove(long id) {
-    parts.remove(id);
+    parts.set(id, null);
   }
 
   @Override

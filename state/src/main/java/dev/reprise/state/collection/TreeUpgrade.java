@@ -8,6 +8,7 @@ import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.codec.Kind;
 import dev.reprise.data.codec.SameBytes;
 import dev.reprise.data.codec.Scalars;
+import dev.reprise.state.CellRewrite;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -143,23 +145,27 @@ public final class TreeUpgrade {
     return trees.values().stream().allMatch(List::isEmpty);
   }
 
-  /** Returns the value, still in its old schema, and moves the parts that it uses to {@code to}. */
-  public byte[] apply(byte[] value, Map<Long, byte[]> from, Map<Long, byte[]> to) {
-    if (from.isEmpty() && keepsEntries()) {
+  /**
+   * Returns the value, still in its old schema, rewrites the parts that it uses, and removes the
+   * others.
+   */
+  public byte[] apply(byte[] value, CellRewrite.PartMap parts) {
+    if (parts.isEmpty() && keepsEntries()) {
       return value;
     }
     var out = new ByteWriter();
-    new Pass(from, to).copy(was, new ByteReader(value), out);
+    var pass = new Pass(parts);
+    pass.copy(was, new ByteReader(value), out);
+    parts.retain(pass.used.build().sorted().toArray());
     return out.toArray();
   }
 
   private final class Pass {
-    private final Map<Long, byte[]> from;
-    private final Map<Long, byte[]> to;
+    private final CellRewrite.PartMap parts;
+    private final LongStream.Builder used = LongStream.builder();
 
-    Pass(Map<Long, byte[]> from, Map<Long, byte[]> to) {
-      this.from = from;
-      this.to = to;
+    Pass(CellRewrite.PartMap parts) {
+      this.parts = parts;
     }
 
     void copy(Schema schema, ByteReader in, ByteWriter out) {
@@ -191,11 +197,15 @@ public final class TreeUpgrade {
       var at = new TreeNode(bytes);
       if (at.height() > 0) {
         while (at.next()) {
-          byte[] child = from.remove(at.child());
-          if (child == null) {
+          byte[] child = parts.get(at.child());
+          if (child == null || new TreeNode(child).height() >= at.height()) {
             throw new Malformed("part " + at.child() + " of the key's state is missing");
           }
-          to.put(at.child(), node(columns, child));
+          used.add(at.child());
+          byte[] rewritten = node(columns, child);
+          if (!Arrays.equals(rewritten, child)) {
+            parts.set(at.child(), rewritten);
+          }
         }
       }
       if (at.height() > 0 || columns.isEmpty()) {

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param tickets by each file's name, what brings its copy into view
  * @param sample one of the epoch's files, which tells whether a reader moves them away. Release
  *     0.3.0 left it out
+ * @param witness the ticket of a copy that is never shown. If it has gone too, so may the others
+ *     have, unseen. Release 0.3.0 left it out
  * @param read for each followed folder, how far its files had been read by then. It outlasts a
  *     store that is restored
  */
@@ -32,10 +34,11 @@ record EpochMark(
     long madeMillis,
     Map<String, String> tickets,
     @Nullable String sample,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String witness,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, List<FileRead>> read) {
   EpochMark(
       long committedMillis, long madeMillis, Map<String, String> tickets, @Nullable String sample) {
-    this(committedMillis, madeMillis, tickets, sample, null);
+    this(committedMillis, madeMillis, tickets, sample, null, null);
   }
 
   /** {@code files} are the epoch's, if its tickets are wanted. */
@@ -57,6 +60,6 @@ record EpochMark(
 
   /** The same, once every file has been shown. */
   EpochMark spent() {
-    return new EpochMark(committedMillis, madeMillis, Map.of(), sample, read);
+    return new EpochMark(committedMillis, madeMillis, Map.of(), sample, null, read);
   }
 }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -118,6 +119,9 @@ public final class OutputFolder {
 
     /** Once the files are out, clears away other copies that are not among the marks. */
     default void discardOthers(Collection<String> files, Executor threads) {}
+
+    /** The same where there can be only this one. */
+    default void discardWitness(String name, String ticket) {}
   }
 
   /** The pipeline's committed epochs. */
@@ -262,7 +266,13 @@ public final class OutputFolder {
       Map<String, Content> due = new TreeMap<>(files);
       boolean asked = Showing.asked(mark, notes);
       if (asked) {
-        due.keySet().retainAll(Showing.inDoubt(mark, notes));
+        Set<String> inDoubt = Showing.inDoubt(mark, notes);
+        if (!files.keySet().containsAll(inDoubt)) {
+          throw new IOException(
+              "%s in %s must be written again; give the output its earlier compression until they are"
+                  .formatted(inDoubt, folder.url()));
+        }
+        due.keySet().retainAll(inDoubt);
       }
       allHelped = gather(memory.gathered(), epoch, due, helpers, threads) && !asked;
       var tickets = new TreeMap<>(memory.gathered());
@@ -273,6 +283,7 @@ public final class OutputFolder {
               System.currentTimeMillis(),
               tickets,
               tickets.isEmpty() ? null : tickets.firstKey(),
+              tickets.isEmpty() ? null : witness(mark, memory.gathered()),
               read);
       memory.unused().addAll(made.tickets().values());
       own = folder.create(mark, Json.bytes(made)) ? made : null;
@@ -284,14 +295,20 @@ public final class OutputFolder {
     newest = newestMark(notes);
     if (newest.equals(mark) && !named.tickets().isEmpty()) {
       show(showing, mark, named, files, threads);
-      // It tells a leader that made the mark, and then stalled, where its copies went.
-      if (own == null || !hiding.isAPath()) {
-        folder.put(mark, ByteBuffer.wrap(Json.bytes(named.spent())));
+      // It tells other leaders where the copies went, and so must come before the witness goes.
+      folder.put(mark, ByteBuffer.wrap(Json.bytes(named.spent())));
+      if (hiding.isAPath()) { // If this leader was slow, that has made a deleted mark again.
+        notes = notesWith(mark);
+        newest = newestMark(notes);
       }
     }
     alone = own != null && newest.equals(mark);
     if (!(wasAlone && alone && allHelped)) {
-      hiding.discardOthers(files.keySet(), threads);
+      Set<String> hiddenAs = new TreeSet<>(files.keySet());
+      hiddenAs.add(Showing.witness(mark));
+      hiding.discardOthers(hiddenAs, threads);
+    } else if (named.witness() != null) {
+      hiding.discardWitness(Showing.witness(mark), named.witness());
     }
     Set<String> used = newest.equals(mark) ? Set.copyOf(named.tickets().values()) : Set.of();
     for (String name : notes) {
@@ -411,6 +428,16 @@ public final class OutputFolder {
               return false;
             });
     return !helped.contains(false);
+  }
+
+  private String witness(String mark, Map<String, String> gathered) throws IOException {
+    String name = Showing.witness(mark);
+    String ticket = gathered.get(name);
+    if (ticket == null || !stillHolds(name, ticket)) {
+      ticket = hiding.hide(mark, name, target -> target.put(ByteBuffer.allocate(1)));
+      gathered.put(name, ticket);
+    }
+    return ticket;
   }
 
   private boolean stillHolds(String file, String ticket) throws IOException {

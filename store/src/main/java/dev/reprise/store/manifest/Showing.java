@@ -9,6 +9,7 @@ import dev.reprise.store.manifest.OutputFolder.Hiding;
 import dev.reprise.store.manifest.OutputFolder.Outcome;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -65,6 +66,11 @@ final class Showing {
         replacements.put(name, new String(folder.read(name), UTF_8));
       }
     }
+  }
+
+  /** The name under which the mark's {@link EpochMark#witness} is hidden. */
+  static String witness(String mark) {
+    return mark + "-witness";
   }
 
   static boolean asked(String mark, List<String> notes) {
@@ -154,6 +160,9 @@ final class Showing {
     if (asked(mark, notes)) {
       return true;
     }
+    if (isSweptAway(marked)) {
+      return false;
+    }
     if (!hiding.isAPath() && System.currentTimeMillis() - marked.madeMillis() > TRUSTED_MILLIS) {
       return false;
     }
@@ -167,6 +176,14 @@ final class Showing {
     }
     // A directory's leader deletes the earlier mark once it has shown every file.
     return hiding.isAPath();
+  }
+
+  private boolean isSweptAway(EpochMark marked) throws IOException {
+    try {
+      return marked.witness() != null && !hiding.holds(witness(mark), marked.witness());
+    } catch (AccessDeniedException _) {
+      return false; // A bucket need not allow the question.
+    }
   }
 
   /** Notes the doubt for later leaders, and returns the question for the operator. */

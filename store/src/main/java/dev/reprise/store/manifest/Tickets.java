@@ -97,4 +97,13 @@ record Tickets(Deferring folder) implements OutputFolder.Hiding {
       LOG.warn("Can't abort unfinished uploads in {}: {}", folder.url(), e.toString());
     }
   }
+
+  @Override
+  public void discardWitness(String name, String ticket) {
+    try {
+      folder.discard(name, ticket);
+    } catch (IOException e) {
+      LOG.warn("Can't abort an unfinished upload in {}: {}", folder.url(), e.toString());
+    }
+  }
 }

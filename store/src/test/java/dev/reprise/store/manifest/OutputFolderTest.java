@@ -470,6 +470,51 @@ class OutputFolderTest {
     assertThat(taken).containsExactly("p-out-1-1");
   }
 
+  /** The leader dies just after its mark, and a reader has moved every earlier file. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void copiesThatAreSweptAwayBetweenTwoLeadersAreNotTakenForShown(int epoch, @TempDir Path dir)
+      throws IOException {
+    Store folder = new DirectoryStore(dir);
+    for (int earlier = 1; earlier < epoch; earlier++) {
+      publish(folder, "out", earlier);
+    }
+    takeFiles(folder);
+    Store dying =
+        watched(
+            folder,
+            call -> {
+              if (call.equals("rename")) {
+                throw new IOException("killed");
+              }
+            });
+    assertThatIOException().isThrownBy(() -> publish(dying, "out", epoch));
+    String mark = ".reprise/p/out/." + Layout.number(epoch);
+    for (Store.Listed hidden : folder.list(mark + "-", "")) {
+      folder.delete(hidden.name());
+    }
+
+    assertThatIOException()
+        .isThrownBy(() -> publish(folder, "out", epoch))
+        .withMessageContaining("can't tell whether");
+    folder.delete(mark);
+    publish(folder, "out", epoch);
+    takeFiles(folder);
+    assertThat(taken).hasSize(2 * epoch).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aFileInDoubtIsNotDroppedWhenItsNameChanges(@TempDir Path dir) throws IOException {
+    Store folder = new DirectoryStore(dir);
+    lead(folder, "out", false);
+    folder.put(".reprise/p/out/.0000000001-p-out-1-0.gz.doubt");
+    folder.put(".reprise/p/out/.0000000001-asked");
+
+    assertThatIOException()
+        .isThrownBy(() -> publish(folder, "out", 1))
+        .withMessageContaining("earlier compression");
+  }
+
   private OutputFolder lead(Store folder, String output, boolean inherited) throws IOException {
     return OutputFolder.lead(
         store,
