@@ -12,4 +12,6 @@ This also covers `hold-loses-last-state-of-a-gap`.
 
 **Tests.** All three of `HoldTest` failed first, as with "could not find the following elements: [1L, 2L]" and "Expecting empty but was: [Epoch[number=1".
 
+**What failed on the way.** A tester, a model, saw that crashes whose messages vary would grow without bound. There are now at most 64. `aHeldCrashLoopWhoseCrashesAllDifferIsBounded` was written with that mend, and was not seen to fail.
+
 **Cost.** The held evidence and state stay in the store.

@@ -66,4 +66,12 @@ class HoldTest {
 
     assertThat(history.crashes()).map(Crash::attempt).contains(1L, 100L, 200L, 300L).hasSize(32);
   }
+
+  @Test
+  void aHeldCrashLoopWhoseCrashesAllDifferIsBounded() {
+    add(new Entry.Held(new Hold(0, DAY, DAY)));
+    LongStream.rangeClosed(1, 300).forEach(at -> crash(at, "record " + at));
+
+    assertThat(history.crashes()).map(Crash::attempt).contains(1L, 56L, 293L, 300L).hasSize(64);
+  }
 }

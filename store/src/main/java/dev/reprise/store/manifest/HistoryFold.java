@@ -20,6 +20,9 @@ final class HistoryFold {
   /** With more than this, a crash loop under a hold loses its later repeats. */
   private static final int CRASHES_WITH_REPEATS = 32;
 
+  /** A crash loop's messages may all differ. Beyond this, a hold keeps only its first crashes. */
+  private static final int MOST_CRASHES = 64;
+
   private final List<Version> versions;
   private final List<Epoch> epochs;
   private final List<Hold> holds;
@@ -258,6 +261,9 @@ final class HistoryFold {
           return;
         }
       }
+    }
+    if (crashes.size() > MOST_CRASHES) {
+      old.removeLast();
     }
   }
 
