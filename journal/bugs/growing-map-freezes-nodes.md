@@ -24,3 +24,11 @@ and its process exits (`jdk-loop-fills-a-static-set`). We tried waiting two minu
 
 This was a lead from the first landing. It caught only `OutOfMemoryError`, but a lambda that is first linked on a full heap throws `BootstrapMethodError`. It now outlives any error.
 `UnrulyCodeTest.theWatchdogOutlivesAnyError` failed first, with `Expecting <CompletableFuture[Incomplete]> to be completed within 20S`.
+
+## The guard's own ballast raised the alarm
+
+A tester of the fix, a model, found that a fixed table of 70% of the heap was now barred (`steady-table-is-barred`). The collections were real, but the guard's ballast caused them. On such an alarm the guard now first gives up its ballast, and
+stops a pipeline only if the collecting goes on. `HeapGuardTest.aHeapThatIsWellFilledButWorksRaisesNone` was given a fuller heap, and failed with `expected: "none" but was: "alarm"`. The cost is a few more collections before a heap that does grow is found.
+
+**That script is still open.** Its table is barred even so. We also tried stopping a pipeline only if the heap had grown since the first such alarm. The script failed with that too, so it was not kept. We did not find out why; the table may still be
+loading when the alarms come.

@@ -52,6 +52,9 @@ final class HeapGuard {
   private final Thrashing thrashing = new Thrashing();
   private @Nullable Reference<byte[]> ballast;
 
+  /** Whether the last ballast was given up to make room for the collector. */
+  private boolean tight;
+
   HeapGuard(Set<RunningTasks> running, Consumer<RunningTasks> stop) {
     this.running = running;
     this.stop = stop;
@@ -64,7 +67,8 @@ final class HeapGuard {
   }
 
   boolean runsOutWithin(long millis) throws InterruptedException {
-    if (ballast == null && !running.isEmpty() && used() < ROOMY_BYTES) {
+    if (ballast == null && !running.isEmpty() && used() < (tight ? HEAP / 2 : ROOMY_BYTES)) {
+      tight = false;
       ballast = new SoftReference<>(new byte[BALLAST_BYTES], cleared);
       Poll.alarm(ballast);
     }
@@ -75,11 +79,16 @@ final class HeapGuard {
       return news;
     }
     if (thrashing.found() && used() > HEAP / 2) {
-      if (ballast != null) {
-        ballast.clear();
-        ballast = null;
+      if (ballast == null) {
+        return true;
       }
-      return true;
+      // The ballast itself may be what there is no room for.
+      Poll.alarm(null);
+      ballast.clear();
+      ballast = null;
+      tight = true;
+      System.gc();
+      thrashing.forget();
     }
     return false;
   }
