@@ -237,7 +237,10 @@ abstract sealed class TaskRunner permits SourceRunner, KeyedRunner {
     stopIfClosed();
     Outbox outbox = task.outbox();
     if (log != null) {
-      Bytes readings = outbox.trace().isEmpty() ? Bytes.EMPTY : taskEffects.outside.readings();
+      // A trial orders the changes of a source's idleness by their clocks, though they have no
+      // events.
+      boolean dated = !outbox.trace().isEmpty() || cause instanceof LogEntry.Lines;
+      Bytes readings = dated ? taskEffects.outside.readings() : Bytes.EMPTY;
       log.append(
           cause, new LogEntry.Result(task.emittedWatermark(), outbox.trace().trace(), readings));
       outbox.trace().clear();
