@@ -25,10 +25,8 @@ and its process exits (`jdk-loop-fills-a-static-set`). We tried waiting two minu
 This was a lead from the first landing. It caught only `OutOfMemoryError`, but a lambda that is first linked on a full heap throws `BootstrapMethodError`. It now outlives any error.
 `UnrulyCodeTest.theWatchdogOutlivesAnyError` failed first, with `Expecting <CompletableFuture[Incomplete]> to be completed within 20S`.
 
-## The guard's own ballast raised the alarm
+## Still open: a fixed table is barred
 
-A tester of the fix, a model, found that a fixed table of 70% of the heap was now barred (`steady-table-is-barred`). The collections were real, but the guard's ballast caused them. On such an alarm the guard now first gives up its ballast, and
-stops a pipeline only if the collecting goes on. `HeapGuardTest.aHeapThatIsWellFilledButWorksRaisesNone` was given a fuller heap, and failed with `expected: "none" but was: "alarm"`. The cost is a few more collections before a heap that does grow is found.
-
-**That script is still open.** Its table is barred even so. We also tried stopping a pipeline only if the heap had grown since the first such alarm. The script failed with that too, so it was not kept. We did not find out why; the table may still be
-loading when the alarms come.
+A tester of the fix, a model, found that a fixed table of 70% of the heap is now barred (`steady-table-is-barred`). The collections are real, but the guard's own ballast seems to cause them. Two mends failed.
+Giving up the ballast first did not make the script right, and `IsolationIT.aPipelineThatFillsTheHeapTakesNoNodeDown` then lost a node, probably for want of that ballast, so it was undone. Also asking whether the heap had grown since
+the first alarm did not make the script right either. The table may still be loading when the alarms come. The alarm stays, since a node that froze for minutes was worse.

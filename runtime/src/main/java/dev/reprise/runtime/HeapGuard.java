@@ -52,9 +52,6 @@ final class HeapGuard {
   private final Thrashing thrashing = new Thrashing();
   private @Nullable Reference<byte[]> ballast;
 
-  /** Whether the last ballast was given up to make room for the collector. */
-  private boolean tight;
-
   HeapGuard(Set<RunningTasks> running, Consumer<RunningTasks> stop) {
     this.running = running;
     this.stop = stop;
@@ -67,8 +64,7 @@ final class HeapGuard {
   }
 
   boolean runsOutWithin(long millis) throws InterruptedException {
-    if (ballast == null && !running.isEmpty() && used() < (tight ? HEAP / 2 : ROOMY_BYTES)) {
-      tight = false;
+    if (ballast == null && !running.isEmpty() && used() < ROOMY_BYTES) {
       ballast = new SoftReference<>(new byte[BALLAST_BYTES], cleared);
       Poll.alarm(ballast);
     }
@@ -79,16 +75,11 @@ final class HeapGuard {
       return news;
     }
     if (thrashing.found() && used() > HEAP / 2) {
-      if (ballast == null) {
-        return true;
+      if (ballast != null) {
+        ballast.clear();
+        ballast = null;
       }
-      // The ballast itself may be what there is no room for.
-      Poll.alarm(null);
-      ballast.clear();
-      ballast = null;
-      tight = true;
-      System.gc();
-      thrashing.forget();
+      return true;
     }
     return false;
   }

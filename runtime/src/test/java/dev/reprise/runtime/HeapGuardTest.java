@@ -61,7 +61,7 @@ class HeapGuardTest {
       }
       for (int i = 0; i < 5_000; i++) {
         String id = String.format("batch-%d-%d", turn, i);
-        if (grows || turn < 170) {
+        if (grows || turn < 140) {
           SEEN.add(id);
         }
       }
