@@ -1,30 +1,37 @@
 # The last round
 
-This page is the state of the round, which is for correctness alone. **This is landing 1 of 4.** Every tester and fixer is a model. [bugs/](bugs) has each fix, and
+This page is the state of the round, which is for correctness alone. **This is landing 2 of 4.** Every tester and fixer is a model. [bugs/](bugs) has each fix, and
 [faults/known](../faults/known) each open bug's case.
 
 ## Where it stands
 
-| Scripts | Right | Open |
+- Of the 89 cases that were open after landing 1, four still are: `ignored-field-still-published`, `backup-of-a-running-store-cannot-run`, `fetch-quota-stops-the-output` and `one-keys-timers-hold-the-epoch`.
+- Seven testers found 71 bugs. Of those, 64 are mended, and 7 are open in whole or in part.
+- **28 of the 71 came from this landing's own fixes.** Five of the 28 are still open: `try-never-moves-an-idle-operator-on`, `zone-set-by-a-helper-class-diverges`, `steady-table-is-barred`, `console-refuses-code-that-parses-xml` and `long-range-cannot-be-split`.
+- Fixers left eleven new cases, for the limits of their own fixes and for known issues that had none. That makes 21 open cases.
+
+"Right" in the last table means that the script passed once after its fix, unless its journal file says more.
+
+## Checks of landing 2
+
+| Check | On | Result |
 |---|---|---|
-| Starred, class A | 95 | 0 |
-| Starred, class B | 6 | 0 |
-| Starred, class C | 14 | 1 |
-| Other A | 63 | 12 |
-| Other B | 5 | 9 |
-| Other C | 41 | 28 |
-| D | 31, and 1 with no verdict | 15 |
-| Found during this landing | 86 | 24 |
+| The check of promises, seed 7321 | eec6f101 | 12 scenarios held, and **7 broke**. Five of operators broke `CLOCK_TIMERS`, since mended. `endings` broke on `stop`, since mended. `pressure` had a gap after a `SIGTERM` whose 20 s ran out. On overloaded cores, three broke `RECOVERS` and two `FEW_GAPS`. `operators-kafka` was cut off. |
+| Its `operators-partly-recorded`, seed 7321 | eec6f101; 6f571caa | **It may have stalled:** nothing committed for eight minutes, and the record was deleted unread. On the later commit it held on 8 cores. On 2 cores it broke only `RECOVERS`, with 77 s. |
+| The same check, seed 8846 | eec6f101 | `history`, `restored` and `files` held. The other 17 were not run. |
+| Three testers for about an hour: the core, clients, the operator's tools | eec6f101 | 13, 13 and 12 new bugs. They also took most of the fixes that landing 1 had left untested. |
+| `kafka-load`, at half its rate, and `own-connector-load` | eec6f101 | Both passed, through 37 and 21 faults. |
+| The generator, with fresh seeds | eec6f101 | 40 of `tools`, 30 of `repair`, 20 of `crash` and 71 mixed. Two failed, on `repair-fails-if-the-input-ends-meanwhile`, since mended. |
+| Four testers of the fixes, about half an hour each | As batches landed | 5, 8, 7 and 13 bugs |
+| Changed tests, read by those four | Up to 6ef4e0f7 | None weakened, but for one of `EachCheckTest`, which is slightly narrower: it now has only a made-up old chain. |
+| `.ci/run`, on 16 cores | f3634742 | All 24 cases showed their bugs. **Failed:** `QuietSpellTest`, about one run in two. It had found a bug, that a source's causes with no events logged no clock, which eb09fe3e mends. |
+| The modules that this failure had skipped | 0ea4fee5 | All passed. `FormatsIT` failed once, in a quick build that had not fetched its libraries. |
+| The cases of inputs | About 0da49805 | 22 of 22 right |
+| `faults/run`, by fixers on three cores each | Several | Two short runs on a directory held every promise. Four longer ones were cut off by their time limits; one of those **broke `RECOVERS`**, and one `REPLAYS` as its audit was killed. Most ran after their change had landed. |
 
-These come from one run of all scripts on c2b7316d, 20 to 24 at a time on 21 cores. One commit of code followed, 4326b7b4, in `UploadQueue`.
+**Not run:** the whole of `faults/run`, `faults/run pressure`, `faults/kafka/run`, the check of promises on the final code, and any benchmark. No cost of a fix has been measured.
 
-- The starred one that is open is `capture-delays-records`. It showed its bug in that run (10.6 s against a limit of 7.4), and was right on 4326b7b4 with cores to spare (4.7 s against 7.1).
-  `neighbour-aborts-every-log` was right only on 4326b7b4, which mends it.
-- `restore-skips-deleted-input` and `backup-of-a-running-store-cannot-run` pass only because the manual or a message now warns, so they count as open.
-- Three slow scripts that nobody tried to mend were left out of that run, and count as open: `fetch-quota-stops-the-output`, `slow-cache-disk-holds-commits` and `held-crash-is-pushed-out`.
-- `kept-test-does-not-compile` has a fix, but no test, and its script could not find the libraries that it needs.
-
-## Checks
+## Checks of landing 1
 
 | Check | On | Result |
 |---|---|---|
@@ -47,30 +54,34 @@ These come from one run of all scripts on c2b7316d, 20 to 24 at a time on 21 cor
 | `./reprise demo` | About 2a61e798 | Ran, through its killed node and its kept test |
 | 0.3.0 killed under load, and carried on | Several commits | Exactly once with identical audits, on a directory and on S3. A Kafka output carried on. Its bundles and 12 kept tests passed. Its calendar captures did not, until 33d61c28. |
 
-**Not run:** the whole of `faults/run`, six scenarios of `pressure`, `faults/kafka/run`, the check of promises on the mended code, and any benchmark. No cost of a fix has been measured.
+The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobsLastCommit`, and passed as it landed. [The cause](bugs/interrupt-cuts-the-last-commit-short.md) is mended.
+
+**Not run then:** the whole of `faults/run`, six scenarios of `pressure`, `faults/kafka/run`, the check of promises on the mended code, and any benchmark. No cost of a fix has been measured.
 
 ## What falls short of the round's rules
 
-- **Many tests were not seen to fail first.** That holds for the lanes of inputs and publishing, for most of commands and isolation, and for verdicts after the first batch. Their scripts
-  are the evidence that the bugs were there.
-- **Some fixes have only their script, and no test:** the slow listing, the hung read, `purge` into the future and by the client's clock, `dead-letter` on an old pipeline, `own-folder-refused`,
-  `namesake-on-another-server`, the upgrade of spread keys, `snapshot-error-hides-the-crash`, `neighbour-aborts-every-log`, and the heap of `try` and `keep`.
-- **These have had no tester,** and need one first: 3f386d9a, 09085a59, a96d3e7d, 116b9e2a, 5bfad034, 869508fe, and every mend of a tester's find from 20f68a6a and ea67b52b on. Those
-  include `DiscardProbe`, the fourth design of copies (297c5f37), and the lateness of commits (4326b7b4).
-- **Known issues marked "no case"** have no expected failure yet. They are the console's steps, and limits that fixers saw in their own work.
-- Six scripts are right though no file in `bugs/` names them, as the last table shows. Two of them, `sink-error-leaks-jars` and `stopped-keeps-expired-logs`, went with other fixes and have no test that is known to hold them.
-- Most scripts that stage a race ran twice, and not three times.
-- The fix for idleness costs a promise: an idle operator's open window now holds later ones back, where 0.3.0 dropped its results as late. It is listed as open.
+- **These have had no tester,** and need one first: 0da49805, e24bb9e6, df2aaa51, a29842d3, 3be9c226, bed6a555, dbefc6fd, 9dabbd38, 134cfbfd, 128424c4, the five from 9b80cd7b to 0ea4fee5, the seven from 0291047e to 08799634, 6988b2db, 2e4c270f and eb09fe3e.
+  Of landing 1's, the discard probe, two S3 servers and 4326b7b4 were only read. Changes to `StepBackTest` and `ConsoleIT` in those five commits need an independent check.
+- **Many tests of landing 1 were not seen to fail first:** those of inputs and publishing, most of commands and isolation, and the later verdicts. In landing 2 about fifteen were not, and their journal files say so.
+- **Some fixes have only their script, and no test:** the slow listing, `purge` into the future and by the client's clock, `dead-letter` on an old pipeline, `own-folder-refused`, `namesake-on-another-server`, the upgrade of spread keys,
+  the heap of `try` and `keep`, `kept-test-does-not-compile`, `stopped-keeps-expired-logs`, and the escaping in `wait`.
+- One row of the known issues has no case. It holds limits of the fixes of values.
+- No code was tried for `fetch-quota-stops-the-output` or `failure-at-the-end-leaves-the-group-behind`, nor for the three cases in `faults/known/inputs`, whose journal files argue that no fix is possible.
+- Most scripts that stage a race ran once or twice, and not three times.
+- The simulation does not yet draw a store that is away or restored, a sink that never returns, or racing requests.
 - The samples of this release are still to be recorded, after the last change of a rule.
 
 ## Leads
 
-- `upgrade --redirect` from one hung sink to another, with a full backlog, had not returned after 590 s. It was seen once.
-- The watchdog can die of a `BootstrapMethodError` around an `OutOfMemoryError`. A lookup's exception whose `getMessage` throws may show no problem.
-- Clock timers were once dated 1970 after an input that had ended under 0.3.0. Generator seed 9477 differs from the model on both releases, and `keep` refuses seed 9126.
-- A capture of 0.3.0 whose code changed a table's `byte[]` diverged. That is probably the old sharing itself, but nobody confirmed it.
-- A `.zst` file of no bytes now stops a job. Nested Protobuf indexes may be off after `map` fields. `audit` says "identical" when the newest epoch's state is missing.
-- A stale copy beneath the store's own mount, a 0.3.0 store that has been full for 15 minutes, and file systems with no time of birth are untried.
+- The stall of `operators-partly-recorded`, above.
+- Logs of 0.3.0 have no clock for a partition that falls idle or wakes. So a trial of a fix that adds an operator can still make their records late after a quiet spell.
+- An output folder's marks list the followed files, 560 KB an epoch for 3,000 of them, and show their names to the output's readers.
+- A purge or expiry might make a sibling fork pass for an ancestor. A sink whose `close` hangs may block a redirect. Upgrading a sink that reads into one that discards may stop as after a restore.
+- Consumers may move an idle operator on while something else holds them, which makes records late for no gain. A last flush that is larger than the store may roll back for ever.
+- `keep` refuses a fix that adds `spreading`, and cut no test for one fix with `inTimeOrder`. `try` on captures of 0.3.0 may accept a line feed in text that production refuses.
+- A mended followed file may count as replaced in a fork. Nothing seems to bound the JVMs that a node starts for queries.
+- Seen once each, under a pipeline's own settings: a missing `trustStore` file throws, BouncyCastle's `verify(key, "BC")` fails, and a seeded parallel `SplittableRandom.doubles` differed from 0.3.0.
+- Not reproduced: clock timers dated 1970, a stale copy beneath the store's mount, and Protobuf's nested indexes after `map` fields.
 
 ## Each bug
 
@@ -106,7 +117,7 @@ These come from one run of all scripts on c2b7316d, 20 to 24 at a time on 21 cor
 | Publishing | C | `protocol/sink-error-leaks-jars.sh` | right, with no file that names it |
 | Publishing | C | `protocol/redirect-hangs-on-blocked-sink.sh` | right: [journal](bugs/redirect-hangs-on-blocked-sink.md) |
 | Publishing | C | `services/at-least-once-is-no-way-out.sh` | right: [journal](bugs/redirect-hangs-on-blocked-sink.md) |
-| Publishing | C | `kernels/long-decimal-blocks-avro-output.sh` | open: [case](../faults/known/kernels/long-decimal-blocks-avro-output.sh) |
+| Publishing | C | `kernels/long-decimal-blocks-avro-output.sh` | right: [journal](bugs/long-decimal-blocks-avro-output.md) |
 | Publishing | C | `brokers/produce-quota-aborts-every-transaction.sh` | right: [journal](bugs/produce-quota-aborts-every-transaction.md) |
 | Publishing | C | `brokers/fetch-quota-stops-the-output.sh` | open: [case](../faults/known/brokers/fetch-quota-stops-the-output.sh) |
 | Publishing | C | `protocol/stalled-folder-stops-neighbour.sh` | right: [journal](bugs/stalled-folder-stops-neighbour.md) |
@@ -123,7 +134,7 @@ These come from one run of all scripts on c2b7316d, 20 to 24 at a time on 21 cor
 | Backups | A starred | `admin/restore-passes-marks-of-old-release.sh` | right: [journal](bugs/quiet-restore-goes-unnoticed.md) |
 | Backups | A starred | `brokers/restore-repeats-in-kafka.sh` | right: [journal](bugs/quiet-restore-goes-unnoticed.md) |
 | Backups | A | `restores/leader-lives-through-a-restore.sh` | right: [journal](bugs/leader-lives-through-a-restore.md) |
-| Backups | A | `restores/restore-skips-deleted-input.sh` | open: [case](../faults/known/restores/restore-skips-deleted-input.sh) |
+| Backups | A | `restores/restore-skips-deleted-input.sh` | right: [journal](bugs/restore-skips-deleted-input.md), but [a relative](../faults/known/restores/restore-without-a-folder-skips-deleted-input.sh) is open |
 | Backups | A | `restores/repair-from-before-a-restore-is-taken.sh` | right: [journal](bugs/repair-from-before-a-restore-is-taken.md) |
 | Backups | A | `restores/old-release-deletes-unshown-files.sh` | right: [journal](bugs/node-on-a-backup-joins-production.md) |
 | Backups | A | `restores/refused-node-locks-out-old-release.sh` | right: [journal](bugs/node-on-a-backup-joins-production.md) |
@@ -142,7 +153,7 @@ These come from one run of all scripts on c2b7316d, 20 to 24 at a time on 21 cor
 | Inputs | A starred | `known/old-files-return.sh` | right: [journal](bugs/restart-without-mount-doubles.md) |
 | Inputs | A starred | `services/open-transaction-cuts-bounded-input.sh` | right: [journal](bugs/open-transaction-cuts-bounded-input.md) |
 | Inputs | A starred | `services/start-time-reads-earlier-records.sh` | right: [journal](bugs/open-transaction-cuts-bounded-input.md) |
-| Inputs | A starred | `protocol/last-commit-never-reaches-group.sh` | right: [journal](bugs/open-transaction-cuts-bounded-input.md) |
+| Inputs | A starred | `protocol/last-commit-never-reaches-group.sh` | right: [journal](bugs/failure-at-the-end-leaves-the-group-behind.md), but [a relative](../faults/known/brokers/failure-at-the-end-leaves-the-group-behind.sh) is open |
 | Inputs | A starred | `connectors/cut-zstd-finishes.sh` | right: [journal](bugs/cut-zstd-finishes.md) |
 | Inputs | A starred | `connectors/mended-file-loses-its-end.sh` | right: [journal](bugs/cut-zstd-finishes.md) |
 | Inputs | A starred | `connectors/s3-last-line-never-read.sh` | right: [journal](bugs/renamed-file-doubles.md) |
@@ -227,43 +238,43 @@ These come from one run of all scripts on c2b7316d, 20 to 24 at a time on 21 cor
 | State | C starred | `load/lookup-keeps-a-list-on-the-heap.sh` | right: [journal](bugs/lookup-beside-timer-hangs-task.md) |
 | State | C starred | `load/lookup-keeps-output-on-the-heap.sh` | right: [journal](bugs/lookup-beside-timer-hangs-task.md) |
 | State | C starred | `load/lookup-fetches-cold-keys-singly.sh` | right: [journal](bugs/lookup-beside-timer-hangs-task.md) |
-| State | C | `operators/large-cold-values-fill-the-heap.sh` | open: [case](../faults/known/operators/large-cold-values-fill-the-heap.sh) |
-| State | C | `core/merging-large-values-fills-the-heap.sh` | open: [case](../faults/known/core/merging-large-values-fills-the-heap.sh) |
-| State | C | `core/routes-keep-their-largest-record.sh` | open: [case](../faults/known/core/routes-keep-their-largest-record.sh) |
-| State | C | `known/colliding-keys.sh` | open: [case](../faults/known/admitted/colliding-keys.sh) |
-| State | D | `core/slow-cache-disk-holds-commits.sh` | open: [case](../faults/known/core/slow-cache-disk-holds-commits.sh) |
-| Values | A | `kernels/priority-queue-becomes-a-list.sh` | open: [case](../faults/known/kernels/priority-queue-becomes-a-list.sh) |
+| State | C | `operators/large-cold-values-fill-the-heap.sh` | right: [journal](bugs/large-cold-values-fill-the-heap.md) |
+| State | C | `core/merging-large-values-fills-the-heap.sh` | right: [journal](bugs/large-cold-values-fill-the-heap.md) |
+| State | C | `core/routes-keep-their-largest-record.sh` | right: [journal](bugs/large-cold-values-fill-the-heap.md) |
+| State | C | `known/colliding-keys.sh` | right: [journal](bugs/colliding-keys.md) |
+| State | D | `core/slow-cache-disk-holds-commits.sh` | right: [journal](bugs/slow-cache-disk-holds-commits.md) |
+| Values | A | `kernels/priority-queue-becomes-a-list.sh` | right: [journal](bugs/priority-queue-becomes-a-list.md), but [a relative](../faults/known/value-fixes/nested-sorted-set-loses-its-order.sh) is open |
 | Values | A | `connectors/protobuf-package-named-message.sh` | right: [journal](bugs/protobuf-other-type-is-read.md) |
 | Values | A | `connectors/protobuf-other-type-is-read.sh` | right: [journal](bugs/protobuf-other-type-is-read.md) |
 | Values | A | `connectors/protobuf-other-package-is-read.sh` | right: [journal](bugs/protobuf-other-type-is-read.md) |
 | Values | A | `connectors/avro-other-branch-is-read.sh` | right: [journal](bugs/protobuf-other-type-is-read.md) |
 | Values | A | `connectors/avro-alias-reads-null.sh` | right: [journal](bugs/avro-alias-reads-null.md) |
 | Values | A | `known/avro-alias-reads-null.sh` | right: [journal](bugs/avro-alias-reads-null.md) |
-| Values | A | `known/class-defaults-become-null.sh` | open: [case](../faults/known/admitted/class-defaults-become-null.sh) |
-| Values | A | `known/wrapper-shares-a-name.sh` | open: [case](../faults/known/admitted/wrapper-shares-a-name.sh) |
+| Values | A | `known/class-defaults-become-null.sh` | right: [journal](bugs/class-defaults-become-null.md) |
+| Values | A | `known/wrapper-shares-a-name.sh` | right: [journal](bugs/wrapper-shares-a-name.md), but [a relative](../faults/known/value-fixes/envelope-under-another-name.sh) is open |
 | Values | A | `clients/avro-java-name-beats-json-name.sh` | right: [journal](bugs/avro-alias-reads-null.md) |
-| Values | A | `known/protobuf-loses-values.sh` | open: [case](../faults/known/admitted/protobuf-loses-values.sh) |
+| Values | A | `known/protobuf-loses-values.sh` | right: [journal](bugs/protobuf-loses-values.md) |
 | Values | A | `services/registry-bytes-gain-a-length.sh` | right: [journal](bugs/avro-long-is-rounded.md) |
-| Values | A | `connectors/two-digit-year.sh` | open: [case](../faults/known/connectors/two-digit-year.sh) |
-| Values | A | `guards/csv-output-is-not-utf-8.sh` | open: [case](../faults/known/guards/csv-output-is-not-utf-8.sh) |
+| Values | A | `connectors/two-digit-year.sh` | right: [journal](bugs/two-digit-year.md) |
+| Values | A | `guards/csv-output-is-not-utf-8.sh` | right: [journal](bugs/csv-row-is-bad-only-after-a-restart.md) |
 | Values | A | `clients/avro-millis-taken-for-micros.sh` | right: [journal](bugs/avro-long-is-rounded.md) |
 | Values | A | `clients/avro-long-is-rounded.sh` | right: [journal](bugs/avro-long-is-rounded.md) |
-| Values | A | `clients/text-message-loses-bytes.sh` | open: [case](../faults/known/clients/text-message-loses-bytes.sh) |
-| Values | C | `kernels/set-of-plain-class-crashes.sh` | open: [case](../faults/known/kernels/set-of-plain-class-crashes.sh) |
-| Values | C | `kernels/avro-enum-keyword.sh` | open: [case](../faults/known/kernels/avro-enum-keyword.sh) |
-| Values | C | `clients/csv-message-with-its-line-end.sh` | open: [case](../faults/known/clients/csv-message-with-its-line-end.sh) |
-| Values | C | `clients/text-message-with-a-line-feed.sh` | open: [case](../faults/known/clients/text-message-with-a-line-feed.sh) |
-| Values | C | `clients/registry-reference-at-two-versions.sh` | open: [case](../faults/known/clients/registry-reference-at-two-versions.sh) |
+| Values | A | `clients/text-message-loses-bytes.sh` | right: [journal](bugs/text-message-loses-bytes.md) |
+| Values | C | `kernels/set-of-plain-class-crashes.sh` | right: [journal](bugs/set-of-plain-class-crashes.md) |
+| Values | C | `kernels/avro-enum-keyword.sh` | right: [journal](bugs/avro-enum-keyword.md) |
+| Values | C | `clients/csv-message-with-its-line-end.sh` | right: [journal](bugs/text-message-loses-bytes.md) |
+| Values | C | `clients/text-message-with-a-line-feed.sh` | right: [journal](bugs/text-message-loses-bytes.md) |
+| Values | C | `clients/registry-reference-at-two-versions.sh` | right: [journal](bugs/registry-reference-at-two-versions.md) |
 | Values | C | `clients/avro-long-is-no-decimal.sh` | right: [journal](bugs/avro-long-is-rounded.md) |
-| Values | C | `release/small-record-fills-heap.sh` | open: [case](../faults/known/release/small-record-fills-heap.sh) |
-| Values | C | `release/protobuf-time-is-not-a-bad-record.sh` | open: [case](../faults/known/release/protobuf-time-is-not-a-bad-record.sh) |
-| Values | C | `guards/file-line-poses-as-a-message.sh` | open: [case](../faults/known/guards/file-line-poses-as-a-message.sh) |
-| Values | C | `connectors/csv-separator-rows-are-records.sh` | open: [case](../faults/known/connectors/csv-separator-rows-are-records.sh) |
-| Values | D | `clients/avro-damaged-marker-spoils-the-next-block.sh` | open: [case](../faults/known/clients/avro-damaged-marker-spoils-the-next-block.sh) |
-| Values | D | `clients/avro-output-has-an-invalid-default.sh` | open: [case](../faults/known/clients/avro-output-has-an-invalid-default.sh) |
+| Values | C | `release/small-record-fills-heap.sh` | right: [journal](bugs/small-record-fills-heap.md) |
+| Values | C | `release/protobuf-time-is-not-a-bad-record.sh` | right: [journal](bugs/small-record-fills-heap.md) |
+| Values | C | `guards/file-line-poses-as-a-message.sh` | right: [journal](bugs/file-line-poses-as-a-message.md) |
+| Values | C | `connectors/csv-separator-rows-are-records.sh` | right: [journal](bugs/csv-row-is-bad-only-after-a-restart.md) |
+| Values | D | `clients/avro-damaged-marker-spoils-the-next-block.sh` | right: [journal](bugs/avro-damaged-marker-spoils-the-next-block.md) |
+| Values | D | `clients/avro-output-has-an-invalid-default.sh` | right: [journal](bugs/avro-damaged-marker-spoils-the-next-block.md) |
 | Values | D | `tests/file-as-input.sh` | right: [journal](bugs/many-compressed-files.md) |
-| Values | D | `tests/pretty-json.sh` | open: [case](../faults/known/tests/pretty-json.sh) |
-| Values | D | `tests/kafka-compacted-no-key.sh` | open: [case](../faults/known/tests/kafka-compacted-no-key.sh) |
+| Values | D | `tests/pretty-json.sh` | right: [journal](bugs/file-line-poses-as-a-message.md) |
+| Values | D | `tests/kafka-compacted-no-key.sh` | right: [journal](bugs/kafka-compacted-no-key.md) |
 | Commands | A starred | `known/set-changes-keys-untried.sh` | right: [journal](bugs/set-changes-keys-untried.md) |
 | Commands | A starred | `known/rare-keys-pass-upgrade.sh` | right: [journal](bugs/set-changes-keys-untried.md) |
 | Commands | A starred | `known/changed-aggregate-mixes-totals.sh` | right: [journal](bugs/set-changes-keys-untried.md) |
@@ -279,28 +290,28 @@ These come from one run of all scripts on c2b7316d, 20 to 24 at a time on 21 cor
 | Commands | C | `operators/upgrade-without-timer-function.sh` | right: [journal](bugs/set-changes-keys-untried.md) |
 | Commands | C | `timers/class-state-hides-missing-timer-function.sh` | right: [journal](bugs/set-changes-keys-untried.md) |
 | Commands | C | `operators/upgrade-merges-map-keys.sh` | right: [journal](bugs/set-changes-keys-untried.md) |
-| Commands | C | `known/big-key-upgrade-crashes.sh` | open: [case](../faults/known/admitted/big-key-upgrade-crashes.sh) |
+| Commands | C | `known/big-key-upgrade-crashes.sh` | right: [journal](bugs/big-key-upgrade-crashes.md) |
 | Commands | D | `promises/upgrade-undoes-rescale.sh` | right: [journal](bugs/early-upgrade-skips-key-check.md) |
 | Commands | D | `promises/repeated-rescale-undoes-later.sh` | right: [journal](bugs/repeated-rescale-undoes-later.md) |
 | Commands | D | `promises/redirect-misses-rescaled-epochs.sh` | right: [journal](bugs/early-upgrade-skips-key-check.md) |
-| Commands | D | `promises/stop-returns-unpublished.sh` | open: [case](../faults/known/promises/stop-returns-unpublished.sh) |
-| Commands | D | `known/failed-submit-runs.sh` | open: [case](../faults/known/admitted/failed-submit-runs.sh) |
+| Commands | D | `promises/stop-returns-unpublished.sh` | right: [journal](bugs/stop-returns-unpublished.md) |
+| Commands | D | `known/failed-submit-runs.sh` | right: [journal](bugs/stop-returns-unpublished.md) |
 | Commands | D | `protocol/rescale-never-returns.sh` | right: [journal](bugs/repeated-rescale-undoes-later.md) |
 | Commands | D | `protocol/damaged-manifest-blocks-drain.sh` | right: [journal](bugs/repeated-rescale-undoes-later.md) |
 | Commands | D | `admin/purge-into-the-future-never-returns.sh` | right: [journal](bugs/purge-misses-open-epoch.md) |
 | Commands | D | `restores/overtaken-stop-reports-success.sh` | right: [journal](bugs/repeated-rescale-undoes-later.md) |
 | Commands | D | `restores/namesake-on-another-server-is-not-refused.sh` | right: [journal](bugs/second-fork-repeats.md) |
-| Commands | D | `brokers/new-start-is-ignored.sh` | open: [case](../faults/known/brokers/new-start-is-ignored.sh) |
+| Commands | D | `brokers/new-start-is-ignored.sh` | right: [journal](bugs/stop-returns-unpublished.md) |
 | Commands | D | `protocol/upgrade-refused-after-first-epoch.sh` | right: [journal](bugs/repeated-rescale-undoes-later.md) |
 | Commands | D | `protocol/upgrade-refused-after-step-back.sh` | right: [journal](bugs/early-upgrade-skips-key-check.md) |
 | Commands | D | `release/dead-letter-refused-for-old-pipeline.sh` | right: [journal](bugs/repeated-rescale-undoes-later.md) |
 | Commands | D | `protocol/own-folder-refused.sh` | right: [journal](bugs/second-fork-repeats.md) |
 | Commands | D | `protocol/early-cancel-loses-jar.sh` | right: [journal](bugs/repeated-rescale-undoes-later.md) |
 | Commands | D | `operators/spreading-keys-upgrade-refused.sh` | right: [journal](bugs/set-changes-keys-untried.md) |
-| Commands | D | `clients/brokers-of-an-input-cannot-change.sh` | open: [case](../faults/known/clients/brokers-of-an-input-cannot-change.sh) |
-| Commands | D | `admin/stopping-every-node-drops-captures.sh` | open: [case](../faults/known/admin/stopping-every-node-drops-captures.sh) |
-| Commands | D | `core/paused-machine-blames-its-nodes.sh` | open: [case](../faults/known/core/paused-machine-blames-its-nodes.sh) |
-| Commands | D | `restores/large-record-silences-a-slow-link.sh` | open: [case](../faults/known/restores/large-record-silences-a-slow-link.sh) |
+| Commands | D | `clients/brokers-of-an-input-cannot-change.sh` | right: [journal](bugs/dead-letter-refused-after-upgrade.md) |
+| Commands | D | `admin/stopping-every-node-drops-captures.sh` | right: [journal](bugs/stopping-every-node-drops-captures.md) |
+| Commands | D | `core/paused-machine-blames-its-nodes.sh` | right: [journal](bugs/paused-machine-blames-its-nodes.md) |
+| Commands | D | `restores/large-record-silences-a-slow-link.sh` | right: [journal](bugs/large-record-silences-a-slow-link.md) |
 | Verdicts | A starred | `oncall/repair-longer-lag-after-restart.sh` | right: [journal](bugs/repair-longer-lag-after-restart.md) |
 | Verdicts | A starred | `oncall/repair-makes-up-null-answers.sh` | right: [journal](bugs/repair-makes-up-null-answers.md) |
 | Verdicts | A starred | `oncall/repair-in-another-zone.sh` | right: [journal](bugs/repair-in-another-zone.md) |
@@ -351,57 +362,57 @@ These come from one run of all scripts on c2b7316d, 20 to 24 at a time on 21 cor
 | Isolation | C starred | `known/exit-kills-every-node.sh` | right: [journal](bugs/exception-without-text-kills-nodes.md) |
 | Isolation | C starred | `stress/own-thread-ends-every-node.sh` | right: [journal](bugs/exception-without-text-kills-nodes.md) |
 | Isolation | C starred | `known/jdk-call-ends-nodes.sh` | right: [journal](bugs/exception-without-text-kills-nodes.md) |
-| Isolation | A | `stress/neighbour-sets-the-zone.sh` | open: [case](../faults/known/stress/neighbour-sets-the-zone.sh) |
-| Isolation | A | `stress/neighbour-sets-a-proxy.sh` | open: [case](../faults/known/stress/neighbour-sets-a-proxy.sh) |
-| Isolation | A | `known/provider-is-shared.sh` | open: [case](../faults/known/admitted/provider-is-shared.sh) |
-| Isolation | A | `known/mbean-crash-loop.sh` | open: [case](../faults/known/admitted/mbean-crash-loop.sh) |
+| Isolation | A | `stress/neighbour-sets-the-zone.sh` | right: [journal](bugs/neighbour-sets-the-zone.md) |
+| Isolation | A | `stress/neighbour-sets-a-proxy.sh` | right: [journal](bugs/neighbour-sets-the-zone.md) |
+| Isolation | A | `known/provider-is-shared.sh` | right: [journal](bugs/neighbour-sets-the-zone.md) |
+| Isolation | A | `known/mbean-crash-loop.sh` | right: [journal](bugs/neighbour-sets-the-zone.md) |
 | Isolation | A | `stress/pipeline-closes-the-nodes-log.sh` | right: [journal](bugs/pipeline-closes-the-nodes-log.md) |
 | Isolation | C | `core/hung-read-freezes-every-node.sh` | right: [journal](bugs/exception-without-text-kills-nodes.md) |
-| Isolation | C | `stress/growing-map-freezes-nodes.sh` | open: [case](../faults/known/stress/growing-map-freezes-nodes.sh) |
-| Isolation | C | `stress/looping-lookup-wedges-the-node.sh` | open: [case](../faults/known/stress/looping-lookup-wedges-the-node.sh) |
-| Isolation | C | `stress/left-threads-fill-the-node.sh` | open: [case](../faults/known/stress/left-threads-fill-the-node.sh) |
-| Isolation | C | `known/threads-outlive-pipeline.sh` | open: [case](../faults/known/admitted/threads-outlive-pipeline.sh) |
-| Isolation | C | `known/regex-outlives-cancel.sh` | open: [case](../faults/known/admitted/regex-outlives-cancel.sh) |
+| Isolation | C | `stress/growing-map-freezes-nodes.sh` | right: [journal](bugs/growing-map-freezes-nodes.md) |
+| Isolation | C | `stress/looping-lookup-wedges-the-node.sh` | right: [journal](bugs/threads-outlive-pipeline.md) |
+| Isolation | C | `stress/left-threads-fill-the-node.sh` | right: [journal](bugs/threads-outlive-pipeline.md) |
+| Isolation | C | `known/threads-outlive-pipeline.sh` | right: [journal](bugs/threads-outlive-pipeline.md) |
+| Isolation | C | `known/regex-outlives-cancel.sh` | right: [journal](bugs/threads-outlive-pipeline.md) |
 | Isolation | C | `stress/crash-is-never-reported.sh` | right: [journal](bugs/exception-without-text-kills-nodes.md) |
 | Isolation | C | `stress/long-message-hides-the-crash.sh` | right: [journal](bugs/exception-without-text-kills-nodes.md) |
 | Isolation | C | `stress/snapshot-error-hides-the-crash.sh` | right: [journal](bugs/exception-without-text-kills-nodes.md) |
-| Isolation | C | `stress/interrupt-flag-crash-loop.sh` | open: [case](../faults/known/stress/interrupt-flag-crash-loop.sh) |
-| Isolation | C | `everyday/long-method-fails-to-verify.sh` | open: [case](../faults/known/everyday/long-method-fails-to-verify.sh) |
-| Isolation | C | `stress/idle-connections-use-up-files.sh` | open: [case](../faults/known/stress/idle-connections-use-up-files.sh) |
-| Isolation | C | `stress/healthz-hangs.sh` | open: [case](../faults/known/stress/healthz-hangs.sh) |
-| Pressure | C starred | `promises/capture-delays-records.sh` | open: [case](../faults/known/promises/capture-delays-records.sh) |
+| Isolation | C | `stress/interrupt-flag-crash-loop.sh` | right: [journal](bugs/interrupt-flag-crash-loop.md) |
+| Isolation | C | `everyday/long-method-fails-to-verify.sh` | right: [journal](bugs/long-method-fails-to-verify.md) |
+| Isolation | C | `stress/idle-connections-use-up-files.sh` | right: [journal](bugs/idle-connections-use-up-files.md) |
+| Isolation | C | `stress/healthz-hangs.sh` | right: [journal](bugs/idle-connections-use-up-files.md) |
+| Pressure | C starred | `promises/capture-delays-records.sh` | right: [journal](bugs/capture-delays-records.md) |
 | Pressure | C starred | `known/logs-delay-records.sh` | right: [journal](bugs/capture-delays-records.md) |
 | Pressure | C starred | `known/brake-holds-records.sh` | right: [journal](bugs/brake-holds-records.md) |
 | Pressure | C starred | `known/full-store-cannot-start.sh` | right: [journal](bugs/brake-holds-records.md) |
-| Pressure | C | `known/open-epoch-fills-store.sh` | open: [case](../faults/known/admitted/open-epoch-fills-store.sh) |
+| Pressure | C | `known/open-epoch-fills-store.sh` | right: [journal](bugs/open-epoch-fills-store.md), but [a relative](../faults/known/core/next-epochs-output-fills-the-store.sh) is open |
 | Pressure | D | `protocol/stopped-keeps-expired-logs.sh` | right, with no file that names it |
 | Leaks | B starred | `oncall/pseudonyms-leave-earlier-values-in-state.sh` | right: [journal](bugs/pseudonyms-leave-values.md) |
 | Leaks | B starred | `oncall/pseudonyms-leave-table-rows.sh` | right: [journal](bugs/pseudonyms-leave-values.md) |
 | Leaks | B starred | `oncall/pseudonyms-leave-dropped-csv-rows.sh` | right: [journal](bugs/pseudonyms-leave-values.md) |
 | Leaks | B starred | `known/pseudonyms-leave-values.sh` | right: [journal](bugs/pseudonyms-leave-values.md) |
 | Leaks | B starred | `known/kept-test-gives-away-tokens.sh` | right: [journal](bugs/kept-test-gives-away-tokens.md) |
-| Leaks | B | `stress/console-repeats-side-effects.sh` | open: [case](../faults/known/stress/console-repeats-side-effects.sh) |
-| Leaks | B | `stress/audit-writes-files.sh` | open: [case](../faults/known/stress/audit-writes-files.sh) |
+| Leaks | B | `stress/console-repeats-side-effects.sh` | right: [journal](bugs/console-repeats-side-effects.md) |
+| Leaks | B | `stress/audit-writes-files.sh` | right: [journal](bugs/audit-writes-files.md) |
 | Leaks | B | `stress/purge-deletes-a-held-crash.sh` | right: [journal](bugs/purge-misses-open-epoch.md) |
 | Leaks | B | `protocol/purge-misses-open-epoch.sh` | right: [journal](bugs/purge-misses-open-epoch.md) |
 | Leaks | B | `promises/purge-misses-waiting-logs.sh` | right: [journal](bugs/purge-misses-open-epoch.md) |
 | Leaks | B | `stress/purge-leaves-crash-of-stopped.sh` | right: [journal](bugs/purge-misses-open-epoch.md) |
 | Leaks | B | `known/purge-leaves-crash-record.sh` | right: [journal](bugs/purge-misses-open-epoch.md) |
-| Leaks | B | `stress/secret-in-a-url.sh` | open: [case](../faults/known/stress/secret-in-a-url.sh) |
-| Leaks | B | `stress/repair-stores-a-password.sh` | open: [case](../faults/known/stress/repair-stores-a-password.sh) |
-| Leaks | B | `guards/console-token-reaches-other-ports.sh` | open: [case](../faults/known/guards/console-token-reaches-other-ports.sh) |
-| Leaks | B | `guards/console-link-goes-to-ipv6.sh` | open: [case](../faults/known/guards/console-link-goes-to-ipv6.sh) |
-| Leaks | B | `guards/cache-is-open-to-all-users.sh` | open: [case](../faults/known/guards/cache-is-open-to-all-users.sh) |
-| Leaks | B | `stress/ctrl-c-leaves-production-data.sh` | open: [case](../faults/known/stress/ctrl-c-leaves-production-data.sh) |
+| Leaks | B | `stress/secret-in-a-url.sh` | right: [journal](bugs/secret-in-a-url.md) |
+| Leaks | B | `stress/repair-stores-a-password.sh` | right: [journal](bugs/secret-in-a-url.md) |
+| Leaks | B | `guards/console-token-reaches-other-ports.sh` | right: [journal](bugs/cache-is-open-to-all-users.md) |
+| Leaks | B | `guards/console-link-goes-to-ipv6.sh` | right: [journal](bugs/cache-is-open-to-all-users.md) |
+| Leaks | B | `guards/cache-is-open-to-all-users.sh` | right: [journal](bugs/cache-is-open-to-all-users.md) |
+| Leaks | B | `stress/ctrl-c-leaves-production-data.sh` | right: [journal](bugs/cache-is-open-to-all-users.md) |
 | Leaks | B | `known/ignored-field-still-published.sh` | open: [case](../faults/known/admitted/ignored-field-still-published.sh) |
-| Status | D | `stress/damaged-pipeline-leaves-the-metrics.sh` | open: [case](../faults/known/stress/damaged-pipeline-leaves-the-metrics.sh) |
-| Status | D | `known/behind-by-days.sh` | open: [case](../faults/known/admitted/behind-by-days.sh) |
-| Status | D | `stress/status-prints-terminal-escapes.sh` | open: [case](../faults/known/stress/status-prints-terminal-escapes.sh) |
+| Status | D | `stress/damaged-pipeline-leaves-the-metrics.sh` | right: [journal](bugs/damaged-pipeline-leaves-the-metrics.md) |
+| Status | D | `known/behind-by-days.sh` | right: [journal](bugs/behind-by-days.md) |
+| Status | D | `stress/status-prints-terminal-escapes.sh` | right: [journal](bugs/status-prints-terminal-escapes.md) |
 | Found by: tester of fixes 1 | | `bytes-in-a-record-slow-every-step.sh` | right: [journal](bugs/fork-shares-one-object.md) |
 | Found by: tester of fixes 1 | | `copy-changes-what-a-record-holds.sh` | right: [journal](bugs/fork-shares-one-object.md) |
 | Found by: tester of fixes 1 | | `copy-runs-the-types-code-again.sh` | right: [journal](bugs/fork-shares-one-object.md) |
 | Found by: tester of fixes 1 | | `copy-takes-all-that-a-record-refers-to.sh` | right: [journal](bugs/fork-shares-one-object.md) |
-| Found by: tester of fixes 1 | | `fork-still-shares-a-list.sh` | open: [case](../faults/known/time-fixes/fork-still-shares-a-list.sh) |
+| Found by: tester of fixes 1 | | `fork-still-shares-a-list.sh` | right: [journal](bugs/fork-still-shares-a-list.md) |
 | Found by: tester of fixes 1 | | `held-records-cost-the-next-grace.sh` | right: [journal](bugs/timers-missed-after-idle.md) |
 | Found by: tester of fixes 1 | | `idle-class-state-holds-windows.sh` | right: [journal](bugs/fork-shares-one-object.md) |
 | Found by: tester of fixes 1 | | `queue-expires-at-the-end.sh` | right: [journal](bugs/end-of-input-drops-a-clock-timer.md) |
@@ -454,34 +465,34 @@ These come from one run of all scripts on c2b7316d, 20 to 24 at a time on 21 cor
 | Found by: tester of fixes 5 | | `old-calendar-captures-cannot-be-verified.sh` | right: [journal](bugs/calendar-before-1970.md) |
 | Found by: tester of fixes 5 | | `replay-of-an-added-expiry-erases-state.sh` | right: [journal](bugs/adding-expiry-erases-state.md) |
 | Found by: tester of fixes 5 | | `restored-sink-is-taken-for-one-that-discards.sh` | right: [journal](bugs/quiet-restore-goes-unnoticed.md) |
-| Found by: tester of fixes 5 | | `restored-sink-skips-inherited-epochs.sh` | open: [case](../faults/known/restore-fixes/restored-sink-skips-inherited-epochs.sh) |
+| Found by: tester of fixes 5 | | `restored-sink-skips-inherited-epochs.sh` | right: [journal](bugs/restored-sink-skips-inherited-epochs.md) |
 | Found by: tester of fixes 5 | | `spread-table-reader-does-not-replay.sh` | right: [journal](bugs/spreading-swallows-late-records.md) |
 | Found by: tester of fixes 5 | | `spread-window-crashes-on-an-added-table.sh` | right, with no file that names it |
-| Found by: tester of fixes 6 | | `cache-filled-in-one-call-freezes-the-node.sh` | open: [case](../faults/known/node-fixes/cache-filled-in-one-call-freezes-the-node.sh) |
+| Found by: tester of fixes 6 | | `cache-filled-in-one-call-freezes-the-node.sh` | right: [journal](bugs/growing-map-freezes-nodes.md), but [a relative](../faults/known/node-fixes/jdk-loop-fills-a-static-set.sh) is open |
 | Found by: tester of fixes 6 | | `fork-repeats-a-fork-that-ended-first.sh` | right: [journal](bugs/second-fork-repeats.md) |
-| Found by: tester of fixes 6 | | `forks-at-once-both-carry-on.sh` | open: [case](../faults/known/node-fixes/forks-at-once-both-carry-on.sh) |
+| Found by: tester of fixes 6 | | `forks-at-once-both-carry-on.sh` | right: [journal](bugs/forks-at-once-both-carry-on.md) |
 | Found by: tester of fixes 6 | | `neighbour-aborts-every-log.sh` | right: [journal](bugs/capture-delays-records.md) |
 | Found by: tester of fixes 6 | | `purge-stops-at-the-clients-clock.sh` | right: [journal](bugs/purge-misses-open-epoch.md) |
-| Found by: tester of fixes 6 | | `sibling-in-a-shared-folder-bars-a-fork.sh` | open: [case](../faults/known/node-fixes/sibling-in-a-shared-folder-bars-a-fork.sh) |
-| Found by: the fix's own cost | | `idle-operator-holds-later-windows.sh` | open: [case](../faults/known/time-fixes/idle-operator-holds-later-windows.sh) |
+| Found by: tester of fixes 6 | | `sibling-in-a-shared-folder-bars-a-fork.sh` | right: [journal](bugs/forks-at-once-both-carry-on.md) |
+| Found by: the fix's own cost | | `idle-operator-holds-later-windows.sh` | right: [journal](bugs/idle-operator-holds-later-windows.md), but [a relative](../faults/known/time-fixes/published-idle-window-holds-later-windows.sh) is open |
 | Found by: tester of clients | | `avro-decimal-string-is-published-as-junk.sh` | right: [journal](bugs/avro-long-is-rounded.md) |
 | Found by: tester of clients | | `cleaning-a-followed-folder-stalls-it.sh` | right: [journal](bugs/quiet-partition-starves-a-busy-one.md) |
-| Found by: tester of clients | | `csv-blank-character-becomes-null.sh` | open: [case](../faults/known/formats/csv-blank-character-becomes-null.sh) |
-| Found by: tester of clients | | `csv-row-is-bad-only-after-a-restart.sh` | open: [case](../faults/known/formats/csv-row-is-bad-only-after-a-restart.sh) |
+| Found by: tester of clients | | `csv-blank-character-becomes-null.sh` | right: [journal](bugs/csv-row-is-bad-only-after-a-restart.md) |
+| Found by: tester of clients | | `csv-row-is-bad-only-after-a-restart.sh` | right: [journal](bugs/csv-row-is-bad-only-after-a-restart.md) |
 | Found by: tester of clients | | `future-record-crash-diverges.sh` | right: [journal](bugs/near-future-record.md) |
-| Found by: tester of clients | | `generated-class-cannot-read-its-own-schema.sh` | open: [case](../faults/known/formats/generated-class-cannot-read-its-own-schema.sh) |
-| Found by: tester of clients | | `jackson-annotations-pass-unobeyed.sh` | open: [case](../faults/known/formats/jackson-annotations-pass-unobeyed.sh) |
-| Found by: tester of clients | | `kafka-login-settings-are-refused.sh` | open: [case](../faults/known/formats/kafka-login-settings-are-refused.sh) |
-| Found by: tester of clients | | `login-error-shows-part-of-a-secret.sh` | open: [case](../faults/known/formats/login-error-shows-part-of-a-secret.sh) |
+| Found by: tester of clients | | `generated-class-cannot-read-its-own-schema.sh` | right: [journal](bugs/avro-enum-keyword.md) |
+| Found by: tester of clients | | `jackson-annotations-pass-unobeyed.sh` | right: [journal](bugs/masking-annotation-is-published.md) |
+| Found by: tester of clients | | `kafka-login-settings-are-refused.sh` | right: [journal](bugs/secret-in-a-url.md) |
+| Found by: tester of clients | | `login-error-shows-part-of-a-secret.sh` | right: [journal](bugs/secret-in-a-url.md) |
 | Found by: tester of clients | | `lost-option-waives-later-losses.sh` | right: [journal](bugs/first-epoch-skips-deleted-files.md) |
 | Found by: tester of clients | | `low-rate-never-reads.sh` | right: [journal](bugs/quiet-partition-starves-a-busy-one.md) |
 | Found by: tester of clients | | `many-quiet-files-starve-a-growing-one.sh` | right: [journal](bugs/quiet-partition-starves-a-busy-one.md) |
-| Found by: tester of clients | | `masking-annotation-is-published.sh` | open: [case](../faults/known/formats/masking-annotation-is-published.sh) |
+| Found by: tester of clients | | `masking-annotation-is-published.sh` | right: [journal](bugs/masking-annotation-is-published.md) |
 | Found by: tester of clients | | `quiet-objects-stall-a-followed-prefix.sh` | right: [journal](bugs/quiet-partition-starves-a-busy-one.md) |
 | Found by: tester of clients | | `quiet-partition-starves-a-busy-one.sh` | right: [journal](bugs/quiet-partition-starves-a-busy-one.md) |
-| Found by: tester of clients | | `rate-lets-whole-avro-blocks-through.sh` | open: [case](../faults/known/formats/rate-lets-whole-avro-blocks-through.sh) |
-| Found by: tester of clients | | `records-counter-falls-when-files-go.sh` | open: [case](../faults/known/formats/records-counter-falls-when-files-go.sh) |
-| Found by: tester of clients | | `sealed-class-refuses-its-subclass.sh` | open: [case](../faults/known/formats/sealed-class-refuses-its-subclass.sh) |
+| Found by: tester of clients | | `rate-lets-whole-avro-blocks-through.sh` | right: [journal](bugs/rate-lets-whole-avro-blocks-through.md) |
+| Found by: tester of clients | | `records-counter-falls-when-files-go.sh` | right: [journal](bugs/deleted-files-leave-the-count.md) |
+| Found by: tester of clients | | `sealed-class-refuses-its-subclass.sh` | right: [journal](bugs/set-of-plain-class-crashes.md) |
 | Found by: core tester | | `derived-table-holds-no-watermark.sh` | right: [journal](bugs/derived-table-holds-no-watermark.md) |
 | Found by: core tester | | `emptied-list-skips-elements.sh` | right: [journal](bugs/double-sums-depend-on-speed.md) |
 | Found by: core tester | | `ended-table-given-live-input.sh` | right: [journal](bugs/derived-table-holds-no-watermark.md) |
@@ -492,18 +503,99 @@ These come from one run of all scripts on c2b7316d, 20 to 24 at a time on 21 cor
 | Found by: core tester | | `open-panes-outgrow-a-value.sh` | right: [journal](bugs/double-sums-depend-on-speed.md) |
 | Found by: core tester | | `swapped-connect-misreads-waiting-records.sh` | right: [journal](bugs/set-changes-keys-untried.md) |
 | Found by: core tester | | `swapped-self-join-is-accepted.sh` | right: [journal](bugs/set-changes-keys-untried.md) |
-| Found by: tester of the operator's tools | | `dead-letter-refused-after-upgrade.sh` | open: [case](../faults/known/upkeep/dead-letter-refused-after-upgrade.sh) |
-| Found by: tester of the operator's tools | | `deleted-files-leave-the-count.sh` | open: [case](../faults/known/upkeep/deleted-files-leave-the-count.sh) |
-| Found by: tester of the operator's tools | | `ended-input-is-behind-for-ever.sh` | open: [case](../faults/known/upkeep/ended-input-is-behind-for-ever.sh) |
+| Found by: tester of the operator's tools | | `dead-letter-refused-after-upgrade.sh` | right: [journal](bugs/dead-letter-refused-after-upgrade.md) |
+| Found by: tester of the operator's tools | | `deleted-files-leave-the-count.sh` | right: [journal](bugs/deleted-files-leave-the-count.md) |
+| Found by: tester of the operator's tools | | `ended-input-is-behind-for-ever.sh` | right: [journal](bugs/behind-by-days.md) |
 | Found by: tester of the operator's tools | | `fork-from-held-epoch-skips-deleted-file.sh` | right: [journal](bugs/first-epoch-skips-deleted-files.md) |
-| Found by: tester of the operator's tools | | `held-crash-is-pushed-out.sh` | open: [case](../faults/known/upkeep/held-crash-is-pushed-out.sh) |
-| Found by: tester of the operator's tools | | `hold-loses-last-state-of-a-gap.sh` | open: [case](../faults/known/upkeep/hold-loses-last-state-of-a-gap.sh) |
+| Found by: tester of the operator's tools | | `held-crash-is-pushed-out.sh` | right: [journal](bugs/held-crash-is-pushed-out.md) |
+| Found by: tester of the operator's tools | | `hold-loses-last-state-of-a-gap.sh` | right: [journal](bugs/held-crash-is-pushed-out.md) |
 | Found by: tester of the operator's tools | | `lost-option-hides-a-later-loss.sh` | right: [journal](bugs/first-epoch-skips-deleted-files.md) |
 | Found by: tester of the operator's tools | | `lost-option-never-lapses.sh` | right: [journal](bugs/first-epoch-skips-deleted-files.md) |
-| Found by: tester of the operator's tools | | `metrics-go-with-the-store.sh` | open: [case](../faults/known/upkeep/metrics-go-with-the-store.sh) |
-| Found by: tester of the operator's tools | | `node-keeps-purged-lines-of-a-trial.sh` | open: [case](../faults/known/upkeep/node-keeps-purged-lines-of-a-trial.sh) |
+| Found by: tester of the operator's tools | | `metrics-go-with-the-store.sh` | right: [journal](bugs/damaged-pipeline-leaves-the-metrics.md) |
+| Found by: tester of the operator's tools | | `node-keeps-purged-lines-of-a-trial.sh` | right: [journal](bugs/cache-is-open-to-all-users.md) |
 | Found by: tester of the operator's tools | | `purge-leaves-hidden-copies.sh` | right: [journal](bugs/purge-leaves-hidden-copies.md) |
-| Found by: tester of the operator's tools | | `removed-output-cannot-be-redirected.sh` | open: [case](../faults/known/upkeep/removed-output-cannot-be-redirected.sh) |
+| Found by: tester of the operator's tools | | `removed-output-cannot-be-redirected.sh` | right: [journal](bugs/dead-letter-refused-after-upgrade.md) |
 | Found by: tester of the operator's tools | | `slow-step-back-skips-deleted-file.sh` | right: [journal](bugs/first-epoch-skips-deleted-files.md) |
 | Found by: tester of the operator's tools | | `step-back-forgets-a-missing-file.sh` | right: [journal](bugs/first-epoch-skips-deleted-files.md) |
 | Found by: tester of the operator's tools | | `step-back-over-expired-epochs-skips-file.sh` | right: [journal](bugs/first-epoch-skips-deleted-files.md) |
+| Found in landing 2 by: tester of the core | | `blank-line-ends-the-grace.sh` | right: [journal](bugs/blank-line-ends-the-grace.md) |
+| Found in landing 2 by: tester of the core | | `clock-timer-sees-an-older-watermark.sh` | right: [journal](bugs/clock-timer-sees-an-older-watermark.md) |
+| Found in landing 2 by: tester of the core | | `deleted-file-takes-its-watermark.sh` | right: [journal](bugs/deleted-file-takes-its-watermark.md) |
+| Found in landing 2 by: tester of the core | | `emitted-array-changes-state.sh` | right: [journal](bugs/fork-still-shares-a-list.md) |
+| Found in landing 2 by: tester of the core | | `emitted-constant-loses-its-identity.sh` | right: [journal](bugs/fork-still-shares-a-list.md) |
+| Found in landing 2 by: tester of the core | | `end-function-emits-its-state.sh` | right: [journal](bugs/fork-still-shares-a-list.md) |
+| Found in landing 2 by: tester of the core | | `fork-cannot-copy-an-own-list.sh` | right: [journal](bugs/fork-still-shares-a-list.md) |
+| Found in landing 2 by: tester of the core | | `fork-copies-the-catalogue.sh` | right: [journal](bugs/fork-still-shares-a-list.md) |
+| Found in landing 2 by: tester of the core | | `other-inputs-time-refuses-new-file.sh` | right: [journal](bugs/blank-line-ends-the-grace.md) |
+| Found in landing 2 by: tester of the core | | `rate-is-off-for-a-new-file.sh` | right: [journal](bugs/blank-line-ends-the-grace.md) |
+| Found in landing 2 by: tester of the core | | `try-added-operator-makes-records-late.sh` | right: [journal](bugs/repair-moves-a-uuid-to-another-timer.md) |
+| Found in landing 2 by: tester of the core | | `try-longer-lag-makes-records-late.sh` | right: [journal](bugs/repair-moves-a-uuid-to-another-timer.md) |
+| Found in landing 2 by: tester of the core | | `try-slows-a-clock-timer-series.sh` | right: [journal](bugs/repair-moves-a-uuid-to-another-timer.md) |
+| Found in landing 2 by: tester of clients | | `copy-put-back-is-refused.sh` | right: [journal](bugs/unread-file-is-replaced-by-a-longer-one.md) |
+| Found in landing 2 by: tester of clients | | `first-epoch-other-spelling-skips-deleted.sh` | right: [journal](bugs/hard-link-doubles-without-birth-times.md) |
+| Found in landing 2 by: tester of clients | | `hard-link-doubles-without-birth-times.sh` | right: [journal](bugs/hard-link-doubles-without-birth-times.md) |
+| Found in landing 2 by: tester of clients | | `other-broker-list-overtakes.sh` | right: [journal](bugs/restore-misses-fork-through-a-link.md) |
+| Found in landing 2 by: tester of clients | | `rate-lapses-for-a-new-file.sh` | right: [journal](bugs/blank-line-ends-the-grace.md) |
+| Found in landing 2 by: tester of clients | | `redirect-calls-the-hung-sink-again.sh` | right: [journal](bugs/redirect-waits-for-hung-claim.md) |
+| Found in landing 2 by: tester of clients | | `redirect-command-hangs-on-old-mount.sh` | right: [journal](bugs/redirect-waits-for-hung-claim.md) |
+| Found in landing 2 by: tester of clients | | `redirect-waits-for-hung-claim.sh` | right: [journal](bugs/redirect-waits-for-hung-claim.md) |
+| Found in landing 2 by: tester of clients | | `rescale-revives-lost.sh` | right: [journal](bugs/hard-link-doubles-without-birth-times.md) |
+| Found in landing 2 by: tester of clients | | `restore-misses-fork-through-a-link.sh` | right: [journal](bugs/restore-misses-fork-through-a-link.md) |
+| Found in landing 2 by: tester of clients | | `rollback-misses-shorter-unread-file.sh` | right: [journal](bugs/unread-file-is-replaced-by-a-longer-one.md) |
+| Found in landing 2 by: tester of clients | | `s3-reused-name-of-same-length-is-lost.sh` | right: [journal](bugs/unread-file-is-replaced-by-a-longer-one.md) |
+| Found in landing 2 by: tester of clients | | `step-back-stuck-on-reused-name.sh` | right: [journal](bugs/unread-file-is-replaced-by-a-longer-one.md) |
+| Found in landing 2 by: tester of the operator's tools | | `find-doubles-a-gaps-line.sh` | right: [journal](bugs/find-matches-other-values.md) |
+| Found in landing 2 by: tester of the operator's tools | | `find-matches-other-values.sh` | right: [journal](bugs/find-matches-other-values.md) |
+| Found in landing 2 by: tester of the operator's tools | | `find-path-through-a-list-says-no.sh` | right: [journal](bugs/pseudonyms-leave-keys-of-a-named-map.md) |
+| Found in landing 2 by: tester of the operator's tools | | `pseudonyms-leave-keys-of-a-named-map.sh` | right: [journal](bugs/pseudonyms-leave-keys-of-a-named-map.md) |
+| Found in landing 2 by: tester of the operator's tools | | `pseudonyms-leave-keys-of-a-table.sh` | right: [journal](bugs/pseudonyms-leave-keys-of-a-named-map.md) |
+| Found in landing 2 by: tester of the operator's tools | | `pseudonyms-leave-the-key-of-an-older-timer.sh` | right: [journal](bugs/pseudonyms-leave-keys-of-a-named-map.md) |
+| Found in landing 2 by: tester of the operator's tools | | `repair-fails-if-the-input-ends-meanwhile.sh` | right: [journal](bugs/repair-moves-a-uuid-to-another-timer.md) |
+| Found in landing 2 by: tester of the operator's tools | | `repair-gives-added-timers-one-uuid.sh` | right: [journal](bugs/repair-moves-a-uuid-to-another-timer.md) |
+| Found in landing 2 by: tester of the operator's tools | | `repair-keeps-a-readable-record-aside.sh` | right: [journal](bugs/repair-keeps-a-readable-record-aside.md) |
+| Found in landing 2 by: tester of the operator's tools | | `repair-moves-a-uuid-to-another-timer.sh` | right: [journal](bugs/repair-moves-a-uuid-to-another-timer.md) |
+| Found in landing 2 by: tester of the operator's tools | | `repair-shifts-uuids-in-time-order.sh` | right: [journal](bugs/repair-moves-a-uuid-to-another-timer.md) |
+| Found in landing 2 by: tester of the operator's tools | | `try-passes-a-new-operator.sh` | right: [journal](bugs/repair-moves-a-uuid-to-another-timer.md) |
+| Found in landing 2 by: tester of fixes 1 | | `closing-a-quote-stops-the-pipeline.sh` | right: [journal](bugs/unread-file-is-replaced-by-a-longer-one.md) |
+| Found in landing 2 by: tester of fixes 1 | | `lines-at-a-failure-vanish.sh` | right: [journal](bugs/lines-at-a-failure-vanish.md) |
+| Found in landing 2 by: tester of fixes 1 | | `mended-gzip-counts-as-replaced.sh` | right: [journal](bugs/unread-file-is-replaced-by-a-longer-one.md) |
+| Found in landing 2 by: tester of fixes 1 | | `step-back-ignores-lost.sh` | right: [journal](bugs/hard-link-doubles-without-birth-times.md) |
+| Found in landing 2 by: tester of fixes 1 | | `unpublished-input-refuses-new-field.sh` | right: [journal](bugs/protobuf-loses-values.md) |
+| Found in landing 2 by: tester of fixes 2 | | `long-secret-slows-neighbours-failed-lookups.sh` | right: [journal](bugs/secret-in-a-url.md) |
+| Found in landing 2 by: tester of fixes 2 | | `neighbours-secret-changes-a-lookups-failure.sh` | right: [journal](bugs/secret-in-a-url.md) |
+| Found in landing 2 by: tester of fixes 2 | | `old-capture-with-a-refused-setter-cannot-replay.sh` | right: [journal](bugs/neighbour-sets-the-zone.md) |
+| Found in landing 2 by: tester of fixes 2 | | `own-kafka-client-cannot-log-in.sh` | right: no journal file names it |
+| Found in landing 2 by: tester of fixes 2 | | `own-settings-miss-the-jdks-lookups.sh` | right: [journal](bugs/neighbour-sets-the-zone.md) |
+| Found in landing 2 by: tester of fixes 2 | | `own-zone-and-locale-hold-only-in-part.sh` | right: [journal](bugs/neighbour-sets-the-zone.md) |
+| Found in landing 2 by: tester of fixes 2 | | `setter-in-a-subclass-reaches-neighbours.sh` | right: [journal](bugs/neighbour-sets-the-zone.md) |
+| Found in landing 2 by: tester of fixes 2 | | `zone-set-by-a-helper-class-diverges.sh` | open: [case](../faults/known/setting-fixes/zone-set-by-a-helper-class-diverges.sh) |
+| Found in landing 2 by: tester of fixes 3 | | `cold-keys-of-some-size-are-read-singly.sh` | right: [journal](bugs/large-cold-values-fill-the-heap.md) |
+| Found in landing 2 by: tester of fixes 3 | | `next-epochs-output-fills-the-store.sh` | open: [case](../faults/known/core/next-epochs-output-fills-the-store.sh) |
+| Found in landing 2 by: tester of fixes 3 | | `pseudonyms-leave-keys-of-an-outputs-map.sh` | right: [journal](bugs/pseudonyms-leave-keys-of-a-named-map.md) |
+| Found in landing 2 by: tester of fixes 3 | | `pseudonyms-refuse-a-map-with-fixed-keys.sh` | right: [journal](bugs/pseudonyms-leave-keys-of-a-named-map.md) |
+| Found in landing 2 by: tester of fixes 3 | | `second-reader-keeps-idle-window-from-moving.sh` | open, as a shape of [this case](../faults/known/time-fixes/published-idle-window-holds-later-windows.sh) |
+| Found in landing 2 by: tester of fixes 3 | | `spread-window-moved-on-drops-totals.sh` | right: [journal](bugs/idle-operator-holds-later-windows.md) |
+| Found in landing 2 by: tester of fixes 3 | | `try-never-moves-an-idle-operator-on.sh` | open: [case](../faults/known/time-fixes/try-never-moves-an-idle-operator-on.sh) |
+| Found in landing 2 by: tester of fixes 4 | | `conditional-assignment-becomes-a-default.sh` | right: [journal](bugs/copy-of-an-own-list-is-wrong.md) |
+| Found in landing 2 by: tester of fixes 4 | | `console-refuses-code-that-parses-xml.sh` | open: [case](../faults/known/query-fixes/console-refuses-code-that-parses-xml.sh) |
+| Found in landing 2 by: tester of fixes 4 | | `copy-of-a-view-loses-its-comparator.sh` | right: [journal](bugs/copy-of-an-own-list-is-wrong.md) |
+| Found in landing 2 by: tester of fixes 4 | | `copy-of-an-own-list-is-wrong.sh` | right: [journal](bugs/copy-of-an-own-list-is-wrong.md) |
+| Found in landing 2 by: tester of fixes 4 | | `copy-runs-a-records-constructor-again.sh` | right: [journal](bugs/copy-of-an-own-list-is-wrong.md) |
+| Found in landing 2 by: tester of fixes 4 | | `cyclic-reference-data-loses-its-identity.sh` | right: [journal](bugs/copy-of-an-own-list-is-wrong.md) |
+| Found in landing 2 by: tester of fixes 4 | | `defaults-come-from-different-instances.sh` | right: [journal](bugs/copy-of-an-own-list-is-wrong.md) |
+| Found in landing 2 by: tester of fixes 4 | | `emitted-table-is-copied-for-each-record.sh` | right: [journal](bugs/copy-of-an-own-list-is-wrong.md) |
+| Found in landing 2 by: tester of fixes 4 | | `emitting-a-reversed-list-empties-state.sh` | right: [journal](bugs/copy-of-an-own-list-is-wrong.md) |
+| Found in landing 2 by: tester of fixes 4 | | `fork-empties-a-reversed-list.sh` | right: no journal file names it |
+| Found in landing 2 by: tester of fixes 4 | | `long-range-cannot-be-split.sh` | open: [case](../faults/known/query-fixes/long-range-cannot-be-split.sh) |
+| Found in landing 2 by: tester of fixes 4 | | `silent-connections-shut-healthz.sh` | right: [journal](bugs/idle-connections-use-up-files.md) |
+| Found in landing 2 by: tester of fixes 4 | | `steady-table-is-barred.sh` | open: [case](../faults/known/query-fixes/steady-table-is-barred.sh) |
+| Found in landing 2 by: a fixer | | `destroyed-copy-passes-for-moved.sh` | open: [case](../faults/known/restores/destroyed-copy-passes-for-moved.sh) |
+| Found in landing 2 by: a fixer | | `envelope-under-another-name.sh` | open: [case](../faults/known/value-fixes/envelope-under-another-name.sh) |
+| Found in landing 2 by: a fixer | | `failure-at-the-end-leaves-the-group-behind.sh` | open: [case](../faults/known/brokers/failure-at-the-end-leaves-the-group-behind.sh) |
+| Found in landing 2 by: a fixer | | `forgotten-object-is-read-again.sh` | open: [case](../faults/known/inputs/forgotten-object-is-read-again.sh) |
+| Found in landing 2 by: a fixer | | `jdk-loop-fills-a-static-set.sh` | open: [case](../faults/known/node-fixes/jdk-loop-fills-a-static-set.sh) |
+| Found in landing 2 by: a fixer | | `lone-first-record-is-in-the-future.sh` | open: [case](../faults/known/inputs/lone-first-record-is-in-the-future.sh) |
+| Found in landing 2 by: a fixer | | `nested-sorted-set-loses-its-order.sh` | open: [case](../faults/known/value-fixes/nested-sorted-set-loses-its-order.sh) |
+| Found in landing 2 by: a fixer | | `published-idle-window-holds-later-windows.sh` | open: [case](../faults/known/time-fixes/published-idle-window-holds-later-windows.sh) |
+| Found in landing 2 by: a fixer | | `restore-without-a-folder-skips-deleted-input.sh` | open: [case](../faults/known/restores/restore-without-a-folder-skips-deleted-input.sh) |
+| Found in landing 2 by: a fixer | | `s3-rename-across-a-commit.sh` | open: [case](../faults/known/inputs/s3-rename-across-a-commit.sh) |

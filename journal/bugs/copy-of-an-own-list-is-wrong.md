@@ -27,3 +27,5 @@ A view of a set that has a comparator and changeable elements still loses the co
 at a fork, or if the state has a map too.
 
 **Cost.** Not measured.
+
+`fork-empties-a-reversed-list` has the same cause and fix as `emitting-a-reversed-list-empties-state`.

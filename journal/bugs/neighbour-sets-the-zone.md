@@ -38,3 +38,5 @@ The tester is a model. All but the first were caused by the fix. `OwnSettingsTes
 
 `zone-set-by-a-helper-class-diverges` is open. A zone that only a lookup's client sets is never set in a replay, which then reports a divergence. Putting the zone in the log would mend that, but `repair` would then write
 wrong corrections for a fix that removes the setter. We did not find the time to record it for production's own code alone.
+
+`own-kafka-client-cannot-log-in` has the same cause and fix as `own-settings-miss-the-jdks-lookups`.
