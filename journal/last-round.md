@@ -8,7 +8,7 @@ This page is the state of the round, which is for correctness alone. **This is l
 - Of the 89 cases that were open after landing 1, four still are: `ignored-field-still-published`, `backup-of-a-running-store-cannot-run`, `fetch-quota-stops-the-output` and `one-keys-timers-hold-the-epoch`.
 - Seven testers found 71 bugs. Of those, 64 are mended, and 7 are open in whole or in part.
 - **28 of the 71 came from this landing's own fixes.** Five of the 28 are still open: `try-never-moves-an-idle-operator-on`, `zone-set-by-a-helper-class-diverges`, `steady-table-is-barred`, `console-refuses-code-that-parses-xml` and `long-range-cannot-be-split`.
-- Fixers left eleven new cases, for the limits of their own fixes and for known issues that had none. That makes 21 open cases.
+- Fixers left ten new cases, for the limits of their own fixes and for known issues that had none. That makes 20 open cases, as two finds share one.
 
 "Right" in the last table means that the script passed once after its fix, unless its journal file says more.
 
@@ -66,7 +66,9 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 - **Some fixes have only their script, and no test:** the slow listing, `purge` into the future and by the client's clock, `dead-letter` on an old pipeline, `own-folder-refused`, `namesake-on-another-server`, the upgrade of spread keys,
   the heap of `try` and `keep`, `kept-test-does-not-compile`, `stopped-keeps-expired-logs`, and the escaping in `wait`.
 - One row of the known issues has no case. It holds limits of the fixes of values.
-- No code was tried for `fetch-quota-stops-the-output` or `failure-at-the-end-leaves-the-group-behind`, nor for the three cases in `faults/known/inputs`, whose journal files argue that no fix is possible.
+- No code was tried for `fetch-quota-stops-the-output`, `one-keys-timers-hold-the-epoch`, the rest of `try-never-moves-an-idle-operator-on` or `failure-at-the-end-leaves-the-group-behind`, nor for the three cases in `faults/known/inputs`, whose journal files argue that no fix is possible.
+- `capture-delays-records`, which is starred, was right in two runs of three, once narrowly (7.9 s against 8.1), and gave no verdict in the third.
+- Logs now take 8 more bytes for each keyed event, so the figures in `docs/performance.md` are out of date.
 - Most scripts that stage a race ran once or twice, and not three times.
 - The simulation does not yet draw a store that is away or restored, a sink that never returns, or racing requests.
 - The samples of this release are still to be recorded, after the last change of a rule.
