@@ -28,8 +28,14 @@ This page is the state of the round, which is for correctness alone. **This is l
 | The modules that this failure had skipped | 0ea4fee5 | All passed. `FormatsIT` failed once, in a quick build that had not fetched its libraries. |
 | The cases of inputs | About 0da49805 | 22 of 22 right |
 | `faults/run`, by fixers on three cores each | Several | Two short runs on a directory held every promise. Four longer ones were cut off by their time limits; one of those **broke `RECOVERS`**, and one `REPLAYS` as its audit was killed. Most ran after their change had landed. |
+| 427 earlier scripts, the first landing's finds among them | 9dabbd38 | 420 right. Four of the five that showed their bugs were mended later, and are right on 37c2f934; the fifth is open. `kept-test-does-not-compile` and **the starred `brake-holds-records` gave no verdict**, and the latter none again on 37c2f934: "the pipeline got the room first". |
+| `.ci/run`, unpinned | bfc42974; 37c2f934 | **Failed** at first, as a helper of the known cases was marked executable. It then passed in 23 minutes, beside a fault run, with all 20 cases as expected. Only this page has changed since. |
+| `faults/run --rounds 2 --side-by-side 1 --no-trace`, on 8 cores that CI also used | 37c2f934 | **Broke `ISOLATED`** once, on S3. Every other promise held through 44 faults, and all 1,754 listed captures were identical. The balancer began to move the bystander 1.6 s before the kill, apparently onto the node that was killed, so the harness may have misjudged. That is not confirmed, and the run was not repeated. |
+| `faults/run pressure throttled` and `full_directory` | 37c2f934 | Both passed. |
+| The check of promises, seed 9013: `files` and `endings` | 37c2f934 | Both held. |
+| `capture-delays-records`, on quiet cores | 37c2f934 | Right: 4.8 s, against 3.1 s without capture |
 
-**Not run:** the whole of `faults/run`, `faults/run pressure`, `faults/kafka/run`, the check of promises on the final code, and any benchmark. No cost of a fix has been measured.
+**Not run:** the whole of `faults/run`, the other scenarios of `faults/run pressure`, `faults/kafka/run`, the rest of the check of promises on the final code, and any benchmark. No cost of a fix has been measured.
 
 ## Checks of landing 1
 
@@ -75,7 +81,7 @@ The final `.ci/run` of that landing failed once on `KafkaIT.theGroupIsGivenAJobs
 
 ## Leads
 
-- The stall of `operators-partly-recorded`, above.
+- The stall of `operators-partly-recorded`, the break of `ISOLATED`, and why `brake-holds-records` can no longer set itself up. All three are above.
 - Logs of 0.3.0 have no clock for a partition that falls idle or wakes. So a trial of a fix that adds an operator can still make their records late after a quiet spell.
 - An output folder's marks list the followed files, 560 KB an epoch for 3,000 of them, and show their names to the output's readers.
 - A purge or expiry might make a sibling fork pass for an ancestor. A sink whose `close` hangs may block a redirect. Upgrading a sink that reads into one that discards may stop as after a restore.
