@@ -103,10 +103,13 @@ final class Nemesis {
     }
     long gaps = 0;
     for (LedgerJob job : List.of(ledger, bystander)) {
+      Restarts before = requireNonNull(restarts.get(job));
       boolean spared =
           Collections.disjoint(stage.hit(), requireNonNull(homes.get(job)))
+              && Collections.disjoint(
+                  stage.hit(), before.movedOnto(cluster, job, stage.struckMillis()))
               && !(job.equals(ledger) && stage.hit().isEmpty());
-      gaps = Math.max(gaps, judge(fault, job, spared, requireNonNull(restarts.get(job))));
+      gaps = Math.max(gaps, judge(fault, job, spared, before));
     }
     Optional<Recovery> recovery =
         stage.outlasted() && !Collections.disjoint(stage.hit(), placed)

@@ -1,5 +1,7 @@
 package dev.reprise.faults;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.reprise.faults.load.LedgerJob;
 import dev.reprise.faults.rig.Cluster;
 import dev.reprise.faults.rig.NodeProcess;
@@ -10,6 +12,7 @@ import java.nio.file.Files;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -19,8 +22,15 @@ import java.util.stream.Stream;
  * @param shifts the attempts that began because a node had more than its share
  * @param newLeaders those that began because the leader changed
  * @param handovers the times that a leader resigned at a barrier, before the newest attempt began
+ * @param startedMillis when the newest attempt began
  */
-record Restarts(long attempts, long shifts, long newLeaders, long handovers, long failures) {
+record Restarts(
+    long attempts,
+    long shifts,
+    long newLeaders,
+    long handovers,
+    long failures,
+    long startedMillis) {
   static Restarts of(Cluster cluster, LedgerJob job) throws IOException {
     List<Change> changes =
         job.manifest().changes().values().stream()
@@ -37,10 +47,33 @@ record Restarts(long attempts, long shifts, long newLeaders, long handovers, lon
         starts.stream().filter(it -> it.reason().endsWith("had more than its share")).count(),
         starts.stream().filter(it -> it.reason().equals("its leader changed")).count(),
         logged(cluster, "Handing " + job.name() + " over").stream()
-            .map(line -> Instant.parse(line.substring(0, line.indexOf(' '))))
-            .filter(time -> time.toEpochMilli() <= changes.getLast().timeMillis())
+            .filter(line -> millisOf(line) <= changes.getLast().timeMillis())
             .count(),
-        logged(cluster, " of " + job.name() + " failed").size());
+        logged(cluster, " of " + job.name() + " failed").size(),
+        changes.getLast().timeMillis());
+  }
+
+  /**
+   * The nodes that the next attempt got by a move that was ordered before a fault struck.
+   */
+  Set<Integer> movedOnto(Cluster cluster, LedgerJob job, long struckMillis) throws IOException {
+    Set<String> used =
+        job.manifest().changes().values().stream()
+            .flatMap(change -> change.entries().stream())
+            .flatMap(
+                entry ->
+                    entry instanceof Entry.AttemptStarted start && start.attempt() == attempts + 1
+                        ? start.nodes().stream()
+                        : Stream.empty())
+            .collect(toSet());
+    List<String> orders =
+        logged(cluster, "Moving " + job.name() + " from ").stream()
+            .filter(line -> startedMillis <= millisOf(line) && millisOf(line) <= struckMillis)
+            .toList();
+    return used.stream()
+        .filter(node -> orders.stream().anyMatch(line -> line.contains(" to " + node + ",")))
+        .map(cluster::nodeAt)
+        .collect(toSet());
   }
 
   /** Whether every attempt since then began with a move. */
@@ -48,6 +81,10 @@ record Restarts(long attempts, long shifts, long newLeaders, long handovers, lon
     long handedOver = Math.min(newLeaders - before.newLeaders, handovers - before.handovers);
     return failures == before.failures
         && attempts - before.attempts == shifts - before.shifts + handedOver;
+  }
+
+  private static long millisOf(String line) {
+    return Instant.parse(line.substring(0, line.indexOf(' '))).toEpochMilli();
   }
 
   private static List<String> logged(Cluster cluster, String text) throws IOException {
