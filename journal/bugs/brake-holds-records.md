@@ -17,3 +17,6 @@ The probe and the claim delete pipelines' padding until they fit (`Padding`), wh
 **What failed on the way.** `StorageTest.aStoreThatIsFarTooFullGetsMoreRoomInTime` then failed, since a capture that slipped in during a later round passed for proof of room. That is mended in the brake.
 
 **Cost.** Where deleting brings no room, as on MinIO for five minutes, a pipeline that can't commit now costs every capture that is not held. The brief puts records first.
+
+**The script's own race.** It gives up with "the pipeline got the room first" if the records get through while the other program is still filling the store. Since the fix, the leader frees room again and again meanwhile,
+so that happens in some runs: three of four, in the second and third landings. The fourth was right. With the other program leaving 8 KiB in place of 96, the script was right on the mended code and showed the bug on 0.3.0, once each.

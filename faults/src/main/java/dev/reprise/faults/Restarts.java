@@ -53,18 +53,15 @@ record Restarts(
         changes.getLast().timeMillis());
   }
 
-  /**
-   * The nodes that the next attempt got by a move that was ordered before a fault struck.
-   */
+  /** The nodes that the next attempt got by a move that was ordered before a fault struck. */
   Set<Integer> movedOnto(Cluster cluster, LedgerJob job, long struckMillis) throws IOException {
     Set<String> used =
         job.manifest().changes().values().stream()
             .flatMap(change -> change.entries().stream())
-            .flatMap(
-                entry ->
-                    entry instanceof Entry.AttemptStarted start && start.attempt() == attempts + 1
-                        ? start.nodes().stream()
-                        : Stream.empty())
+            .flatMap(entry ->
+                entry instanceof Entry.AttemptStarted start && start.attempt() == attempts + 1
+                    ? start.nodes().stream()
+                    : Stream.empty())
             .collect(toSet());
     List<String> orders =
         logged(cluster, "Moving " + job.name() + " from ").stream()

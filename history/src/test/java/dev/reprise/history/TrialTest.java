@@ -146,6 +146,19 @@ class TrialTest {
   }
 
   @Test
+  void olderEpochsThatWereNotTriedAreCounted() throws Exception {
+    try (var run = new Recording(dir, 1).start(1, Recording.ALL)) {
+      run.feed(10, 2).commit().feed(10, 2).commit().feed(10, 2).commit().stop();
+
+      assertThat(attempt(run, Bank.class).notes()).isEmpty();
+      assertThat(attempt(run, Bank.class, EpochRange.newest(1), new Answers()).notes())
+          .singleElement()
+          .asString()
+          .contains("Not tried: 2 older epochs", "--from-epoch 1");
+    }
+  }
+
+  @Test
   void anotherFormatIsAChangeThoughNoLineShowsIt() throws Exception {
     try (var run = new Recording(dir, 1).start(1, Recording.ALL)) {
       run.feed(List.of(new Payment(1, "a", "b", 1, 1))).commit().stop();

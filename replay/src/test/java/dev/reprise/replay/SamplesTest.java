@@ -104,6 +104,13 @@ class SamplesTest {
       assertThat(printed(fetch(store, selectionOf(stored))))
           .as("%s", stored)
           .isEqualTo(printed(stored));
+      if (selectionOf(stored) instanceof Selection.Chain told) {
+        // The usual depth may be greater than the release's was, and so show earlier lines too.
+        var usual = new Selection.Chain(told.id(), null, told.width());
+        assertThat(printed(fetch(store, usual)).lines())
+            .as("%s, to the usual depth", stored)
+            .containsSubsequence(printed(stored).lines().toList());
+      }
     }
   }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.reprise.cluster.protocol.Reply;
 import dev.reprise.cluster.protocol.Request;
+import dev.reprise.store.manifest.Epoch;
+import dev.reprise.store.manifest.Retention;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -164,6 +166,38 @@ class LateCaptureTest {
 
     assertThat(rig.timeUntil(() -> gone.size() == nodes.size())).isLessThan(15_000);
     assertThat(captures()).as(rig.time::story).matches("#+");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "drain", "rescale"})
+  void logsThatWaitBeyondTheirRetentionLeaveNothingBehind(String meanwhile) {
+    Ledger brief = rig.start("brief", 4, new Retention(5 * EPOCH_MILLIS, Retention.NO_BUDGET));
+    SimulatedNode node = rig.except(rig.leader("brief")).getFirst();
+    stick(node, 5);
+    long waiting = brief.history().lastEpoch();
+    assertThat(brief.history().epoch(waiting).orElseThrow().status())
+        .isEqualTo(Epoch.Status.PENDING);
+    List<Reply> replies = new ArrayList<>();
+    switch (meanwhile) {
+      case "drain" -> world.ask(new Request.Drain(node.member.address(), false), replies::add);
+      case "rescale" -> world.ask(new Request.Rescale("brief", 2), replies::add);
+      default -> world.ask(new Request.Status("brief"), replies::add);
+    }
+
+    rig.time.run(30 * EPOCH_MILLIS);
+    assertThat(brief.history().lastEpoch()).isGreaterThan(waiting + 25);
+    node.logsStuck = false;
+    rig.time.run(30 * EPOCH_MILLIS);
+
+    assertThat(replies).hasSize(1).noneMatch(Reply.Refused.class::isInstance);
+    assertThat(brief.history().epochs())
+        .as(rig.time::story)
+        .hasSizeBetween(4, 10)
+        .allMatch(it -> it.number() > waiting && it.gaps().isEmpty());
+    assertThat(brief.history().pending()).hasSizeLessThan(2);
+    assertThat(node.room.used() * world.logRoomEpochs).isLessThan(3.0);
+    assertThat(world.shared.list("pipelines/brief/data/", ""))
+        .noneMatch(it -> it.name().contains("/%010d/LOG".formatted(waiting)));
   }
 
   private void stick(SimulatedNode node, int epochs) {
