@@ -2,8 +2,7 @@ package dev.reprise.runtime;
 
 import dev.reprise.capture.log.LogHeader;
 import dev.reprise.runtime.connect.Connectors;
-import dev.reprise.store.manifest.Encoding;
-import dev.reprise.store.manifest.Plan;
+import dev.reprise.store.manifest.Submission;
 import java.nio.charset.Charset;
 import java.time.ZoneId;
 import java.time.zone.ZoneRulesProvider;
@@ -17,22 +16,25 @@ import java.util.stream.Collectors;
 public final class JvmSettings {
   private JvmSettings() {}
 
-  /** A log's environment, which also says which outputs of text can't take a line feed. */
   static Map<String, String> of(Assignment assignment) {
-    Map<String, String> urls = assignment.submission().outputs();
-    String folders =
-        assignment.plan().operators().stream()
-            .flatMap(it -> it.ports().stream())
-            .filter(it -> it.encoding() instanceof Encoding.Lines)
-            .map(Plan.Port::target)
-            .filter(it -> Connectors.isFolder(urls.getOrDefault(it, "")))
-            .distinct()
-            .collect(Collectors.joining(","));
-    Map<String, String> settings = new TreeMap<>(current());
-    if (!folders.isEmpty()) {
-      settings.put(LogHeader.TEXT_FOLDERS, folders);
-    }
-    return settings;
+    return withFolders(current(), assignment.submission());
+  }
+
+  /**
+   * A log's environment, which also says which outputs can't take a line feed in a record of text.
+   * It names those of every format, since a fix may change that.
+   */
+  public static Map<String, String> withFolders(
+      Map<String, String> settings, Submission submission) {
+    Map<String, String> environment = new TreeMap<>(settings);
+    environment.put(
+        LogHeader.FOLDERS,
+        submission.outputs().entrySet().stream()
+            .filter(it -> Connectors.isFolder(it.getValue()))
+            .map(Map.Entry::getKey)
+            .sorted()
+            .collect(Collectors.joining(",")));
+    return environment;
   }
 
   public static Map<String, String> current() {

@@ -39,12 +39,12 @@ public record LogHeader(
   /** The rules of this release. */
   public static final int RULES = Rule.CURRENT;
 
-  /** In the environment, the outputs of text that go to folders, between commas. */
-  public static final String TEXT_FOLDERS = "text folders";
+  /** In the environment, the outputs that go to folders, between commas. */
+  public static final String FOLDERS = "folders";
 
   /** Whether an output of text goes to a folder, where a record can't have a line feed. */
   public boolean writesFiles(String output) {
-    return List.of(environment.getOrDefault(TEXT_FOLDERS, "").split(",", -1)).contains(output);
+    return List.of(environment.getOrDefault(FOLDERS, "").split(",", -1)).contains(output);
   }
 
   /** Whether release 0.2.0 or an earlier one ran the task. */
