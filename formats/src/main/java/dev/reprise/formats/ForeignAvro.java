@@ -12,6 +12,7 @@ import dev.reprise.data.format.UnreadableLine;
 import dev.reprise.data.json.BadLine;
 import dev.reprise.data.json.FieldDefaults;
 import dev.reprise.data.json.FieldSpelling;
+import dev.reprise.data.json.MemberNames;
 import dev.reprise.data.json.WrapperCheck;
 import dev.reprise.data.record.Records;
 import dev.reprise.data.record.Rule;
@@ -282,26 +283,31 @@ final class ForeignAvro {
 
   private @Nullable BadLine envelope(Schema written, Shape wanted, int[] targets) {
     return written.getFields().stream()
-        .filter(outer -> targets[outer.pos()] < 0 && WrapperCheck.isCarrier(outer.name()))
+        .filter(outer -> targets[outer.pos()] < 0)
         .flatMap(outer ->
             (outer.schema().isUnion() ? outer.schema().getTypes() : List.of(outer.schema()))
                 .stream()
                     .filter(it -> it.getType() == Schema.Type.RECORD)
                     .map(inner ->
                         WrapperCheck.ofEnvelope(
-                            taken(targets),
+contents(written, targets),
                             outer.name(),
-                            taken(targets(inner, wanted)),
-                            i -> wanted.member(i).name())))
+                            contents(inner, targets(inner, wanted)), new MemberNames(wanted))))
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);
   }
 
-  private static BitSet taken(int[] targets) {
-    var taken = new BitSet();
-    Arrays.stream(targets).filter(it -> it >= 0).forEach(taken::set);
-    return taken;
+  private static WrapperCheck.Contents contents(Schema written, int[] targets) {
+    var contents = new WrapperCheck.Contents(new BitSet(), new HashSet<>());
+    for (Schema.Field field : written.getFields()) {
+      if (targets[field.pos()] < 0) {
+        contents.unknown().add(field.name());
+      } else {
+        contents.known().set(targets[field.pos()]);
+      }
+    }
+    return contents;
   }
 
   private static @Nullable String knownInside(Schema written, Shape wanted, Set<String> visited) {

@@ -275,6 +275,45 @@ class ForeignFieldsTest {
     assertThat(read(Customer.class, Format.json(), lines)).containsOnly(new Customer(null, 1));
   }
 
+  record Sale(long id, @Nullable String buyer, @Nullable Long cents) {}
+
+  @Test
+  void anEnvelopeIsKnownByItsShapeOrByItsRecordsName() throws IOException {
+    String inner = "{'id':2,'buyer':'Ann','cents':5}";
+    for (String event :
+        List.of(
+            "{'id':1,'type':'sold','what':" + inner + "}",
+            "{'id':1,'type':'sold','what':'" + inner.replace("'", "\\'") + "'}",
+            "{'id':1,'Sale':{'id':2,'cents':5}}")) {
+      String line = event.replace('\'', '"') + "\n";
+      try (var test = copying(Sale.class, Format.json(), Format.json())) {
+        assertThat(test.sendLines("in", line.repeat(4000)).lines("out")).as(line).isEmpty();
+      }
+      assertThat(errorOf(Sale.class, line)).contains("wrapper");
+    }
+    String fields =
+        "{'name':'id','type':'int'},{'name':'kind','type':'int'},{'name':'what','type':"
+            + "{'type':'record','name':'V','fields':"
+            + "[{'name':'buyer','type':'string'},{'name':'cents','type':'int'}]}}";
+    try (var test = avro(Sale.class, fields, "{'id':1,'kind':1,'what':{'buyer':'A','cents':5}}")) {
+      assertThat(test.lines("dead")).singleElement().asString().contains("wrapper");
+    }
+  }
+
+  @Test
+  void aRecordThatHoldsAFullerOneOfItsOwnKindIsNoEnvelope() {
+    String lines =
+        """
+        {"id":1,"refund_of":{"id":2,"buyer":"Ann","cents":5}}
+        {"id":1,"till":4,"refund_of":{"id":2,"till":3,"buyer":"Ann","cents":5}}
+        {"id":1,"till":4,"shop":{"id":2,"cents":5}}
+        {"id":1,"buyer":null,"till":4,"refund_of":{"id":2,"buyer":"Ann","cents":5}}
+        """;
+    assertThat(read(Sale.class, Format.json(), lines.repeat(1000)))
+        .hasSize(4000)
+        .containsOnly(new Sale(1, null, null));
+  }
+
   @Retention(RetentionPolicy.RUNTIME)
   @JacksonAnnotationsInside
   @JsonIgnore

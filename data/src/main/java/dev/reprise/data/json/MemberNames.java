@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Finds a shape's member by its name in JSON, without making a string of an ASCII name. */
 public final class MemberNames {
@@ -23,12 +24,15 @@ public final class MemberNames {
   private final Entry[] table;
   private final FieldSpelling spelling;
 
+  /** The name of their record, as {@link FieldSpelling#plain} gives it, or null. */
+  final @Nullable String owner;
+
   public MemberNames(List<String> names) {
-    this(names, FieldSpelling.EXACT);
+    this(names, names, null);
   }
 
-  MemberNames(List<String> names, FieldSpelling spelling) {
-    this(names, names, spelling);
+  MemberNames(List<String> names, Shape record) {
+    this(names, names, record);
   }
 
   /** A member answers to its JSON name and, unless that was chosen, to its Java name. */
@@ -36,11 +40,12 @@ public final class MemberNames {
     this(
         shape.members().stream().map(Shape.Member::jsonName).toList(),
         shape.members().stream().map(m -> m.jsonNameIsChosen() ? m.jsonName() : m.name()).toList(),
-        shape.kind() == Kind.RECORD ? new FieldSpelling(shape) : FieldSpelling.EXACT);
+        shape.kind() == Kind.RECORD ? shape : null);
   }
 
-  private MemberNames(List<String> names, List<String> otherSpellings, FieldSpelling spelling) {
-    this.spelling = spelling;
+  private MemberNames(List<String> names, List<String> otherSpellings, @Nullable Shape record) {
+    this.owner = record == null ? null : FieldSpelling.plain(record.toString());
+    this.spelling = record == null ? FieldSpelling.EXACT : new FieldSpelling(record);
     this.names = names;
     for (int i = 0; i < names.size(); i++) {
       members.put(names.get(i), i);
@@ -69,6 +74,10 @@ public final class MemberNames {
   /** The other names that a record's fields go by in an object that lacks their own. */
   public FieldSpelling spelling() {
     return spelling;
+  }
+
+  int size() {
+    return names.size();
   }
 
   String get(int member) {

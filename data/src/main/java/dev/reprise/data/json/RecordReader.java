@@ -69,7 +69,7 @@ final class RecordReader {
     shape.members().forEach(member -> all.add(member.jsonName()));
     shape.members().forEach(member -> all.add(member.name()));
     all.add(JsonLines.CASE_FIELD);
-    return new MemberNames(List.copyOf(all), new FieldSpelling(shape));
+    return new MemberNames(List.copyOf(all), shape);
   }
 
   static boolean suits(Shape shape) {

@@ -6,10 +6,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -23,82 +21,113 @@ public final class WrapperCheck {
   private static final Pattern NAME = Pattern.compile("\"([^\"\\\\]{1,200})\"\\s*+:");
   private static final Set<String> CONNECT = Set.of("schema", "payload");
 
-  /** Under another name, an object with the record's fields may as well be its parent. */
+  /** The usual names for an envelope's contents. */
   private static final Set<String> CARRIERS =
       Set.of("data", "payload", "detail", "body", "message", "after", "before", "fulldocument");
 
   private WrapperCheck() {}
 
-  /** Whether envelopes have their contents in a field of this name. */
-  public static boolean isCarrier(String name) {
-    return CARRIERS.contains(name.toLowerCase(Locale.ROOT));
-  }
+  /**
+   * The names in an object.
+   *
+   * @param known the indexes of the record's fields that it has
+   */
+  public record Contents(BitSet known, Set<String> unknown) {}
 
   /**
    * Refuses an envelope that shares some names with the record: one whose unknown carrier has at
-   * least as many of the record's fields as it has itself, and one that it lacks.
-   *
-   * @param own the indexes of the fields that the envelope has, and likewise {@code carried}
+   * least as many of the record's fields as it has itself, and one that it lacks. Unless the
+   * carrier's name gives it away, it must lack more than it has, and have another field that the
+   * carrier lacks, since a record may also hold a fuller one of its own kind.
    */
   public static @Nullable BadLine ofEnvelope(
-      BitSet own, String carrier, BitSet carried, IntFunction<String> names) {
-    int lacking = carried.stream().filter(it -> !own.get(it)).findFirst().orElse(-1);
-    return lacking < 0 || carried.cardinality() < own.cardinality()
-        ? null
-        : new BadLine(
+      Contents outer, String carrier, Contents inner, MemberNames names) {
+    int own = outer.known.cardinality();
+    int[] lacking = inner.known.stream().filter(it -> !outer.known.get(it)).toArray();
+    boolean envelope =
+        isCarrier(carrier, names)
+            ? lacking.length > 0 && inner.known.cardinality() >= own
+            : lacking.length > own
+                && outer.unknown.stream().anyMatch(it -> !it.equals(carrier) && !inner.unknown.contains(it));
+    return envelope
+        ? new BadLine(
             ("it lacks \"%s\", which \"%s\" has inside it; if it is a wrapper, read a record that"
                     + " has the field \"%2$s\", and map that. If not, add that field to the record")
-                .formatted(names.apply(lacking), carrier));
+                .formatted(names.get(lacking[0]), JsonInput.abbreviated(carrier)))
+        : null;
+  }
+
+  /** Whether envelopes have their contents in a field of this name. */
+  public static boolean isCarrier(String name, MemberNames names) {
+    String plain = FieldSpelling.plain(name);
+    return CARRIERS.contains(plain) || plain.equals(names.owner);
+  }
+
+  /** Whether an object that has so many of the fields may be an envelope with any carrier. */
+  public static boolean hasFew(int own, MemberNames names) {
+    return own * 2 < names.size();
   }
 
   /** Asks {@link #ofEnvelope} of a valid object, as {@link #refuse} looks at one. */
   static void refuseEnvelope(JsonInput in, int start, MemberNames names) {
-    if (!in.follows(JsonRule.DECODING)) {
+    if (!in.follows(JsonRule.DECODING) || !hasInnerBrace(in, start)) {
       return;
     }
     int end = in.position();
-    Map<String, String> carriers = new LinkedHashMap<>();
+    Map<String, Integer> objects = new LinkedHashMap<>();
     in.position(start);
-    BitSet own = fieldsOf(in, names, carriers);
-    in.position(end);
-    carriers.forEach((carrier, json) -> {
-      byte[] bytes = json.replace('\n', '\r').getBytes(UTF_8);
-      var inner = new JsonInput(in.rules);
-      inner.resetToCopy(bytes, 0, bytes.length);
-      BitSet carried;
-      try {
-        carried = fieldsOf(inner, names, new HashMap<>());
-      } catch (BadLine _) {
-        return; // It is text that only starts as JSON does.
-      }
-      BadLine problem = ofEnvelope(own, carrier, carried, names::get);
+    Contents outer = contentsOf(in, names, objects);
+    boolean few = hasFew(outer.known.cardinality(), names);
+    objects.forEach((carrier, at) -> {
+      Contents inner = few || isCarrier(carrier, names) ? inside(in, at, names) : null;
+      BadLine problem = inner == null ? null : ofEnvelope(outer, carrier, inner, names);
       if (problem != null) {
         throw problem;
       }
     });
+    in.position(end);
   }
 
-  /** The record's fields that an object has. It notes each unknown carrier that has an object. */
-  private static BitSet fieldsOf(JsonInput in, MemberNames names, Map<String, String> carriers) {
-    var fields = new BitSet();
+  /** Null for text that only starts as JSON does. */
+  private static @Nullable Contents inside(JsonInput in, int at, MemberNames names) {
+    in.position(at);
+    if (in.peek() == '{') {
+      return contentsOf(in, names, new HashMap<>());
+    }
+    byte[] bytes = JsonStrings.readString(in).replace('\n', '\r').getBytes(UTF_8);
+    var text = new JsonInput(in.rules);
+    text.resetToCopy(bytes, 0, bytes.length);
+    try {
+      return contentsOf(text, names, new HashMap<>());
+    } catch (BadLine _) {
+      return null;
+    }
+  }
+
+  /** It also notes where each unknown field has an object, or text that starts as one. */
+  private static Contents contentsOf(JsonInput in, MemberNames names, Map<String, Integer> objects) {
+    var contents = new Contents(new BitSet(), new HashSet<>());
     for (boolean more = in.reopenObject(); more; more = in.moreInObject()) {
       String name = JsonStrings.readString(in);
       in.expect(':', "':'");
       int first = in.peek();
       int start = in.position();
       in.skipValue();
-      int field = names.spelling().find(name);
-      field = field == FieldSpelling.NONE ? names.find(name) : field;
-      if (field >= 0 && !name.equals(JsonLines.CASE_FIELD)) {
-        fields.set(field);
-      } else if (isCarrier(name) && first == '{') {
-        carriers.put(name, in.textFrom(start));
-      } else if (isCarrier(name) && first == '"' && in.array()[start + 1] == '{') {
-        in.position(start);
-        carriers.put(name, JsonStrings.readString(in));
+      if (name.equals(JsonLines.CASE_FIELD)) {
+        continue;
+      }
+      int field = names.find(name);
+      field = field == MemberNames.UNKNOWN ? names.spelling().find(name) : field;
+      if (field >= 0) {
+        contents.known.set(field);
+      } else {
+        contents.unknown.add(name);
+        if (first == '{' || (first == '"' && in.array()[start + 1] == '{')) {
+          objects.put(name, start);
+        }
       }
     }
-    return fields;
+    return contents;
   }
 
   /** The error for a record whose field {@code inner} was found within {@code outer}. */

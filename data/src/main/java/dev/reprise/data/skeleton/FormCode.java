@@ -235,16 +235,14 @@ final class FormCode {
         required |= fields.get(i).isNullable() ? 0 : 1L << i;
       }
       code.aload(CURSOR).aload(LINE).iload(START).lload(gathered).loadConstant(required);
-      maker.push(code, new MemberNames(made.shape()), MemberNames.class);
+      var names = new MemberNames(made.shape());
+      maker.push(code, names, MemberNames.class);
       call(code, MakingSteps.class, "require");
-      if (form.series().stream()
-          .flatMap(List::stream)
-          .anyMatch(it -> it.field() < 0 && WrapperCheck.isCarrier(it.name()))) {
+      List<Item> unknown = form.series().stream().flatMap(List::stream).filter(it -> it.field() < 0 && !it.closes()).toList();
+      if (!unknown.isEmpty()) {
         code.aload(CURSOR).aload(LINE).iload(START).lload(gathered);
-        maker.push(
-            code.loadConstant((1L << values.length) - 1),
-            new MemberNames(made.shape()),
-            MemberNames.class);
+        maker.push(code.loadConstant((1L << values.length) - 1), names, MemberNames.class);
+        code.loadConstant(unknown.stream().anyMatch(it -> WrapperCheck.isCarrier(it.name(), names)) ? 1 : 0);
         call(code, MakingSteps.class, "refuseEnvelope");
       }
       maker.construct(code, made.shape(), i -> code.loadLocal(carrier(i), values[i]));

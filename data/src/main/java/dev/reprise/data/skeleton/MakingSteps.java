@@ -9,6 +9,7 @@ import dev.reprise.data.json.BadLine;
 import dev.reprise.data.json.JsonLines;
 import dev.reprise.data.json.JsonValues;
 import dev.reprise.data.json.MemberNames;
+import dev.reprise.data.json.WrapperCheck;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Collections;
@@ -131,8 +132,8 @@ final class MakingSteps {
 
   /** For a form that has an unknown field in which an envelope would have its contents. */
   static void refuseEnvelope(
-      LineCursor cursor, byte[] line, int from, long seen, long all, MemberNames fields) {
-    if ((all & ~seen) != 0) {
+      LineCursor cursor, byte[] line, int from, long seen, long all, MemberNames fields, boolean hasCarrier) {
+    if (hasCarrier ? (all & ~seen) != 0 : WrapperCheck.hasFew(Long.bitCount(all & seen), fields)) {
       cursor.general.refuseEnvelope(line, from, cursor.end, fields);
     }
   }
