@@ -13,11 +13,13 @@ import dev.reprise.data.codec.Codecs;
 import dev.reprise.data.format.Decoder;
 import dev.reprise.formats.Formats;
 import dev.reprise.types.RulesInForce;
+import dev.reprise.types.StandIn;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -213,6 +215,70 @@ class InitializersTest {
         .hasMessageContainingAll("Recent.seen", "LinkedHashSet");
   }
 
+  static final class Nested {
+    Map<String, Set<Long>> sets = new HashMap<>();
+    List<Map<DayOfWeek, Long>> maps = new ArrayList<>();
+    Set<Long> given = new HashSet<>();
+    Map<String, Set<BigDecimal>> prices = new HashMap<>();
+    Map<String, Collection<Long>> loose = new HashMap<>();
+
+    List<Object> add(long number) {
+      if (maps.isEmpty()) {
+        maps.add(new TreeMap<>());
+        give(new TreeSet<>());
+      }
+      sets.computeIfAbsent("k", _ -> new TreeSet<>()).add(number);
+      maps.getFirst().put(DayOfWeek.of((int) number), 0L);
+      given.add(number);
+      return List.of(sets, maps.getFirst().keySet(), given);
+    }
+
+    void give(Set<Long> set) {
+      given = set;
+    }
+  }
+
+  @Test
+  void aSortedSetOrMapStaysSortedWhereverItLies() {
+    assertThat(kept(Nested.class, Nested::new, Nested::add, 7L, 1L))
+        .isEqualTo("[{k=[1, 7]}, [MONDAY, SUNDAY], [1, 7]]");
+  }
+
+  @Test
+  @SuppressWarnings("CollectionIncompatibleType")
+  void aHashTableStillAnswersForAnyKey() {
+    BiFunction<Nested, Long, Object> ask =
+        (it, n) -> it.given.add(n) && (it.given.contains(null) || it.given.contains("1"));
+    assertThat(kept(Nested.class, Nested::new, ask, 7L, 1L)).isEqualTo("false");
+  }
+
+  @Test
+  void aLinkedTableThatIsReadStillAddsAtItsEnd() {
+    Recent read = Formats.decoder(Format.json(), Recent.class).decode(Bytes.of("{}".getBytes(UTF_8)));
+    read.seen.addAll(List.of(7L, 1L));
+    assertThat(read.seen).containsExactly(7L, 1L);
+  }
+
+  @Test
+  void aStepsCopyOfARecordHasEachTablesOwnOrder() {
+    var nested = new Nested();
+    nested.give(new LinkedHashSet<>(List.of(7L, 1L)));
+    nested.sets.put("k", new TreeSet<>(List.of(7L)));
+    Nested copy = StandIn.copier(Nested.class).apply(nested);
+    copy.sets.get("k").add(1L);
+    assertThat(List.of(copy.given, copy.sets)).hasToString("[[7, 1], {k=[1, 7]}]");
+  }
+
+  @Test
+  void aSetInsideACollectionIsNotStoredIfItWouldComeBackAsAnother() {
+    assertThatThrownBy(() ->
+            kept(Nested.class, Nested::new, (it, _) -> "" + it.prices.put("k", new TreeSet<>()), 1L))
+        .hasMessageContainingAll("Nested.prices", "SortedSet");
+    assertThatThrownBy(() ->
+            kept(Nested.class, Nested::new, (it, _) -> "" + it.loose.put("k", new HashSet<>()), 1L))
+        .hasMessageContainingAll("Nested.loose", "list");
+  }
+
   @Test
   void anOutputTakesAnyCollection() {
     for (Format<Object> format : List.of(Format.json(), Format.csv())) {
@@ -237,6 +303,11 @@ class InitializersTest {
       assertThat(Codecs.of(Kinds.class).read(new ByteReader(bytes.toArray())).least)
           .isInstanceOf(List.class);
       Codecs.of(Reversed.class).write(new Reversed(), bytes);
+      bytes.clear();
+      Codecs.of(Nested.class).write(new Nested(), bytes);
+      Set<Long> given = Codecs.of(Nested.class).read(new ByteReader(bytes.toArray())).given;
+      given.addAll(List.of(7L, 1L));
+      assertThat(given).containsExactly(7L, 1L);
     } finally {
       RulesInForce.leave();
     }

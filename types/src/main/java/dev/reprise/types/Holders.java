@@ -26,6 +26,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.PriorityBlockingQueue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Copies Optionals, collections and maps, changing what they hold on the way. */
@@ -68,17 +69,47 @@ final class Holders {
 
   /** Has a field's collection come back as the kind that its class puts there. */
   static TypeNode asMade(TypeNode node, @Nullable AnnotatedElement declaration) {
-    Class<?> kind =
-        node instanceof TypeNode.Holder && declaration instanceof Field field
-            ? MadeCollections.kindOf(field)
-            : null;
-    if (kind != null
-        && node instanceof TypeNode.Holder it
-        && it.type().raw().isAssignableFrom(kind)) {
-      return new TypeNode.Holder(
-          it.type(), it.storedAs(), it.held(), it.mutable(), kind, it.field());
+    if (!(node instanceof TypeNode.Holder it && declaration instanceof Field field)) {
+      return node;
     }
-    return node;
+    Class<?> kind = MadeCollections.kindOf(field);
+    if (kind == null && isSetOrMap(it) && MadeCollections.linked(field) != null) {
+      kind = it.storedAs() == Set.class ? LinkedHashSet.class : LinkedHashMap.class;
+    }
+    return kind != null && it.type().raw().isAssignableFrom(kind)
+        ? new TypeNode.Holder(it.type(), it.storedAs(), it.held(), it.mutable(), kind, it.field(), false)
+        : node;
+  }
+
+  private static boolean isSetOrMap(TypeNode.Holder holder) {
+    return holder.type().raw() == Set.class || holder.type().raw() == Map.class;
+  }
+
+  /** A hash table has no order to lose, so one that may have been sorted is sorted. */
+  private static boolean mayBeSorted(TypeNode.Holder holder) {
+ TypeNode key = holder.held().getFirst();
+    return isSetOrMap(holder)
+        && holder.mutable()
+        && holder.field() != null
+        && (holder.madeAs() == holder.type().raw() || holder.madeAs() == HashSet.class)
+        && KeyOrder.suits(key.type().raw()) && KeyOrder.suits(key.last().type().raw());
+  }
+
+  private static Transform sortedIf(
+      Predicate<Object> test, TypeNode.Holder holder, List<Transform> held, Transform otherwise) {
+    Transform sorted =
+        holder.storedAs() == Map.class
+            ? new OfMap(TreeMap.class, KeyOrder.NATURAL, held.getFirst(), held.getLast(), false)
+            : new OfCollection(TreeSet.class, KeyOrder.NATURAL, held.getFirst(), false);
+    return value -> (test.test(value) && !RulesInForce.areOld() ? sorted : otherwise).of(value);
+  }
+
+  private static boolean isSorted(Object value) {
+    return value instanceof SortedSet || value instanceof SortedMap;
+  }
+
+  private static boolean isSorted(Class<?> type) {
+    return SortedSet.class.isAssignableFrom(type) || SortedMap.class.isAssignableFrom(type);
   }
 
   /** {@code comesBack} is false for a value that is only written out. */
@@ -88,9 +119,10 @@ final class Holders {
         held.stream().allMatch(Transform.NONE::equals)
             && holder.storedAs().isAssignableFrom(declared);
     Transform copy = same ? Transform.NONE : copy(holder.storedAs(), held, false);
-    boolean sorted =
-        SortedSet.class.isAssignableFrom(declared) || SortedMap.class.isAssignableFrom(declared);
-    if (sorted) {
+    if (!same && comesBack && mayBeSorted(holder)) {
+      copy = sortedIf(Holders::isSorted, holder, held, copy);
+    }
+    if (isSorted(declared)) {
       return ((Transform) Holders::refuseComparator).then(copy);
     }
     String field = holder.field();
@@ -109,6 +141,10 @@ final class Holders {
       problem = "would come back as a list. Declare it a PriorityQueue";
     } else if (!heap && holder.madeAs() == PriorityQueue.class) {
       problem = "would come back as a PriorityQueue, which its class puts there";
+    } else if (isSorted(value) && isSetOrMap(holder) && !isSorted(holder.madeAs()) && !mayBeSorted(holder)) {
+      problem = "would come back unsorted. Declare it a Sorted" + holder.storedAs().getSimpleName();
+    } else if (!ordered && holder.nested() && (value instanceof HashSet || isSorted(value))) {
+      problem = "would come back as a list. Declare it a Set";
     }
     if (problem != null && RulesInForce.areCurrent()) {
       throw new WouldChange(
@@ -118,20 +154,25 @@ final class Holders {
   }
 
   private static @Nullable Comparator<?> comparatorOf(Object value) {
-    return switch (value) {
+    Comparator<?> order = switch (value) {
       case SortedSet<?> it -> it.comparator();
       case SortedMap<?, ?> it -> it.comparator();
       case PriorityQueue<?> it -> it.comparator();
       case PriorityBlockingQueue<?> it -> it.comparator();
       default -> null;
     };
+    return order instanceof KeyOrder ? null : order;
   }
 
-  static Transform fromStored(TypeNode.Holder holder, List<Transform> held) {
+  /** {@code decoded} is false for a copy, whose collections still show their kinds. */
+  static Transform fromStored(TypeNode.Holder holder, List<Transform> held, boolean decoded) {
     if (!holder.mutable() && held.stream().allMatch(Transform.NONE::equals)) {
       return Transform.NONE;
     }
     Transform declared = copy(holder.type().raw(), held, !holder.mutable());
+    if (mayBeSorted(holder)) {
+      return sortedIf(value -> decoded || isSorted(value), holder, held, declared);
+    }
     Transform made = copy(holder.madeAs(), held, false);
     return holder.madeAs() == holder.type().raw()
         ? declared
@@ -151,15 +192,15 @@ final class Holders {
       Transform element = held.getFirst();
       return value -> ((Optional<?>) value).map(element::of);
     }
-    return MAPS.contains(into)
-        ? new OfMap(into, held.getFirst(), held.getLast(), frozen)
-        : new OfCollection(into, held.getFirst(), frozen);
+    return Map.class.isAssignableFrom(into)
+        ? new OfMap(into, null, held.getFirst(), held.getLast(), frozen)
+        : new OfCollection(into, null, held.getFirst(), frozen);
   }
 
   /**
    * Sets and maps keep the stored order, whatever their elements' hash codes are in this process.
    */
-  private record OfCollection(Class<?> into, Transform element, boolean frozen)
+  private record OfCollection(Class<?> into, @Nullable KeyOrder order, Transform element, boolean frozen)
       implements Transform {
     @Override
     public Object of(Object value) {
@@ -187,8 +228,8 @@ final class Holders {
       if (into.isAssignableFrom(ArrayList.class)) {
         return new ArrayList<>(size);
       }
-      if (SETS.contains(into)) {
-        return into.isAssignableFrom(HashSet.class) ? new LinkedHashSet<>() : new TreeSet<>();
+      if (Set.class.isAssignableFrom(into)) {
+        return isSorted(into) ? new TreeSet<>(order) : new LinkedHashSet<>();
       }
       if (into == PriorityQueue.class) {
         return new PriorityQueue<>(); // Adding a heap's elements in its order gives the same heap.
@@ -197,12 +238,12 @@ final class Holders {
     }
   }
 
-  private record OfMap(Class<?> into, Transform key, Transform mapped, boolean frozen)
+  private record OfMap(Class<?> into, @Nullable KeyOrder order, Transform key, Transform mapped, boolean frozen)
       implements Transform {
     @Override
     public Object of(Object value) {
       Map<@Nullable Object, @Nullable Object> copy =
-          into.isAssignableFrom(HashMap.class) ? new LinkedHashMap<>() : new TreeMap<>();
+          isSorted(into) ? new TreeMap<>(order) : new LinkedHashMap<>();
       for (var entry : ((Map<?, ?>) value).entrySet()) {
         copy.put(key.ofNullable(entry.getKey()), mapped.ofNullable(entry.getValue()));
       }

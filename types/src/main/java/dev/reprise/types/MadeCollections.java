@@ -94,6 +94,12 @@ final class MadeCollections {
         .onClass().stream().anyMatch(it -> it.className().equalsString("Lkotlin/Metadata;"))) {
       return null; // Kotlin makes linked tables where the code asks for any.
     }
+    return linked(field);
+  }
+
+  /** The same, for a class in any language. */
+  static @Nullable String linked(Field field) {
+    Class<?> owner = field.getDeclaringClass();
     return callsFor(field).stream()
         .map(call -> call.owner().asSymbol())
         .map(made ->

@@ -57,6 +57,7 @@ public final class StandIn {
   private final Transform to;
   private final Transform toOutput;
   private final Transform from;
+  private final Transform asCopy;
   private final boolean mutable;
 
   private StandIn(TypeGraph graph) throws ReflectiveOperationException {
@@ -69,6 +70,7 @@ public final class StandIn {
     to = new TransformMaker(loader, TransformMaker.Way.TO_STORE).of(graph.root);
     toOutput = new TransformMaker(loader, TransformMaker.Way.TO_OUTPUT).of(graph.root);
     from = new TransformMaker(loader, TransformMaker.Way.BACK).of(graph.root);
+    asCopy = new TransformMaker(loader, TransformMaker.Way.BACK_AS_COPY).of(graph.root);
     mutable = graph.isMutable();
   }
 
@@ -125,7 +127,7 @@ public final class StandIn {
 
   private Object copy(Object value) {
     try {
-      return from(to(value));
+      return asCopy.of(to(value));
     } catch (Holders.WouldChange _) {
       return DeepCopy.of(value);
     }

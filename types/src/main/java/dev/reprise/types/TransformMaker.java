@@ -11,7 +11,9 @@ final class TransformMaker {
   enum Way {
     TO_STORE,
     TO_OUTPUT,
-    BACK
+    BACK,
+    /** Back from what {@link #TO_STORE} gave, with no codec between. */
+    BACK_AS_COPY
   }
 
   private final StandInLoader loader;
@@ -21,7 +23,7 @@ final class TransformMaker {
 
   TransformMaker(StandInLoader loader, Way way) {
     this.loader = loader;
-    this.storing = way != Way.BACK;
+    this.storing = way == Way.TO_STORE || way == Way.TO_OUTPUT;
     this.way = way;
   }
 
@@ -38,7 +40,7 @@ final class TransformMaker {
         }
         yield storing
             ? Holders.toStored(holder, held, way == Way.TO_STORE)
-            : Holders.fromStored(holder, held);
+            : Holders.fromStored(holder, held, way == Way.BACK);
       }
     };
   }

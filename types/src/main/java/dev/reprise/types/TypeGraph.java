@@ -47,7 +47,7 @@ public final class TypeGraph {
   TypeGraph(Class<?> type, boolean unsigned) {
     this.unsigned = unsigned;
     root =
-        wrappedIfBare(node(TypeUse.of(type), new Place(type.getSimpleName(), null, false, false)));
+        wrappedIfBare(node(TypeUse.of(type), new Place(type.getSimpleName(), null, false, false, false)));
     boolean jackson =
         all.stream()
             .anyMatch(it ->
@@ -68,7 +68,7 @@ public final class TypeGraph {
    * @param remade whether the pipeline's own code makes them again as they are decoded
    */
   private record Place(
-      String name, @Nullable StoredAs converter, boolean mutable, boolean remade) {}
+      String name, @Nullable StoredAs converter, boolean mutable, boolean remade, boolean nested) {}
 
   private TypeNode node(TypeUse use, Place place) {
     Class<?> raw = use.raw();
@@ -84,7 +84,7 @@ public final class TypeGraph {
               place.name,
               conversion.isOwn() ? null : place.converter,
               false,
-              place.remade || conversion.isOwn());
+              place.remade || conversion.isOwn(), true);
       if (conversion.stored().raw() == raw) {
         throw refusal(place.name, "its converter must give another type");
       }
@@ -97,14 +97,15 @@ public final class TypeGraph {
     }
     Class<?> holder = Holders.storedAs(raw);
     if (holder != null && !use.arguments().isEmpty()) {
-      List<TypeNode> held = use.arguments().stream().map(it -> node(it, place)).toList();
+      var inside = new Place(place.name, place.converter, place.mutable, place.remade, true);
+      List<TypeNode> held = use.arguments().stream().map(it -> node(it, inside)).toList();
       return new TypeNode.Holder(
           use,
           holder,
           held,
           holder != Optional.class && (place.mutable || holder != raw),
           raw,
-          place.remade ? null : place.name);
+          place.remade ? null : place.name, place.nested);
     }
     if (raw == LinkedHashMap.class || raw == LinkedHashSet.class) {
       throw refusal(
@@ -144,7 +145,7 @@ public final class TypeGraph {
         StoredAs converter =
             part.declaration() == null ? null : part.declaration().getAnnotation(StoredAs.class);
         String name = raw.getSimpleName() + "." + part.name();
-        var place = new Place(name, converter, named.structure.isMutable(), remade);
+        var place = new Place(name, converter, named.structure.isMutable(), remade, false);
         named.fields.add(Holders.asMade(node(part.type(), place), part.declaration()));
         if (converter != null
             && !named.fields.getLast().has(it -> Conversion.takes(converter, it.type()))) {

@@ -25,6 +25,7 @@ sealed interface TypeNode {
    * @param mutable whether it is given back as one that can be changed
    * @param madeAs what it is given back as: its declared type, or a kind that its class makes
    * @param field null if the pipeline's own code remakes it as it is decoded
+   * @param nested whether it lies inside another, where no class file shows its kind
    */
   record Holder(
       TypeUse type,
@@ -32,7 +33,8 @@ sealed interface TypeNode {
       List<TypeNode> held,
       boolean mutable,
       Class<?> madeAs,
-      @Nullable String field)
+      @Nullable String field,
+ boolean nested)
       implements TypeNode {}
 
   /** What is turned into another type, which may itself need a stand-in. */

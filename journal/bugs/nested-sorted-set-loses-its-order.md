@@ -1,0 +1,22 @@
+# A sorted set inside another collection lost its order
+
+Script: `nested-sorted-set-loses-its-order.sh`.
+
+**Found by** a fixer, a model, as a limit of [an earlier fix](priority-queue-becomes-a-list.md).
+
+**How it showed.** A `TreeSet` in a `Map<String, Set<Long>>` added at its end from the second event on, so a top three was wrong.
+
+**Cause.** The bytes don't say whether a set was sorted, and a class file shows that only for a field. The copy that `map` gets lost the order in the same way.
+
+**Fix.** A hash table has no order to lose. So under `Rule.STORED_VALUES` a plain class's `Set` or `Map` comes back sorted, if its keys' order agrees with `equals`, unless the class constructs a linked
+one for the field. `KeyOrder` lets it be asked for null, as a hash table may be. With other keys, such as `BigDecimal`, the two kinds differ in what they hold, so a sorted one fails the event that stores it.
+So does a set inside a collection that is declared a `Collection`, which came back as a list.
+
+**Test.** `InitializersTest`. Before the fix `aSortedSetOrMapStaysSortedWhereverItLies` failed with `but was: "[{k=[7, 1]}, [SUNDAY, MONDAY], [7, 1]]"`, and
+`aSetInsideACollectionIsNotStoredIfItWouldComeBackAsAnother` with `Expecting code to raise a throwable`. Three more guard what must not change.
+
+**What failed on the way.** The first design would also have sorted the copy that `map` gets, and so a linked table that another class had filled. A copy now goes by the kind of its original.
+Set aside untried: refusing every such set, which would stop pipelines that sort only to be deterministic, and marking the kind in the bytes, after which equal keys could differ.
+
+**Cost.** Decoding such a table takes n log n steps rather than n. It was not measured. A key that is added to a decoded hash table is now met in its sorted place, and not last.
+A running pipeline that stores one of the refused sets fails until it is upgraded.
